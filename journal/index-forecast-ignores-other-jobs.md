@@ -21,4 +21,4 @@ While all forecasts together exceed 80% of the pool, a holder is served only unt
 **Cost.** Concurrent backfills get 429 sooner. Each job's forecast is computed four times a second, also without requests.
 
 **Not changed.** A live job's limit ignores other jobs' forecasts, because one that is too high would pause it.
-By the code, simultaneous backlogs of several live jobs can therefore still overfill the pool. That was not run.
+Simultaneous backlogs of several live jobs could therefore still overfill the pool, until [a later fix](live-backlogs-overfill-result-index.md).

@@ -249,7 +249,7 @@ public final class GatewayNode implements Agent {
           job.getId(), resultService.findInputRefusal(job.getId(), job.isLive()).orElse(null));
       ingestService
           .findUnreleasedInput(job.getId())
-          .ifPresent(input -> resultService.updateForecast(job.getId(), input));
+          .ifPresent(input -> resultService.updateForecast(job.getId(), job.isLive(), input));
       ingestService.setIndexLimit(
           job.getId(), input -> resultService.findIndexRefusal(job.getId(), job.isLive(), input));
       if (job.getPlan().source().allowsLateness()) {

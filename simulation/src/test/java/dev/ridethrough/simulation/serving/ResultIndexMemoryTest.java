@@ -22,7 +22,9 @@ import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -152,6 +154,69 @@ class ResultIndexMemoryTest extends GatewayFixture {
   }
 
   @Test
+  void boundsTheOpenWindowsOfSeveralLiveJobs() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    int windowCount = 0;
+
+    for (String name : List.of("first", "second", "third")) {
+      submitDelayedLiveJob(name);
+      windowCount += sendBacklog("leader", 0, 780);
+    }
+
+    // Each job may exceed its limit by one batch.
+    assertThat((windowCount - 3 * 20) * 256L).isBetween(POOL_BYTES / 2, POOL_BYTES * 85 / 100);
+  }
+
+  @Test
+  void boundsTheClosedWindowsOfSeveralLiveJobs() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    Map<UUID, JobPlan> plansByJobId = new LinkedHashMap<>();
+    for (String name : List.of("first", "second", "third")) {
+      submitLiveJob(SOURCE_TEXT.replace("clicks", name));
+      plansByJobId.put(heldJobId, heldPlan);
+    }
+    cluster.getScheduler().runFor(800_000);
+    worker.pauseProcess(30_000);
+    int windowCount = 0;
+
+    for (Map.Entry<UUID, JobPlan> job : plansByJobId.entrySet()) {
+      heldJobId = job.getKey();
+      heldPlan = job.getValue();
+      windowCount += sendBacklog(HOLDER, 0, 800);
+    }
+
+    // Each job may exceed its limit by one batch.
+    assertThat((windowCount - 3 * 20) * 256L).isBetween(POOL_BYTES / 2, POOL_BYTES * 85 / 100);
+  }
+
+  @Test
+  void acceptsTheBacklogOfALiveJobBesideABackfillWhoseForecastExceedsThePool() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    startMillis -= 86_400_000;
+    sendSparseBacklog();
+    submitLiveJob(SOURCE_TEXT.replace("clicks", "live"));
+    cluster.getScheduler().runFor(200_000);
+
+    assertThat(sendBacklog("leader", 0, 100)).isEqualTo(100);
+    int sentSeconds = 0;
+    for (int attempt = 0; attempt < 8; attempt++) {
+      sentSeconds = sendBacklog(HOLDER, sentSeconds, 160);
+      cluster.getScheduler().runFor(2_000);
+    }
+    assertThat(sentSeconds).isEqualTo(160);
+  }
+
+  @Test
+  void acceptsCurrentRowsBesideALiveJobWhoseForecastExceedsThePool() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    submitDelayedLiveJob("delayed");
+    assertThat(postRows("leader", IntStream.range(0, 780), 780)).isTrue();
+    submitJobFile(SOURCE_TEXT.replace("clicks", "live"), "producer_timeout: 1h");
+
+    assertThat(sendOneRowEachSecond(heldJobId, heldPlan, 30)).isEqualTo(30);
+  }
+
+  @Test
   void acceptsSmallBackfillsBesideOneWhoseForecastExceedsThePool() {
     submitHeldJob("producer_timeout: 1h", "24h");
     startMillis -= 86_400_000;
@@ -241,6 +306,27 @@ class ResultIndexMemoryTest extends GatewayFixture {
       cluster.getScheduler().runFor(1_000);
     }
     startMillis += 3_000;
+  }
+
+  /** Submits a job whose windows {@link #HOLDER} holds from the current time on. */
+  private void submitLiveJob(String jobFile) {
+    submitJobFile(jobFile, "producer_timeout: 1h");
+    startMillis = cluster.getScheduler().getEpochMillis() / 1_000 * 1_000;
+    assertThat(postRows(HOLDER, IntStream.of(0), 0)).isTrue();
+    cluster.getScheduler().runFor(2_000);
+    assertThat(postRows(HOLDER, IntStream.of(1), 1)).isTrue();
+    startMillis += 1_000;
+  }
+
+  /** Submits a live job whose windows of the last 800 s are open, and not overdue. */
+  private void submitDelayedLiveJob(String name) {
+    submitJobFile(SOURCE_TEXT.replace("clicks", name), "watermark_delay: 800s");
+    startMillis = cluster.getScheduler().getEpochMillis() / 1_000 * 1_000 - 790_000;
+    assertThat(postRows("leader", IntStream.of(0), 0)).isTrue();
+    cluster.getScheduler().runFor(2_000);
+    assertThat(
+            first.getAgent().getMember().getControlClient().getState().findJob(heldJobId).isLive())
+        .isTrue();
   }
 
   private void submitHeldJob(String sourceSetting, String retention) {

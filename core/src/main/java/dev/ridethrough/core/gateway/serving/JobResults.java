@@ -66,6 +66,7 @@ final class JobResults {
   private JobPlan plan;
   private long polledNextOffset;
   private long forecastBytes;
+  private boolean isLive;
   private long streamedUntilMillis = Long.MIN_VALUE;
 
   JobResults(NodeEnvironment environment, UUID jobId, JobPlan plan, FragmentStore fragmentStore) {
@@ -111,13 +112,19 @@ final class JobResults {
     return Math.max(0, forecastBytes - getIndexBytes());
   }
 
+  /** Returns whether the job was live at the latest {@link #forecastIndex}. */
+  boolean isLive() {
+    return isLive;
+  }
+
   /** Returns the limit that applies once other owners have reserved {@code otherPendingBytes}. */
   long getIndexLimitBytes(long otherPendingBytes) {
     return Math.max(0, indexMemory.getLimitBytes() - (long) (otherPendingBytes * INDEX_POOL_SHARE));
   }
 
   /** Estimates the index's size once {@code input} has its results, from above. */
-  IndexForecast forecastIndex(UnreleasedInput input) {
+  IndexForecast forecastIndex(boolean isLive, UnreleasedInput input) {
+    this.isLive = isLive;
     long totalCount = 0;
     long closedCount = 0;
     for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {

@@ -37,6 +37,9 @@ public final class ResultService implements Agent {
   /** A backfill keeps this share of its limit, because other jobs' forecasts may be too high. */
   private static final double MIN_BACKFILL_INDEX_SHARE = 0.1;
 
+  /** Divided by the number of jobs, it is what a live job may always have in pending windows. */
+  private static final double MIN_LIVE_PENDING_POOL_SHARE = 0.1;
+
   /** While the forecasts of all jobs exceed it, {@link #MIN_HOLDER_INDEX_SHARE} applies. */
   private static final double MAX_FORECAST_POOL_SHARE = 0.8;
 
@@ -232,16 +235,46 @@ public final class ResultService implements Agent {
     if (job == null) {
       return null;
     }
-    JobResults.IndexForecast forecast = job.forecastIndex(input);
+    JobResults.IndexForecast forecast = job.forecastIndex(isLive, input);
     long minBytes = isLive ? 0 : (long) (job.getIndexLimitBytes(0) * MIN_BACKFILL_INDEX_SHARE);
     long limitBytes = Math.max(minBytes, computeIndexLimitBytes(job, isLive));
+    ResultIndexLimit.Refusal backlogRefusal = isLive ? findBacklogRefusal(job, forecast) : null;
     return forecast.totalBytes() <= limitBytes
-        ? null
+        ? backlogRefusal
         : new ResultIndexLimit.Refusal(
             "the job's retained and pending result windows fill the gateway's heap; it continues as"
                 + " they expire, so shorten results.retention, repair a failing sink, or raise the"
                 + " heap",
-            forecast.closedBytes() <= Math.max(minBytes, limitBytes * computeHolderShare()));
+            forecast.closedBytes() <= Math.max(minBytes, limitBytes * computeHolderShare())
+                && (backlogRefusal == null || backlogRefusal.exemptsHolder()));
+  }
+
+  /**
+   * Returns null unless a live job has many pending windows that do not fit beside those of other
+   * jobs. A backfill's forecast may stay too high for long, so it only counts against closed
+   * windows, which stop being pending without further input.
+   */
+  private ResultIndexLimit.@Nullable Refusal findBacklogRefusal(
+      JobResults job, JobResults.IndexForecast forecast) {
+    double minPendingBytes =
+        environment.memory().getCapacityBytes() * MIN_LIVE_PENDING_POOL_SHARE / jobs.size();
+    if (job.getPendingBytes() <= minPendingBytes) {
+      return null;
+    }
+    boolean hasClosedBacklog = forecast.closedBytes() - job.getIndexBytes() > minPendingBytes;
+    long otherPendingBytes =
+        jobs.values().stream()
+                .filter(each -> hasClosedBacklog || each.isLive())
+                .mapToLong(JobResults::getPendingBytes)
+                .sum()
+            - job.getPendingBytes();
+    return forecast.totalBytes() <= computeLiveLimitBytes(job, otherPendingBytes)
+        ? null
+        : new ResultIndexLimit.Refusal(
+            "the pending result windows of this job and others would fill the gateway's heap; it"
+                + " continues as they are published and expire, so shorten results.retention or"
+                + " raise the heap",
+            !hasClosedBacklog);
   }
 
   private double computeHolderShare() {
@@ -252,11 +285,11 @@ public final class ResultService implements Agent {
         : MIN_HOLDER_INDEX_SHARE;
   }
 
-  /** Counts the job's pending windows against other backfills. Must be repeated periodically. */
-  public void updateForecast(UUID jobId, UnreleasedInput input) {
+  /** Counts the job's pending windows against other jobs. Must be repeated periodically. */
+  public void updateForecast(UUID jobId, boolean isLive, UnreleasedInput input) {
     JobResults job = jobs.get(jobId);
     if (job != null) {
-      job.forecastIndex(input);
+      job.forecastIndex(isLive, input);
     }
   }
 
@@ -266,10 +299,15 @@ public final class ResultService implements Agent {
       long pendingBytes = jobs.values().stream().mapToLong(JobResults::getPendingBytes).sum();
       return job.getIndexLimitBytes(pendingBytes - job.getPendingBytes());
     }
+    return computeLiveLimitBytes(job, 0);
+  }
+
+  private long computeLiveLimitBytes(JobResults job, long otherPendingBytes) {
     long otherIndexBytes =
         jobs.values().stream().mapToLong(JobResults::getIndexBytes).sum() - job.getIndexBytes();
     long minBytes = (long) (environment.memory().getCapacityBytes() * MIN_LIVE_INDEX_POOL_SHARE);
-    return Math.max(job.getIndexLimitBytes(0), minBytes - otherIndexBytes);
+    return Math.max(
+        job.getIndexLimitBytes(otherPendingBytes), minBytes - otherIndexBytes - otherPendingBytes);
   }
 
   /** Returns the window ends whose results this gateway serves as final, with allowed lateness. */
