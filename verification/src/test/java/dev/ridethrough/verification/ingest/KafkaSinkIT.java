@@ -9,6 +9,7 @@ import dev.ridethrough.verification.SharedCluster;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.http.ApiClient;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -37,6 +38,7 @@ import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KafkaSinkIT {
   private static final String JOB_FILE =
@@ -90,6 +92,47 @@ class KafkaSinkIT {
 
       assertThat(Waits.pollCondition(Duration.ofMinutes(1), () -> hasPosition(admin, groupId)))
           .isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the user's Kafka stores the sink's position",
+      withExceptions = AssertionError.class)
+  void writesAVersionOnceIfThePositionExpiresWhileNoGatewayRuns() throws Exception {
+    String servers = SharedCluster.getCluster().getKafkaServers();
+    Map<String, Object> properties =
+        Map.of("bootstrap.servers", servers, "isolation.level", "read_committed");
+    String name = SharedCluster.createJobName("expired-position");
+    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1));
+        Admin admin = Admin.create(Map.of("bootstrap.servers", servers));
+        var consumer =
+            new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+      String groupId = publishResult(cluster.getGateway(0), name, servers, 1);
+      Waits.waitUntil("a position", Duration.ofMinutes(1), () -> hasPosition(admin, groupId));
+      String jobId = cluster.getGateway(0).getJobStatus(name).get("id").asString();
+      cluster.killNodes(cluster.listNodes(Role.GATEWAY));
+      // A transaction in flight could otherwise store the position after its deletion.
+      admin.fenceProducers(List.of("ridethrough." + jobId + ".sink")).all().get();
+      admin.deleteConsumerGroups(List.of(groupId)).all().get();
+
+      cluster.startNodes(cluster.listNodes(Role.GATEWAY));
+      Waits.waitUntil("a new position", Duration.ofMinutes(1), () -> hasPosition(admin, groupId));
+
+      var partition = new TopicPartition(name, 0);
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(consumer.assignment());
+      closeWindowWithOneRow(new CountingJob(cluster.getGateway(0), name), HISTORY_MILLIS + 1_000);
+      String lastKey = "counts/" + Instant.ofEpochMilli(HISTORY_MILLIS + 1_000);
+      List<String> keys = new ArrayList<>();
+      Waits.waitUntil(
+          "the next window's result",
+          Duration.ofMinutes(1),
+          () -> {
+            consumer.poll(Duration.ofSeconds(1)).forEach(message -> keys.add(message.key()));
+            return keys.contains(lastKey);
+          });
+      assertThat(keys).containsOnlyOnce("counts/" + Instant.ofEpochMilli(HISTORY_MILLIS));
     }
   }
 
