@@ -9,6 +9,6 @@
 **Fix:** with `Prefer: rejection-ranges`, consecutive records with one message share an entry. The Java client always sends it, and expands the ranges. Other clients get the same answers as before.
 `generate` now says that its readings are rejected, instead of "check --url".
 
-In one run of the same script on four cores that other work shared, 34.8M records were rejected, and the generator caught up 13 s after it had resumed. The cold start of the first report was not rerun.
+In one run of the same script on four cores that other work shared, 34.8M records were rejected, and the generator caught up 13 s after it had resumed. In one run on a cold cluster, with 600,000 readings/s on two cores and the pause right after the first batches, it caught up after 70 s.
 
 **Test:** `ProducerRequestsIT.answersConsecutiveRejectionsAsRangesOnRequest`, `BatchRequestTest`. They check the form of the answer, not a rate.

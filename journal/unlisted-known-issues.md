@@ -8,6 +8,7 @@
 | Two readers of a Kafka partition both list a rejected message. | [Copies are omitted](counted-record-listed-as-future.md) only if they are equal and have a sequence. | `SourceIngestTest.listsAnInvalidMessageOnceIfTwoGatewaysReadIt` |
 | A repeat across a job update gets 409. | [No hash covers late and future rows.](repeat-with-corrected-content-type.md) | `KnownIngestBugsTest.repeatsAnswerAfterUpdateHasMadeFutureRecordInvalid` |
 | An Arrow load with a batch in flight cannot resume after an added column. | [It would count twice.](arrow-resume-counts-twice.md) | `RepeatedLoadTest.resumesArrowBatchInFlightWhoseRecordsGainColumn` |
+| A sink repeats its results if its position expires during an outage. | [Only the user's Kafka stores it.](sink-position-expiry.md) | `KafkaSinkIT.writesAVersionOnceIfThePositionExpiresWhileNoGatewayRuns` |
 
 ## An expected failure with the wrong cause
 
