@@ -33,3 +33,6 @@ A pattern with a literal of 9,000 characters made ingest answer 500, so patterns
 An independent tester of the fix found that `HH:mm:ss.999'Z'`, `'T'000000'Z'` and `HH:mm/'UTC'` were now read as local time, because the run of literal characters no longer
 named only UTC. A quoted name now counts beside any literal text that is no offset or second zone. Under a year-day-month pattern, an ISO time that is invalid
 in that order had been rejected, and is accepted again. `MisreadInputTest` has the cases.
+
+The tester of that change found two more on real processes: `ss.999'+00:00'` was read as local time, and `'UTC' + 2` as UTC. A zero offset now counts after constant digits,
+and a space may follow the plus sign of another offset. Three cases in `readsAUtcLiteralAnywhereInAPattern` failed before.

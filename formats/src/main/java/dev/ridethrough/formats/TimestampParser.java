@@ -58,7 +58,10 @@ final class TimestampParser {
 
   /** Finds a quoted name of UTC beside other literal text that is no offset or second zone. */
   private static final Pattern QUOTED_UTC_NAME =
-      Pattern.compile("[\\d'] ?(Z|UTC|GMT)'(?![' (]*[+-]'?\\d|'?/'?\\p{L})");
+      Pattern.compile("[\\d'] ?(Z|UTC|GMT)'(?![' (]*(\\+[' ]*|-'?)\\d|'?/'?\\p{L})");
+
+  /** Finds the offset +00:00 at the end of a literal that also has constant digits of the time. */
+  private static final Pattern TRAILING_UTC_OFFSET = Pattern.compile("\\d[' ]*\\+00:?00[' ]*$");
 
   private static final DateTimeFormatter ISO_FORMATTER =
       new DateTimeFormatterBuilder()
@@ -111,7 +114,8 @@ final class TimestampParser {
 
   private static boolean namesUtc(String literal) {
     return UTC_LITERAL.matcher(literal.replace("'", "").toUpperCase(Locale.ROOT)).matches()
-        || QUOTED_UTC_NAME.matcher(literal).find();
+        || QUOTED_UTC_NAME.matcher(literal).find()
+        || TRAILING_UTC_OFFSET.matcher(literal).find();
   }
 
   /** Returns whether the pattern gives an ISO 8601 text another meaning. */
