@@ -13,3 +13,6 @@ A shutdown hook would not cover SIGKILL.
 
 **A regression.** An independent tester of the fix found that it scanned all processes once for each dead node: `cluster status` took 42 s instead of 3 s for 605 stopped nodes.
 `start`, `stop` and `status` now scan once.
+
+The tester of that change found that `cluster restart` no longer scanned, and refused with "is not running" for a node that `status` showed as running.
+It scans too (`NodeProcessesTest.refusesARollingRestartOnlyForTheDeadNodeIfAProcessIdWasNotStored`).

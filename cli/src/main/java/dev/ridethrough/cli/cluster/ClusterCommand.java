@@ -91,7 +91,7 @@ public final class ClusterCommand {
     directory.requireOldReleaseStopped();
     ClusterDescriptor cluster = directory.readDescriptor();
     cluster.settings().checkKafkaFiles(cluster);
-    for (NodeEntry node : cluster.nodes()) {
+    for (NodeEntry node : NodeProcesses.resolveProcessIds(cluster.nodes())) {
       if (NodeProcesses.findProcess(node).map(NodeProcesses::isPaused).orElse(true)) {
         throw new ConfigurationException(
             "%s is not running; start it before a rolling restart".formatted(node.id()));

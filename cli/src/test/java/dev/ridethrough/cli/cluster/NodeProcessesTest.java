@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** The node is a shell that has a node's arguments and output file, and waits for its input. */
 @EnabledOnOs(OS.LINUX)
@@ -100,6 +101,20 @@ class NodeProcessesTest {
         .map(NodeEntry::id)
         .containsExactly("broker-0", "gateway-0", "worker-0");
     assertThat(file).content().contains("\"format_version\" : 3");
+  }
+
+  @Test
+  void refusesARollingRestartOnlyForTheDeadNodeIfAProcessIdWasNotStored() throws IOException {
+    Files.writeString(
+        original.resolve("cluster.json"),
+        Files.readString(Path.of("src/test/resources/stored-formats/v3/cluster.json")));
+    ClusterDirectory.openDirectory(original)
+        .updateDescriptor(
+            stored -> stored.orElseThrow().withNodes(stored.orElseThrow().nodes().reversed()));
+    var option = CommandLine.populateCommand(new DirectoryOption(), "--data-dir=" + original);
+
+    assertThatThrownBy(() -> new ClusterCommand().restartNodes(option))
+        .hasMessageContaining("gateway-0 is not running");
   }
 
   private Optional<ProcessHandle> findProcess(Path directory) {
