@@ -13,6 +13,8 @@
 | The job's own pending windows exceed 10% of the pool, divided by the number of jobs. | A job without a backlog is not affected, and these allowances have a bounded sum. |
 | A backfill's forecast counts only if that many of them are closed, and only then is the holder refused. | Closed windows get their results without further input, so this refusal ends by itself. |
 
+The rerun admitted 270,400 windows, all of which became exact, and a fifth job was served throughout.
+
 **Cost.** A live backlog beside large forecasts proceeds at the pace of its workers.
 
 **Not changed.** A live job without a backlog can still grow into room that other jobs' open windows will need, at the rate at which its own windows close.

@@ -23,3 +23,6 @@ An attempt gave an added query the windows in up to eight gaps without rows befo
 Its tests did not finish, so it is unverified and was not merged. It also made added columns start at the first gap in every job with such gaps, and a second update still started after the far record.
 
 A smaller change was considered and not built: starting early only a query that has an existing query's window and aggregation. It would pass the test, which renames a query, but not help a query that computes anything new.
+
+A further attempt left panes out of the boundary if they follow a gap of the longest window plus 1 minute. It passed that test, and was reverted because it gave wrong exact results.
+With a record of 2 before the update and one of 10 after it, the far window of an added `SUM(id)` was 10 instead of 12: the worker had aggregated the first block under the old plan. `SUM(id * 2)` was 20 instead of 24.

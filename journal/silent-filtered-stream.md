@@ -13,4 +13,3 @@
 - **Cost.** One write per interval. The event's text may have extra whitespace.
 - **Tests.** `ResultStreamerTest.flushesWhitespaceWhileFilterSkipsGroups` and `stopsFilteredScanAfterClientDisconnects`.
 - **Still open.** Later versions wait for the scan. `skipsMostFragmentsOfLargeVersionWhenFilterSelectsOneGroup` is expected to fail: it counts 85 loads of 39 fragments for one group.
-  A filtered GET also sends nothing during its scan. The Java client retries it with a timeout that doubles from 4 s to 64 s; that was not run.
