@@ -91,6 +91,11 @@ final class KafkaDirectory {
     }
   }
 
+  /** Returns whether release 0.1.0 had synced records here, also if their directories are lost. */
+  boolean hasSyncedRecords() {
+    return !parsePartitions(readSyncedRanges().keySet().stream()).isEmpty();
+  }
+
   private static List<LogPartition> parsePartitions(Stream<String> directoryNames) {
     return directoryNames
         .map(PARTITION_NAME::matcher)

@@ -77,7 +77,7 @@ public final class Migration implements SenderFilter {
     kafkaDirectory = new KafkaDirectory(dataDirectory);
     markerFile = dataDirectory.resolve(MARKER_NAME);
     peers = new PeerCalls(server.getTransport());
-    hadRaftFiles = !new FileDisk(dataDirectory.resolve("ordered")).listFiles().isEmpty();
+    hadRaftFiles = hasRaftFiles(dataDirectory);
   }
 
   /**
@@ -115,8 +115,14 @@ public final class Migration implements SenderFilter {
 
   /** Returns whether the broker of {@code dataDirectory} has to start or resume a migration. */
   public static boolean isRequired(Path dataDirectory) throws IOException {
+    KafkaDirectory log = new KafkaDirectory(dataDirectory);
     return isInProgress(dataDirectory)
-        || !new KafkaDirectory(dataDirectory).listPartitions().isEmpty();
+        || !log.listPartitions().isEmpty()
+        || (!log.isFenced() && log.hasSyncedRecords() && !hasRaftFiles(dataDirectory));
+  }
+
+  private static boolean hasRaftFiles(Path dataDirectory) throws IOException {
+    return !new FileDisk(dataDirectory.resolve("ordered")).listFiles().isEmpty();
   }
 
   /** Throws {@link ConfigurationException} if one of the servers still runs Kafka. */

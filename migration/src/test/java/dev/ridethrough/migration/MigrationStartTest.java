@@ -95,6 +95,35 @@ final class MigrationStartTest {
     assertThat(log.isFenced()).isTrue();
   }
 
+  /** The copy then refuses the log, and names the missing partition. */
+  @Test
+  void requiresAMigrationOfALogThatHasLostAllPartitions(@TempDir Path directory)
+      throws IOException {
+    createLogWithoutPartitions(directory);
+    assertThat(Migration.isRequired(directory)).isTrue();
+
+    Files.delete(directory.resolve("log").resolve(SyncedRange.FILE_NAME));
+    assertThat(Migration.isRequired(directory)).as("the loss is accepted").isFalse();
+  }
+
+  @Test
+  void requiresNoMigrationOfPartitionsThatAMigrationHasDeleted(@TempDir Path directory)
+      throws IOException {
+    createLogWithoutPartitions(directory).fenceOldRelease();
+    assertThat(Migration.isRequired(directory)).isFalse();
+  }
+
+  @Test
+  void requiresNoMigrationOfLostPartitionsBesideANewLog(@TempDir Path directory)
+      throws IOException {
+    createLogWithoutPartitions(directory);
+    Path raftDirectory = Files.createDirectory(directory.resolve("ordered"));
+    assertThat(Migration.isRequired(directory)).isTrue();
+
+    Files.createFile(raftDirectory.resolve("journal"));
+    assertThat(Migration.isRequired(directory)).isFalse();
+  }
+
   @Test
   void readsEachVersionOfTheMarker() {
     Path samples = Path.of("src/test/resources/stored-formats");
@@ -102,6 +131,14 @@ final class MigrationStartTest {
         .hasValue(new Migration.Marker(null));
     assertThat(Migration.readMarker(samples.resolve("v3/migrating.json")))
         .hasValue(new Migration.Marker(true));
+  }
+
+  private static KafkaDirectory createLogWithoutPartitions(Path directory) throws IOException {
+    KafkaDirectory log = createLog(directory, "");
+    Files.copy(
+        Path.of("src/test/resources/stored-formats/v1/synced-ranges"),
+        directory.resolve("log").resolve(SyncedRange.FILE_NAME));
+    return log;
   }
 
   private static KafkaDirectory createLog(Path directory, String metaContent) throws IOException {
