@@ -27,3 +27,7 @@ corrupt batch, the partition waits, and `source_error` says why.
 
 **Limit.** Kafka serves one segment in a response, and skips a first batch whose base offset is too low. Without a follower, the responses then equal those of a compacted partition. The same holds
 where two batches exceed a response.
+
+**Failed attempt for that limit.** The reader could ask the broker for other evidence: the offset for a timestamp, or the topic's `cleanup.policy`. On Kafka 4.4, one topic of four messages got a
+negative first base offset. Another lost its first message to compaction, and was then set to `delete`. Both gave the start 0, the end 4, offset 1 for timestamp 0, three messages and that policy.
+A pause by the policy would stall the intact topic, and needs the further right `DescribeConfigs`.

@@ -21,3 +21,7 @@ If it lacks the close, it repeats it, so that no row is acknowledged for a seale
 
 **Limit.** If the input loses the batch too, the whole log equals one that never received it, and nodes store nothing else. A gateway that keeps running without having read the lost entries does not
 audit. The audit gives up on a record that four reads skip.
+
+**A later review of that limit.** Take one run in which Kafka loses a batch from both topics and all gateways restart, and another in which that batch is never sent. The gateways read the same records in both,
+and the second must give an exact result. So only a record outside those topics can tell them apart. A third topic can be truncated with them. A gateway's disk may be empty after a restart, by the
+fault model. Neither was built.

@@ -14,5 +14,13 @@ Skipping or waiting by timestamp alone would lose or stall a recreated topic who
 
 **Cost.** A failover needs an operator. So did a rebuilt Kafka, until [a later fix](rebuilt-kafka-stalls-source.md). Closing the windows makes their unread messages late. A commit grows by about 29 bytes.
 
-**Limits.** A mirror with the same cluster ID cannot be told from a recreated topic, so `SourceWatermarkTest.countsEachMessageOnceAfterAFailoverToAMirror` is still expected to fail.
+**Limits.** A mirror with the same cluster ID cannot be told from a recreated topic, so `KafkaMirrorIT.countsEachMessageOnceFromAMirrorWithTheSameClusterId` is still expected to fail.
 An upgraded job knows its cluster only from its first commit in this release.
+
+**A later review of the open cases.** Their test used a model of the topic, so no fix of the reader could have made it pass. Both now run on real processes, in `KafkaMirrorIT`. These options were not built:
+
+| option | objection |
+| --- | --- |
+| Take a topic as recreated only if the reader saw it absent. | A recreation while the gateways are down would stall, and a mirror that is still being set up is absent too. |
+| Identify a Kafka by its brokers' addresses or its voters. | Those change in one cluster, and a failover may keep them. |
+| Store the hash of each partition's first and last message. | It changes the ledger's format, and a mirror that starts later and lags has neither. |

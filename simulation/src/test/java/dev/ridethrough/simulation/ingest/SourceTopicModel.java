@@ -45,7 +45,6 @@ final class SourceTopicModel {
   private long maxWatermarkMillis;
   private long closingMillis;
   private long lateCount;
-  private long readCount;
   private long reportClockMillis;
   private boolean sendsPeriodicReports = true;
   private boolean isLive = true;
@@ -160,7 +159,6 @@ final class SourceTopicModel {
     reader.addRead(
         index, RowBatch.fromRows(plan, rows), read, observations[index % readers.length]);
     sendReports(reader);
-    readCount += rows.size();
     lateCount += rows.stream().filter(row -> row.getLast() < maxWatermarkMillis).count();
     var checkpoint = new SourceCheckpoint(0, partition.nextOffset, null, reader.startCommit(index));
     state.applyAdvance(
@@ -245,10 +243,6 @@ final class SourceTopicModel {
   /** Returns the number of messages that a watermark had passed before they were stored. */
   long getLateCount() {
     return lateCount;
-  }
-
-  long getAcceptedCount() {
-    return readCount - lateCount;
   }
 
   @Nullable Hold findHold() {

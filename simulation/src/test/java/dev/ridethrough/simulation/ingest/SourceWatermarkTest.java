@@ -398,20 +398,6 @@ class SourceWatermarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a mirror with the same cluster ID looks like a recreated topic",
-      withExceptions = AssertionError.class)
-  void countsEachMessageOnceAfterAFailoverToAMirror() {
-    topic.startBackfill();
-    topic.writeMessages(0, HISTORY_MILLIS, HISTORY_MILLIS + 100, 1);
-    topic.runProducers(2_000);
-    topic.recreateTopic();
-    topic.writeMessages(0, HISTORY_MILLIS, HISTORY_MILLIS + 110, 1);
-    topic.runProducers(2_000);
-    assertThat(topic.getAcceptedCount()).isEqualTo(110);
-  }
-
-  @Test
   void stopsHoldingForAnOverdueMessageAtTheIdleTimeout() {
     topic.runProducers(60_000, 100, 10_000);
     topic.runProducers(601_000, 100);

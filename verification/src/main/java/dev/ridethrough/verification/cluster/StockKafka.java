@@ -36,7 +36,7 @@ public final class StockKafka implements AutoCloseable {
   private final int basePort;
   private final int brokerCount;
   private final Map<String, String> overrides;
-  private final String clusterId = Uuid.randomUuid().toString();
+  private final String clusterId;
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
 
   /**
@@ -46,6 +46,16 @@ public final class StockKafka implements AutoCloseable {
    * @param overrides replace the brokers' properties
    */
   public StockKafka(Path directory, int basePort, int brokerCount, Map<String, String> overrides) {
+    this(directory, basePort, brokerCount, overrides, Uuid.randomUuid().toString());
+  }
+
+  public StockKafka(
+      Path directory,
+      int basePort,
+      int brokerCount,
+      Map<String, String> overrides,
+      String clusterId) {
+    this.clusterId = clusterId;
     this.directory = directory;
     this.basePort = basePort;
     this.brokerCount = brokerCount;

@@ -17,14 +17,19 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A source whose address fails over to another Kafka cluster with a copy of its topic. */
 class KafkaMirrorIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final long SECOND_WINDOW_MILLIS = HISTORY_MILLIS + WINDOW_MILLIS;
+  private static final long LAST_MESSAGE_MILLIS = SECOND_WINDOW_MILLIS - 1;
+  private static final String CLUSTER_ID = Uuid.randomUuid().toString();
 
   @Test
   void readsAMirrorOnlyOnceItsCopiesAreLate(@TempDir Path directory) throws Exception {
@@ -75,6 +80,30 @@ class KafkaMirrorIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a mirror with the same cluster ID looks like a recreated topic",
+      withExceptions = AssertionFailedError.class)
+  void countsEachMessageOnceFromAMirrorWithTheSameClusterId(@TempDir Path directory)
+      throws Exception {
+    assertCountedOnceAfterFailover(
+        directory, CLUSTER_ID, HISTORY_MILLIS, LAST_MESSAGE_MILLIS, SECOND_WINDOW_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a mirror without old timestamps and old messages looks like a rebuilt Kafka",
+      withExceptions = AssertionFailedError.class)
+  void countsEachMessageOnceFromAMirrorThatStartsAfterTheWatermark(@TempDir Path directory)
+      throws Exception {
+    assertCountedOnceAfterFailover(
+        directory,
+        Uuid.randomUuid().toString(),
+        LAST_MESSAGE_MILLIS,
+        SECOND_WINDOW_MILLIS,
+        SECOND_WINDOW_MILLIS + 1);
+  }
+
+  @Test
   void readsNothingWhileTheBootstrapServersBelongToTwoClusters(@TempDir Path directory)
       throws Exception {
     try (PortRange ports = PortRange.reserveRange();
@@ -111,24 +140,55 @@ class KafkaMirrorIT {
     }
   }
 
+  /** The original has two messages, both in the first window. */
+  private static void assertCountedOnceAfterFailover(
+      Path directory, String mirrorClusterId, long... mirrorTimesMillis) throws Exception {
+    try (PortRange ports = PortRange.reserveRange();
+        var original =
+            new StockKafka(directory.resolve("a"), ports.getBasePort(), 1, Map.of(), CLUSTER_ID);
+        var mirror =
+            new StockKafka(
+                directory.resolve("b"), ports.getBasePort(), 1, Map.of(), mirrorClusterId);
+        LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
+      startKafka(original, HISTORY_MILLIS, LAST_MESSAGE_MILLIS);
+      CountingJob job = submitJobAndWaitForCommit(cluster, original, "input-0@2");
+
+      original.close();
+      startKafka(mirror, mirrorTimesMillis);
+      waitForMirror(job, "input-0@" + mirrorTimesMillis.length);
+      job.closeWindows(SECOND_WINDOW_MILLIS);
+
+      assertThat(job.waitForTotals(HISTORY_MILLIS).get("row_count").asLong()).isEqualTo(2);
+    }
+  }
+
   private static CountingJob submitJobAndWaitForCommit(LocalCluster cluster, StockKafka kafka) {
+    return submitJobAndWaitForCommit(cluster, kafka, "input-0@1");
+  }
+
+  private static CountingJob submitJobAndWaitForCommit(
+      LocalCluster cluster, StockKafka kafka, String markerOrigin) {
     CountingJob job =
         CountingJob.submitJob(
             cluster.getGateway(0),
             "mirrored",
             "kafka: {topic: input, bootstrap_servers: '%s'}"
                 .formatted(kafka.getBootstrapServers()));
-    Waits.waitUntil("the first commit", TIMEOUT, () -> hasRead(job, "input-0@1"));
+    Waits.waitUntil("the first commit", TIMEOUT, () -> hasRead(job, markerOrigin));
     return job;
   }
 
   private static void waitForMirror(CountingJob job) {
+    waitForMirror(job, "input-0@2");
+  }
+
+  private static void waitForMirror(CountingJob job, String markerOrigin) {
     Waits.waitUntil(
         "a source_error that names the mirror, or its commit",
         TIMEOUT,
         () ->
             job.getStatus().path("source_error").toString().contains("may be a mirror")
-                || hasRead(job, "input-0@2"));
+                || hasRead(job, markerOrigin));
   }
 
   private static boolean hasRead(CountingJob job, String markerOrigin) {
