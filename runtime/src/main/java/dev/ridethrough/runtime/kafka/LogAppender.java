@@ -13,7 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ExistingTopicsProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -156,7 +156,7 @@ final class LogAppender implements AutoCloseable {
       KafkaClientSettings settings, AppendMode mode) {
     boolean batched = mode == AppendMode.BATCHED;
     long heapBytes = Runtime.getRuntime().maxMemory();
-    return new KafkaProducer<>(
+    return new ExistingTopicsProducer(
         settings.createProducerProperties(
             Map.of(
                 "max.block.ms",

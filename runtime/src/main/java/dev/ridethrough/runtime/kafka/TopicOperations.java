@@ -33,9 +33,12 @@ import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Blocking, repeatable operations on whole topics. */
 final class TopicOperations {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopicOperations.class);
 
   /** A name that is only ever validated, to learn the brokers' default replication factor. */
   private static final String PROBE_TOPIC = "ridethrough.probe";
@@ -84,6 +87,13 @@ final class TopicOperations {
         topics.stream().filter(topic -> !existingNames.contains(topic.name())).toList();
 
     if (!missingTopics.isEmpty()) {
+      if (!existingNames.contains(Topics.CONTROL.topic())
+          && existingNames.stream().anyMatch(name -> Topics.findJobId(name).isPresent())) {
+        LOGGER.error(
+            "Kafka has the topics of jobs, but not topic={}, so those jobs are lost; submit them"
+                + " again",
+            Topics.CONTROL.topic());
+      }
       int replicationFactor = chooseReplicationFactor(existingNames);
       List<NewTopic> newTopics =
           missingTopics.stream()
