@@ -67,16 +67,32 @@ public final class ClusterDirectory {
       UnaryOperator<ClusterDescriptor> resumer, Supplier<ClusterDescriptor> creator) {
     return updateDescriptor(
         stored ->
-            stored
-                .filter(ClusterDescriptor::hasEverStarted)
-                .map(cluster -> requireEmptyNewBrokers(cluster, resumer.apply(cluster)))
-                // `remove-node` has deleted the last entry, but not its directory.
-                .or(
-                    () ->
-                        stored
-                            .filter(cluster -> cluster.nodes().isEmpty())
-                            .map(cluster -> requireEmptyNewBrokers(cluster, creator.get())))
-                .orElseGet(creator));
+            checkNewJavaOptions(
+                stored,
+                stored
+                    .filter(ClusterDescriptor::hasEverStarted)
+                    .map(cluster -> requireEmptyNewBrokers(cluster, resumer.apply(cluster)))
+                    // `remove-node` has deleted the last entry, but not its directory.
+                    .or(
+                        () ->
+                            stored
+                                .filter(cluster -> cluster.nodes().isEmpty())
+                                .map(cluster -> requireEmptyNewBrokers(cluster, creator.get())))
+                    .orElseGet(creator)));
+  }
+
+  /** Returns {@code updated}. A running node would read a wrong option only at its next start. */
+  private static ClusterDescriptor checkNewJavaOptions(
+      Optional<ClusterDescriptor> stored, ClusterDescriptor updated) {
+    for (NodeRole role : NodeRole.values()) {
+      String storedOptions =
+          stored.map(cluster -> cluster.settings().getJavaOptions(role)).orElse("");
+      if (!updated.listNodes(role).isEmpty()
+          && !updated.settings().getJavaOptions(role).equals(storedOptions)) {
+        NodeProcesses.checkJavaOptions(updated, role);
+      }
+    }
+    return updated;
   }
 
   /**

@@ -103,9 +103,9 @@ final class LaunchOptions {
             stored.listenHost(),
             given.credentialsDir() == null ? stored.credentialsDir() : given.credentialsDir(),
             given.kafkaConfigFile() == null ? storedKafkaFile : given.kafkaConfigFile(),
-            given.externalKafkaConfigFiles() == null
-                ? stored.externalKafkaConfigFiles()
-                : given.externalKafkaConfigFiles(),
+            externalKafka.isGiven()
+                ? given.externalKafkaConfigFiles()
+                : stored.externalKafkaConfigFiles(),
             mergeJavaOptions(stored.javaOptions())));
   }
 

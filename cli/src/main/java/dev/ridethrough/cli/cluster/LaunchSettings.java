@@ -32,6 +32,10 @@ public record LaunchSettings(
     return new LaunchSettings(LOOPBACK_HOST, LOOPBACK_HOST, null, null, null, javaOptions);
   }
 
+  String getJavaOptions(NodeRole role) {
+    return javaOptions.getOrDefault(role.getCommandName(), "");
+  }
+
   String formatUrl(int port) {
     return (credentialsDir == null ? "http://" : "https://") + new Endpoint(host, port);
   }

@@ -1,5 +1,7 @@
 package dev.ridethrough.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ridethrough.broker.disk.PrivateDirectories;
 import dev.ridethrough.cli.cluster.ClusterLauncher.Lifetime;
 import dev.ridethrough.cli.config.LoggingConfigurator;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,11 @@ final class NodeProcesses {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private static final String DATA_OPTION = "--data-dir=";
+
+  /** With these options, a second JVM would use a running node's ports, files or memory. */
+  private static final Pattern UNCHECKED_JAVA_OPTION =
+      Pattern.compile(
+          "(?<!\\S)-(D|agent|javaagent|Xrun|Xlog|XX:StartFlightRecording|XX:\\+AlwaysPreTouch)\\S*");
 
   private NodeProcesses() {}
 
@@ -43,9 +51,47 @@ final class NodeProcesses {
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(directory.getOutputFile(node).toFile()))
             .redirectErrorStream(true);
-    List<String> sizeOptions = MachineSize.measureMachine().chooseJavaOptions(node.role(), cluster);
-    String roleName = node.role().getCommandName();
     Map<String, String> environment = builder.environment();
+    configureEnvironment(environment, cluster, node.role());
+    environment.put(LoggingConfigurator.LOG_FILE_VARIABLE, directory.getLogFile(node).toString());
+    try {
+      PrivateDirectories.createDirectory(Path.of(node.dataDir()));
+      return builder.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start " + node.id(), e);
+    }
+  }
+
+  /** Throws {@link ConfigurationException} if the JVM does not start with the role's options. */
+  static void checkJavaOptions(ClusterDescriptor cluster, NodeRole role) {
+    String options = cluster.settings().getJavaOptions(role);
+    String checkedOptions = UNCHECKED_JAVA_OPTION.matcher(options).replaceAll("");
+    if (checkedOptions.isBlank()) {
+      return;
+    }
+    ProcessBuilder builder =
+        new ProcessBuilder(getLauncherPath(), role.getCommandName(), "--help")
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true);
+    configureEnvironment(builder.environment(), cluster, role);
+    // With --dry-run, the JVM starts, but does not call the main method.
+    builder.environment().put(formatJavaOptionsVariable(role), "--dry-run " + checkedOptions);
+    try {
+      Process process = builder.start();
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      if (process.onExit().join().exitValue() != 0) {
+        throw new ConfigurationException(
+            "the JVM does not start with %s-java-options=%s:%n%s"
+                .formatted(role.getCommandName(), options, output.strip()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start " + getLauncherPath(), e);
+    }
+  }
+
+  private static void configureEnvironment(
+      Map<String, String> environment, ClusterDescriptor cluster, NodeRole role) {
+    List<String> sizeOptions = MachineSize.measureMachine().chooseJavaOptions(role, cluster);
     // Only cluster.json configures the node, whichever shell starts it again.
     environment
         .keySet()
@@ -55,16 +101,16 @@ final class NodeProcesses {
         String.join(" ", sizeOptions),
         (userOptions, defaultOptions) -> defaultOptions + " " + userOptions);
     environment.putIfAbsent(
-        "RIDETHROUGH_" + roleName.toUpperCase(Locale.ROOT) + "_JAVA_OPTIONS",
-        cluster.settings().javaOptions().getOrDefault(roleName, ""));
+        formatJavaOptionsVariable(role), cluster.settings().getJavaOptions(role));
     environment.put("JAVA_HOME", System.getProperty("java.home"));
-    environment.put(LoggingConfigurator.LOG_FILE_VARIABLE, directory.getLogFile(node).toString());
-    try {
-      PrivateDirectories.createDirectory(Path.of(node.dataDir()));
-      return builder.start();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot start " + node.id(), e);
-    }
+  }
+
+  private static String formatJavaOptionsVariable(NodeRole role) {
+    return "RIDETHROUGH_" + role.getCommandName().toUpperCase(Locale.ROOT) + "_JAVA_OPTIONS";
+  }
+
+  private static String getLauncherPath() {
+    return Installation.getHome().resolve("bin", "ridethrough").toString();
   }
 
   /**
@@ -173,7 +219,7 @@ final class NodeProcesses {
       ClusterDirectory directory, ClusterDescriptor cluster, NodeEntry node) {
     LaunchSettings settings = cluster.settings();
     List<String> command = new ArrayList<>();
-    command.add(Installation.getHome().resolve("bin", "ridethrough").toString());
+    command.add(getLauncherPath());
     command.add(node.role().getCommandName());
     command.add(formatDataOption(node));
     addOption(command, "--id", node.id());

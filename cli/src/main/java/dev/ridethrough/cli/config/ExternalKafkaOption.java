@@ -14,16 +14,25 @@ public final class ExternalKafkaOption {
       paramLabel = "FILE",
       split = ",",
       description =
-          "Client properties, with bootstrap.servers, of a cluster that jobs read or write.")
+          "Client properties, with bootstrap.servers, of a cluster that jobs read or write."
+              + " An empty value names none.")
   private List<Path> files = new ArrayList<>();
 
   public List<Path> listFiles() {
-    return files.stream().map(Path::toAbsolutePath).toList();
+    return files.stream()
+        .filter(file -> !file.toString().isEmpty())
+        .map(Path::toAbsolutePath)
+        .toList();
   }
 
-  /** Returns the option's value with absolute paths, or null if it was not given. */
+  /** Returns whether the option was given, also with an empty value. */
+  public boolean isGiven() {
+    return !files.isEmpty();
+  }
+
+  /** Returns the option's value with absolute paths, or null if it names no file. */
   public @Nullable String formatFiles() {
-    return files.isEmpty()
+    return listFiles().isEmpty()
         ? null
         : listFiles().stream().map(Path::toString).collect(Collectors.joining(","));
   }

@@ -70,6 +70,26 @@ class ClusterGuardsTest {
   }
 
   @Test
+  void clearsTheExternalKafkaFilesOnlyWithAnEmptyValue() throws IOException {
+    Path file = Files.writeString(directory.resolve("kafka.properties"), "bootstrap.servers=a:1");
+    prepareStart("--external-kafka-config=" + file);
+    assertThat(prepareStart().settings().externalKafkaConfigFiles()).isEqualTo(file.toString());
+    Files.delete(file);
+
+    assertThat(prepareStart("--external-kafka-config=").settings().externalKafkaConfigFiles())
+        .isNull();
+  }
+
+  @Test
+  void namesTheOptionOfAnInvalidExternalKafkaFile() throws IOException {
+    Path invalidFile = Files.writeString(directory.resolve("invalid"), "transactional.id=a");
+    for (Path file : List.of(invalidFile, directory.resolve("missing"))) {
+      assertThatThrownBy(() -> prepareStart("--external-kafka-config=" + file))
+          .hasMessageStartingWith("external-kafka-config=" + file);
+    }
+  }
+
+  @Test
   void refusesBootstrapServersForANewClusterWithBrokers() {
     assertThatThrownBy(() -> prepareStart(KAFKA_SERVERS_OPTION))
         .hasMessageContaining("--brokers 0");

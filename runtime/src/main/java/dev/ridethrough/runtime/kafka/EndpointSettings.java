@@ -120,7 +120,8 @@ public final class EndpointSettings {
   }
 
   private static ExternalCluster readCluster(Path file) {
-    Map<String, Object> properties = KafkaClientSettings.readProperties(file);
+    Map<String, Object> properties =
+        KafkaClientSettings.readProperties("external-kafka-config", file);
     if (!(properties.get(SERVERS_KEY) instanceof String servers)) {
       throw new ConfigurationException(
           "external-kafka-config=%s has no %s; list the servers that may receive its credentials"

@@ -227,6 +227,10 @@ public final class KafkaClientSettings {
   }
 
   static Map<String, Object> readProperties(Path file) {
+    return readProperties("kafka-config", file);
+  }
+
+  static Map<String, Object> readProperties(String optionName, Path file) {
     try {
       Properties parsed = new Properties();
       String text = Files.readString(file, StandardCharsets.ISO_8859_1);
@@ -235,9 +239,10 @@ public final class KafkaClientSettings {
       checkProperties(properties);
       return properties;
     } catch (IOException e) {
-      throw new ConfigurationException("kafka-config=%s cannot be read: %s".formatted(file, e), e);
+      throw new ConfigurationException(
+          "%s=%s cannot be read: %s".formatted(optionName, file, e), e);
     } catch (ConfigException e) {
-      throw new ConfigurationException("kafka-config=%s: %s".formatted(file, e.getMessage()), e);
+      throw new ConfigurationException("%s=%s: %s".formatted(optionName, file, e.getMessage()), e);
     }
   }
 

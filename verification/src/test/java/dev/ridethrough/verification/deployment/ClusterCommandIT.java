@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,60 @@ class ClusterCommandIT {
         job.closeWindow(gateway);
         job.assertCountedOnce(gateway);
       }
+    }
+  }
+
+  @Test
+  void reportsADeletedControlTopic(@TempDir Path directory) throws Exception {
+    try (PortRange ports = PortRange.reserveRange();
+        StockKafka kafka = new StockKafka(directory, ports.getBasePort() + 100, 1, Map.of());
+        Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers()))) {
+      kafka.startAllBrokers();
+      String ledgerTopic = "ridethrough.%s.ledger".formatted(new UUID(0, 1));
+      admin.createTopics(List.of(new NewTopic(ledgerTopic, 1, (short) 1))).all().get();
+      List<String> joinArguments =
+          List.of(
+              "--host=127.0.0.1",
+              "--rack=rack-0",
+              "--base-port=" + ports.getBasePort(),
+              "--bootstrap-servers=" + kafka.getBootstrapServers());
+      try (Machine machine = new Machine(directory.resolve("machine"), joinArguments)) {
+        machine.joinCluster();
+        Waits.waitUntil("the worker", Duration.ofMinutes(1), machine::isReady);
+
+        assertThat(
+                directory.resolve(
+                    "machine/logs/127.0.0.1-%d-worker-0.log".formatted(ports.getBasePort())))
+            .content()
+            .contains("but not topic=ridethrough.control");
+      }
+    }
+  }
+
+  @Test
+  void storesOnlyJavaOptionsWithWhichTheJvmStarts() throws Exception {
+    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1));
+        ServerSocket debugPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Path descriptorFile = cluster.getDataDirectory().resolve("cluster.json");
+      // The second is valid alone, but is below the initial heap that the launcher sets.
+      for (String options : List.of("-Xmx2gb", "-Xmx33m")) {
+        Commands.Result result =
+            cluster.runClusterCommand(
+                "start", List.of("--gateway-java-options=" + options), Map.of());
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("gateway-java-options=" + options, "heap size");
+        assertThat(descriptorFile).content().doesNotContain(options);
+      }
+
+      // A running node holds its agent's port.
+      String options =
+          "-Xmx513m -agentlib:jdwp=transport=dt_socket,server=y,address=127.0.0.1:"
+              + debugPort.getLocalPort();
+      cluster
+          .runClusterCommand("start", List.of("--gateway-java-options=" + options), Map.of())
+          .requireSuccess();
+      assertThat(descriptorFile).content().contains(options);
     }
   }
 
