@@ -17,7 +17,8 @@ Skipping or waiting by timestamp alone would lose or stall a recreated topic who
 **Limits.** A mirror with the same cluster ID cannot be told from a recreated topic, so `KafkaMirrorIT.countsEachMessageOnceFromAMirrorWithTheSameClusterId` is still expected to fail.
 An upgraded job knows its cluster only from its first commit in this release.
 
-**A later review of the open cases.** Their test used a model of the topic, so no fix of the reader could have made it pass. Both now run on real processes, in `KafkaMirrorIT`. These options were not built:
+**A later review of the open cases.** Their test used a model of the topic, so no fix of the reader could have made it pass. The same cluster ID now runs on real processes, in `KafkaMirrorIT`,
+and the mirror that starts after the watermark is in `SourceCopyCheckTest`. These options were not built:
 
 | option | objection |
 | --- | --- |

@@ -138,6 +138,14 @@ class SourceCopyCheckTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a mirror without old timestamps and old messages looks like a rebuilt Kafka",
+      withExceptions = AssertionError.class)
+  void findsAFirstCopyWithANewTimestampAfterTheWatermark() {
+    assertThat(countReadableRows(createMessage(150, 600))).isZero();
+  }
+
+  @Test
   void usesTheLogAppendTime() {
     MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, createMessage(100, 0));
     records

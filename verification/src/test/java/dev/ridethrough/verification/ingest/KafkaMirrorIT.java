@@ -28,8 +28,6 @@ import org.opentest4j.AssertionFailedError;
 class KafkaMirrorIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final long SECOND_WINDOW_MILLIS = HISTORY_MILLIS + WINDOW_MILLIS;
-  private static final long LAST_MESSAGE_MILLIS = SECOND_WINDOW_MILLIS - 1;
-  private static final String CLUSTER_ID = Uuid.randomUuid().toString();
 
   @Test
   void readsAMirrorOnlyOnceItsCopiesAreLate(@TempDir Path directory) throws Exception {
@@ -85,22 +83,23 @@ class KafkaMirrorIT {
       withExceptions = AssertionFailedError.class)
   void countsEachMessageOnceFromAMirrorWithTheSameClusterId(@TempDir Path directory)
       throws Exception {
-    assertCountedOnceAfterFailover(
-        directory, CLUSTER_ID, HISTORY_MILLIS, LAST_MESSAGE_MILLIS, SECOND_WINDOW_MILLIS);
-  }
+    String clusterId = Uuid.randomUuid().toString();
+    try (PortRange ports = PortRange.reserveRange();
+        var original =
+            new StockKafka(directory.resolve("a"), ports.getBasePort(), 1, Map.of(), clusterId);
+        var mirror =
+            new StockKafka(directory.resolve("b"), ports.getBasePort(), 1, Map.of(), clusterId);
+        LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
+      startKafka(original, HISTORY_MILLIS);
+      CountingJob job = submitJobAndWaitForCommit(cluster, original);
 
-  @Test
-  @ExpectedToFail(
-      value = "a mirror without old timestamps and old messages looks like a rebuilt Kafka",
-      withExceptions = AssertionFailedError.class)
-  void countsEachMessageOnceFromAMirrorThatStartsAfterTheWatermark(@TempDir Path directory)
-      throws Exception {
-    assertCountedOnceAfterFailover(
-        directory,
-        Uuid.randomUuid().toString(),
-        LAST_MESSAGE_MILLIS,
-        SECOND_WINDOW_MILLIS,
-        SECOND_WINDOW_MILLIS + 1);
+      original.close();
+      startKafka(mirror, HISTORY_MILLIS, SECOND_WINDOW_MILLIS);
+      waitForMirror(job);
+      job.closeWindows(SECOND_WINDOW_MILLIS);
+
+      assertThat(job.waitForTotals(HISTORY_MILLIS).get("row_count").asLong()).isEqualTo(1);
+    }
   }
 
   @Test
@@ -140,55 +139,24 @@ class KafkaMirrorIT {
     }
   }
 
-  /** The original has two messages, both in the first window. */
-  private static void assertCountedOnceAfterFailover(
-      Path directory, String mirrorClusterId, long... mirrorTimesMillis) throws Exception {
-    try (PortRange ports = PortRange.reserveRange();
-        var original =
-            new StockKafka(directory.resolve("a"), ports.getBasePort(), 1, Map.of(), CLUSTER_ID);
-        var mirror =
-            new StockKafka(
-                directory.resolve("b"), ports.getBasePort(), 1, Map.of(), mirrorClusterId);
-        LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
-      startKafka(original, HISTORY_MILLIS, LAST_MESSAGE_MILLIS);
-      CountingJob job = submitJobAndWaitForCommit(cluster, original, "input-0@2");
-
-      original.close();
-      startKafka(mirror, mirrorTimesMillis);
-      waitForMirror(job, "input-0@" + mirrorTimesMillis.length);
-      job.closeWindows(SECOND_WINDOW_MILLIS);
-
-      assertThat(job.waitForTotals(HISTORY_MILLIS).get("row_count").asLong()).isEqualTo(2);
-    }
-  }
-
   private static CountingJob submitJobAndWaitForCommit(LocalCluster cluster, StockKafka kafka) {
-    return submitJobAndWaitForCommit(cluster, kafka, "input-0@1");
-  }
-
-  private static CountingJob submitJobAndWaitForCommit(
-      LocalCluster cluster, StockKafka kafka, String markerOrigin) {
     CountingJob job =
         CountingJob.submitJob(
             cluster.getGateway(0),
             "mirrored",
             "kafka: {topic: input, bootstrap_servers: '%s'}"
                 .formatted(kafka.getBootstrapServers()));
-    Waits.waitUntil("the first commit", TIMEOUT, () -> hasRead(job, markerOrigin));
+    Waits.waitUntil("the first commit", TIMEOUT, () -> hasRead(job, "input-0@1"));
     return job;
   }
 
   private static void waitForMirror(CountingJob job) {
-    waitForMirror(job, "input-0@2");
-  }
-
-  private static void waitForMirror(CountingJob job, String markerOrigin) {
     Waits.waitUntil(
         "a source_error that names the mirror, or its commit",
         TIMEOUT,
         () ->
             job.getStatus().path("source_error").toString().contains("may be a mirror")
-                || hasRead(job, markerOrigin));
+                || hasRead(job, "input-0@2"));
   }
 
   private static boolean hasRead(CountingJob job, String markerOrigin) {
