@@ -16,3 +16,5 @@ A shutdown hook would not cover SIGKILL.
 
 The tester of that change found that `cluster restart` no longer scanned, and refused with "is not running" for a node that `status` showed as running.
 It scans too (`NodeProcessesTest.refusesARollingRestartOnlyForTheDeadNodeIfAProcessIdWasNotStored`).
+So does the upgrade's check for nodes of an earlier release. It had missed a broker of 37541fa, which `cluster start` then adopted, and the start timed out
+(`refusesTheUpgradeBesideAnEarlierNodeWhoseProcessIdWasNotStored`).

@@ -125,7 +125,7 @@ public final class ClusterDirectory {
       return;
     }
     ClusterDescriptor cluster = readDescriptor();
-    for (NodeEntry node : cluster.nodes()) {
+    for (NodeEntry node : NodeProcesses.resolveProcessIds(cluster.nodes())) {
       if (NodeProcesses.findProcess(node).isPresent()) {
         throw new ConfigurationException(
             "%s still runs %s; run `cluster stop` on all machines before you start this release"

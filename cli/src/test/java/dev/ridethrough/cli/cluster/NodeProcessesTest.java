@@ -104,6 +104,15 @@ class NodeProcessesTest {
   }
 
   @Test
+  void refusesTheUpgradeBesideAnEarlierNodeWhoseProcessIdWasNotStored() throws IOException {
+    String sample = Files.readString(Path.of("src/test/resources/stored-formats/v2/cluster.json"));
+    Files.writeString(original.resolve("cluster.json"), sample.replace("12903", "null"));
+
+    assertThatThrownBy(ClusterDirectory.openDirectory(original)::requireOldReleaseStopped)
+        .hasMessageContaining("worker-0 still runs an earlier release");
+  }
+
+  @Test
   void refusesARollingRestartOnlyForTheDeadNodeIfAProcessIdWasNotStored() throws IOException {
     Files.writeString(
         original.resolve("cluster.json"),
