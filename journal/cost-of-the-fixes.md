@@ -51,3 +51,21 @@ The commits ran in turn, with the commands of [the results page](../docs/results
 Each median is inside the range of 37541fa, except the time on backups between faults. In the run with 1.02M, the VM's CPUs waited 132 s for the host, against 6 to 84 s in the others.
 
 **The cap in a surge has a cost.** At 175e897, where keys bypassed it, `surge` [took under 1 s](recovery-stalls.md#the-surge-against-commit-37541fa) with 35 to 41% of backup traffic. Both figures are back at those of 37541fa.
+
+## Other scenarios
+
+Three scenarios ran at a time, on 10 or 11 cores each, with `--warm-up 20s --data-dir /dev/shm` and the commits in turn. All but `job-update` had `--long-window 20s`. No completed run had a violation.
+`rack-loss --losses 6` ran beside them, and gave no report on either commit within the 230 s that it was allowed.
+
+| | 37541fa | 89a0f36 |
+| --- | --- | --- |
+| `stragglers --pauses 6`: worst delay, ms | 834, 733, 779 | 882, 868, 815 |
+| the same: time to exact, ms | 980, 945, 950 | 2189, 2048, 949 |
+| `second-rack --rate 4000000`: worst delay, ms | 1554, 1810, 1426 | 1894, 1442, 1480 |
+| the same: time to exact, ms | 2564, 2257, 2152 | 2955, 3113, 2456 |
+| `job-update`: worst delay during the updates, ms | 684, 636, 635 | 653, 682, 661 |
+| `rack-loss-all-roles --rate 2000000 --losses 4 --source kafka`: worst delay, ms | 1286, 1056, 1209 | 1174, 1170, 1056 |
+| `gridwell --gateways 3 --source kafka`: delay without a fault, p99, ms | 845, 840, 880 | 892, 873, 935 |
+| the same: gateway cores | 1.22, 1.18, 1.20 | 1.25, 1.26, 1.23 |
+
+With a paused worker or a Kafka source, the median delays rose by 50 to 90 ms. The exact results after a pause or a second loss came 0.7 to 1.1 s later. Neither was traced.
