@@ -7,6 +7,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.gateway.serving.ServedResult;
@@ -151,9 +152,48 @@ class HeldWindowTest {
     assertThat(findResult(30)).isPresent();
   }
 
-  /** The producer sends a current row each second, and stops after second 25. */
-  private void startJob(int watermarkDelaySeconds) {
+  /** No close follows the change to live mode, so the control topic does not have it. */
+  @Test
+  void publishesFirstWindowThatIsHeldAfterBackfill() {
     cluster.startProcess("worker", Role.WORKER, "rack-1", WorkerNode::new);
+    job =
+        CountingJob.submitJobFile(
+            scheduler, gateway.getAgent(), JOB_FILE.formatted(0).replace("'10'", "'100'"));
+    // The window is from second 10 to second 110.
+    runUntilSecond(90);
+    postRow(11);
+    postRow(12);
+    runUntilSecond(95);
+    postRow(94);
+    postRow(95);
+
+    runUntilSecond(110 + 15);
+
+    assertThat(gateway.getAgent().getIngestService().findStatus(job.getId()).orElseThrow().mode())
+        .isEqualTo(IngestStatus.Mode.LIVE);
+    assertThat(findResult(110)).isPresent();
+  }
+
+  @Test
+  void publishesClosedWindowByItsDeadlineIfClockOfLogIsAhead() {
+    SimulatedProcess<WorkerNode> worker = startJob(0);
+    worker.killProcess();
+    cluster.getBroker().getClock().setSkewMillis(40_000);
+    runUntilSecond(32);
+    postRow(31);
+    postRow(32);
+
+    runUntilSecond(30 + 12);
+    assertThat(findResult(30)).isEmpty();
+
+    runUntilSecond(30 + 15);
+    assertThat(findResult(30)).isPresent();
+  }
+
+  /** The producer sends a current row each second, and stops after second 25. */
+  private SimulatedProcess<WorkerNode> startJob(int watermarkDelaySeconds) {
+    SimulatedProcess<WorkerNode> worker =
+        cluster.startProcess("worker", Role.WORKER, "rack-1", WorkerNode::new);
     job =
         CountingJob.submitJobFile(
             scheduler, gateway.getAgent(), JOB_FILE.formatted(watermarkDelaySeconds));
@@ -162,6 +202,7 @@ class HeldWindowTest {
       postRow(second);
     }
     assertThat(job.isLive()).isTrue();
+    return worker;
   }
 
   private void runUntilSecond(long second) {

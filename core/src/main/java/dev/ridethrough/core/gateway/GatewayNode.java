@@ -6,6 +6,7 @@ import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.ingest.IngestService;
+import dev.ridethrough.core.gateway.ingest.OpenInput;
 import dev.ridethrough.core.gateway.serving.ClosedWindows;
 import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.gateway.serving.ResultService;
@@ -264,8 +265,11 @@ public final class GatewayNode implements Agent {
                 .toList());
       }
 
+      // The control topic has the live mode only from the next close on, which may be held.
+      OpenInput openInput = ingestService.observeOpenInput(job.getId());
+      boolean hasDeadlines = job.isLive() || !openInput.equals(OpenInput.NONE);
       // Under an old plan, the windows of a removed query would seem to be overdue.
-      if ((job.isLive() || job.findLostPanes().hasAny())
+      if ((hasDeadlines || job.findLostPanes().hasAny())
           && ingestService.isPlanCurrent(job.getId())) {
 
         ingestService
@@ -274,10 +278,10 @@ public final class GatewayNode implements Agent {
                 input ->
                     new ClosedWindows(
                         input.closedTimeMillis(),
-                        job.isLive() ? input.onTimePanes() : TimeRanges.EMPTY,
+                        hasDeadlines ? input.onTimePanes() : TimeRanges.EMPTY,
                         job.findLostPanes().intersectRanges(input.populatedTimes()),
                         input::getClosedAtMillis,
-                        ingestService.observeOpenInput(job.getId())))
+                        openInput))
             .ifPresent(windows -> resultService.publishOverdueWindows(job.getId(), windows));
       }
     }

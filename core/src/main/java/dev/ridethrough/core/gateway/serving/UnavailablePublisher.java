@@ -13,6 +13,10 @@ import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,9 @@ final class UnavailablePublisher {
   private final JobResults job;
   private final ResultRecordCodec codec;
 
+  /** The monotonic times at which this gateway first saw the recent closed times. */
+  private final NavigableMap<Long, Long> observedMillisByClosedTime = new TreeMap<>();
+
   /** Whether the barrier before a round of appends is outstanding. */
   private boolean publishing;
 
@@ -64,6 +71,7 @@ final class UnavailablePublisher {
 
   /** Looks again after a barrier, so that a gateway that is behind appends nothing needless. */
   void publishOverdueWindows(ClosedWindows closedWindows) {
+    recordClosedTime(closedWindows.closedTimeMillis());
     if (!publishing && !listOverdueWindows(closedWindows).isEmpty()) {
       publishing = true;
       job.getBarrier()
@@ -72,6 +80,25 @@ final class UnavailablePublisher {
                   _ -> appendCandidates(listOverdueWindows(closedWindows)),
                   _ -> publishing = false));
     }
+  }
+
+  /** Of the closes that are older than every deadline, it keeps only the latest. */
+  private void recordClosedTime(long closedTimeMillis) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    observedMillisByClosedTime.putIfAbsent(closedTimeMillis, nowMillis);
+    observedMillisByClosedTime.descendingMap().entrySet().stream()
+        .filter(entry -> nowMillis - entry.getValue() > LAST_DEADLINE_MILLIS)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .ifPresent(timeMillis -> observedMillisByClosedTime.headMap(timeMillis).clear());
+  }
+
+  /** Returns a time by this gateway's clock at which the window had already closed. */
+  private long findObservedCloseMillis(long endMillis) {
+    long observedMillis =
+        Objects.requireNonNull(observedMillisByClosedTime.ceilingEntry(endMillis)).getValue();
+    return environment.clock().getEpochMillis()
+        - (environment.clock().getMonotonicMillis() - observedMillis);
   }
 
   private void appendCandidates(List<WindowResult> results) {
@@ -160,9 +187,10 @@ final class UnavailablePublisher {
 
   private @Nullable WindowResult createClosedResultIfDue(
       int queryIndex, long endMillis, long closedAtMillis, boolean isLost) {
+    // On Kafka, closedAtMillis is by one broker's clock, which may be ahead.
+    long closeMillis = Math.min(closedAtMillis, findObservedCloseMillis(endMillis));
     return isLost
-            || environment.clock().getEpochMillis()
-                >= computeDeadlineMillis(endMillis, closedAtMillis)
+            || environment.clock().getEpochMillis() >= computeDeadlineMillis(endMillis, closeMillis)
         ? createResult(queryIndex, endMillis, closedAtMillis, isLost ? LOSS_REASON : REASON)
         : null;
   }
