@@ -25,4 +25,4 @@ Blocked rounds are still unlimited in number, and each step visits them. The ori
 **Test.** `RevisionBacklogTest.admitsNoFurtherRoundWhileEightAreSlow` saw 40 rounds instead of 8.
 `admitsRoundBehindRoundsWithLostInput` fails if no round ever times out.
 
-**Leads of a second reader, not reproduced.** A round that needs a lost range beyond those that `LossReporter` lists never times out. A lost pane that a round does not need lets it time out again.
+[A later fix](lost-input-blocks-revisions.md) removed the timeout, and limited the blocked rounds.

@@ -2,8 +2,12 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.worker.WorkerNode;
@@ -12,6 +16,8 @@ import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.simulation.fault.BrokerFleet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +93,35 @@ final class UnreachableStoreTest {
     reconnectWorker.run();
 
     assertThat(scheduler.runUntil(this::hasLostPane, 5_000)).as("missing input").isTrue();
+  }
+
+  /** The scan has read a quorum, but has dropped blocks that waited for their commit. */
+  @Test
+  void reportsNoMissingInputIfDroppedBlocksCannotBeReadAgain() {
+    worker.killProcess();
+    RowBatch rows =
+        RowBatch.fromRows(
+            job.getPlan(),
+            new Random(1).longs(400_000).mapToObj(item -> List.of(item, 0L)).toList());
+    CountingJob.<IngestReply>waitForResult(
+        scheduler,
+        callback ->
+            gateway
+                .getIngestService()
+                .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, callback));
+    closeWindow();
+    SimulatedProcess<WorkerNode> smallWorker = startWorker();
+    smallWorker.setHeapBytes(16 << 20);
+    assertThat(scheduler.runUntil(() -> smallWorker.getAgent().getMetrics().liveRows() > 0, 10_000))
+        .isTrue();
+    scheduler.runFor(10);
+
+    smallWorker.getLog().setBlockedReadPartitions(Set.of(Topics.getInput(job.getId(), 0)));
+    assertThat(scheduler.runUntil(this::hasLostPane, 20_000)).as("missing input").isFalse();
+    assertThat(isWindowFinished()).isFalse();
+
+    smallWorker.getLog().setBlockedReadPartitions(Set.of());
+    assertThat(scheduler.runUntil(this::isWindowFinished, 60_000)).isTrue();
   }
 
   private void postAndEraseBlock() {

@@ -16,6 +16,10 @@ public record RevisionRound(
     return pendingEnds.getOrDefault(queryIndex, TimeRanges.EMPTY);
   }
 
+  public boolean hasPendingWindow() {
+    return pendingEnds.values().stream().anyMatch(TimeRanges::hasAny);
+  }
+
   /** Returns the closed windows that need nothing more from this round. */
   public TimeRanges computeFinishedEnds(int queryIndex) {
     return TimeRanges.of(1, position.getEndMillis()).subtractRanges(getPendingEnds(queryIndex));

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -74,9 +75,29 @@ public final class RevisionState {
     return rounds.values();
   }
 
-  /** Returns the unfinished rounds with a higher number than {@code number}, oldest first. */
-  public Collection<RevisionRound> listRoundsAfter(long number) {
-    return rounds.tailMap(number, false).values();
+  /**
+   * Returns {@code round} without the windows that may have rows in {@code lostPanes}. A pane also
+   * holds the late rows that arrived while it was open.
+   */
+  public RevisionRound selectUnblockedWindows(RevisionRound round, TimeRanges lostPanes) {
+    if (!lostPanes.hasAny()) {
+      return round;
+    }
+    long latenessMillis = Objects.requireNonNull(job.getPlan().source().lateness()).allowedMillis();
+    TimeRanges earlierPanes =
+        lostPanes.intersectRanges(TimeRanges.of(0, round.position().getEndMillis()));
+    TimeRanges lostTimes =
+        TimeRanges.computeUnion(
+            earlierPanes.ranges().stream()
+                .map(
+                    range ->
+                        TimeRanges.of(
+                            Math.max(0, range.startMillis() - latenessMillis), range.endMillis())));
+    SortedMap<Integer, TimeRanges> unblockedEnds = new TreeMap<>(round.pendingEnds());
+    unblockedEnds.replaceAll(
+        (index, ends) ->
+            ends.subtractRanges(WindowEnds.findOverlappingEnds(getWindow(index), lostTimes)));
+    return new RevisionRound(round.number(), round.position(), unblockedEnds);
   }
 
   /** Returns null if the round has finished or has not started. */

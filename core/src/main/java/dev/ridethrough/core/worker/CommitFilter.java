@@ -67,6 +67,7 @@ final class CommitFilter {
   private final Predicate<Block> isNeeded;
   private final MemoryPool memory;
   private final BlockSet committed = new BlockSet();
+  private final BlockSet dropped = new BlockSet();
   private final FragmentAssembler fragments = new FragmentAssembler();
   private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
   private final Deque<PendingBlock> committedBlocks = new ArrayDeque<>();
@@ -153,6 +154,11 @@ final class CommitFilter {
     return true;
   }
 
+  /** Returns the blocks that it has read, and dropped for lack of memory. */
+  BlockSet getDroppedBlocks() {
+    return dropped;
+  }
+
   long getPendingBytes() {
     return pendingBytes + postponedBytes;
   }
@@ -217,6 +223,7 @@ final class CommitFilter {
   /** Forgets everything that concerns only panes before {@code timeMillis}. */
   void removeBefore(long timeMillis) {
     committed.removeSeriesBefore(timeMillis);
+    dropped.removeSeriesBefore(timeMillis);
     manifestsByEnd.headMap(timeMillis, true).clear();
     sortPendingBlocks();
   }
@@ -232,7 +239,7 @@ final class CommitFilter {
     pendingBlocks.addLast(pending);
     pendingBytes += pending.estimateHeapBytes();
     while (pendingBytes > getMaxPendingBytes()) {
-      removeOldestBlock();
+      dropped.addBlock(removeOldestBlock().block);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.control.JobState;
@@ -311,10 +312,22 @@ final class LogScan {
 
   /** Returns whether a cursor that opened after the close of the panes has read a quorum. */
   private boolean hasReadQuorum(PaneAssembler assembler, Manifest manifest) {
-    return (cursor.hasReadQuorum() && manifest.getEndMillis() <= initialClosedMillis)
+    return (cursor.hasReadQuorum()
+            && manifest.getEndMillis() <= initialClosedMillis
+            && !lacksOnlyDroppedBlocks(assembler, manifest))
         || (repair != null
             && repair.hasReadQuorum()
             && repair.readsPanes(assembler.getNextPaneMillis(), manifest.getEndMillis()));
+  }
+
+  /** Returns whether any incomplete pane would be complete with the filter's dropped blocks. */
+  private boolean lacksOnlyDroppedBlocks(PaneAssembler assembler, Manifest manifest) {
+    BlockSet blocks = assembler.copyAppliedBlocks();
+    TimeRanges missingPanes = manifest.blocks().findPanesMissingFrom(blocks);
+    blocks.addAll(filter.getDroppedBlocks());
+    return missingPanes
+        .subtractRanges(manifest.blocks().findPanesMissingFrom(blocks))
+        .containsAny(assembler.findIncompletePanes(manifest));
   }
 
   /** Replay reads closed panes, whose own manifests list their late blocks. */

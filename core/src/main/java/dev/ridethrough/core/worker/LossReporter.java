@@ -23,8 +23,8 @@ final class LossReporter {
   private static final int MAX_RANGE_COUNT = WindowEnds.MAX_RANGES_PER_RECORD / 2;
 
   /**
-   * Gateways append a dropped manifest again without a report, and a worker reads it within this
-   * time.
+   * Gateways append a dropped manifest again within this time, without a report. Its pane is
+   * reported only if a later scan does not find it either.
    */
   private static final long MANIFEST_TIMEOUT_MILLIS = 30_000;
 
@@ -50,24 +50,24 @@ final class LossReporter {
     if (partitions.stream().noneMatch(state -> state.findPanesWithoutManifest().hasAny())) {
       manifestsCompleteMillis = nowMillis;
     }
-    boolean awaitsManifests = nowMillis - manifestsCompleteMillis < MANIFEST_TIMEOUT_MILLIS;
+    if (nowMillis - manifestsCompleteMillis >= MANIFEST_TIMEOUT_MILLIS) {
+      partitions.forEach(PartitionState::retryPanesWithoutManifest);
+    }
 
     Map<Integer, TimeRanges> changes = new TreeMap<>();
     int rangeCount = 0;
     Map<Integer, TimeRanges> lostByPartition = new TreeMap<>();
     for (PartitionState state : partitions) {
       TimeRanges reported = getReportedPanes(job, state.getPartition());
-      TimeRanges lost = state.findLostPanes();
-      if (awaitsManifests) {
-        lost = lost.subtractRanges(state.findPanesWithoutManifest());
-      }
+      TimeRanges lost = state.findLostPanes().subtractRanges(state.findPanesWithoutManifest());
       if (reported.hasAny()) {
         lost = reported.intersectRanges(state.findNeededPanes()).addRanges(lost);
       }
       lostByPartition.merge(state.getPartition(), lost, TimeRanges::addRanges);
     }
     for (Map.Entry<Integer, TimeRanges> entry : lostByPartition.entrySet()) {
-      TimeRanges lost = entry.getValue().selectFirstRanges(MAX_RANGE_COUNT);
+      // Flow control would wait for an omitted pane forever, so the report is a superset.
+      TimeRanges lost = entry.getValue().limitRangeCount(MAX_RANGE_COUNT);
       if (rangeCount <= MAX_RANGE_COUNT
           && !lost.equals(getReportedPanes(job, entry.getKey()))
           && identity.equals(job.getAssignment(entry.getKey()).primary())) {

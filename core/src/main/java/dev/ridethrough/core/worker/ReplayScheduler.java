@@ -90,6 +90,11 @@ final class ReplayScheduler {
   private final @Nullable TokenBucket rowLimit;
   private final ReadCounters counters = new ReadCounters();
   private final List<Run> runs = new ArrayList<>();
+
+  /** By log partition, the end of the lost panes that the current pass of retries has reached. */
+  private final Map<Integer, Long> retriedEndMillis = new TreeMap<>();
+
+  private long lostMillisAtRetry;
   private long limitedRowCount;
   private long lostPaneDelayMillis = MIN_LOST_PANE_DELAY_MILLIS;
   private long lastRunMillis;
@@ -196,11 +201,7 @@ final class ReplayScheduler {
       idleAtMillis = Math.min(idleAtMillis, nowMillis - computeRecoveryAgeMillis(revises));
     }
     if (tasks.isEmpty() && runs.isEmpty() && nowMillis - lastRunMillis >= lostPaneDelayMillis) {
-      tasks = listTasks(partitions.get(), PartitionState::findLostPanes, false);
-      lostPaneDelayMillis =
-          tasks.isEmpty()
-              ? MIN_LOST_PANE_DELAY_MILLIS
-              : Math.min(2 * lostPaneDelayMillis, MAX_LOST_PANE_DELAY_MILLIS);
+      tasks = takeRetryTasks(partitions.get());
       lastRunMillis = nowMillis;
     } else if (!runs.isEmpty()) {
       lastRunMillis = nowMillis;
@@ -217,6 +218,35 @@ final class ReplayScheduler {
     if ((tasks.isEmpty() || revises) && pauseTimeMillis == Long.MAX_VALUE) {
       startRebuilds(partitions.get());
     }
+  }
+
+  /**
+   * Selects the lost ranges in round-robin order, because some may never return. After one has
+   * returned, the next retry follows with the minimum delay.
+   */
+  private List<Task> takeRetryTasks(List<PartitionState> partitions) {
+    if (partitions.stream().noneMatch(state -> findUnretriedPanes(state).hasAny())) {
+      retriedEndMillis.clear();
+    }
+    List<Task> tasks =
+        listTasks(partitions, this::findUnretriedPanes, false).stream()
+            .limit(MAX_SCAN_COUNT)
+            .toList();
+    tasks.forEach(task -> retriedEndMillis.put(task.logPartition(), task.range().endMillis()));
+    long lostMillis =
+        partitions.stream().mapToLong(state -> state.findLostPanes().sumLengths()).sum();
+    lostPaneDelayMillis =
+        tasks.isEmpty() || lostMillis < lostMillisAtRetry
+            ? MIN_LOST_PANE_DELAY_MILLIS
+            : Math.min(2 * lostPaneDelayMillis, MAX_LOST_PANE_DELAY_MILLIS);
+    lostMillisAtRetry = lostMillis;
+    return tasks;
+  }
+
+  private TimeRanges findUnretriedPanes(PartitionState state) {
+    long endMillis =
+        retriedEndMillis.getOrDefault(layout.getLogPartition(state.getPartition()), 0L);
+    return state.findLostPanes().subtractRanges(TimeRanges.of(0, endMillis));
   }
 
   /** Returns the age of the recovery that caused the backlog, perhaps on another worker, or 0. */

@@ -1,9 +1,12 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.state.partition.PartitionState;
+import dev.ridethrough.core.state.partition.RevisionSelection;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.memory.BufferLimit;
 import dev.ridethrough.core.worker.memory.JobMemory;
 import dev.ridethrough.core.worker.merge.MergeService;
@@ -14,11 +17,6 @@ import java.util.OptionalLong;
 
 /** Runs one job's revisions on a worker, as part of its replay task, and bounds their memory. */
 final class RevisionScheduler {
-  /**
-   * Beyond this many bytes of unfinished revision partials, only the oldest windows are revised.
-   */
-  private static final long MAX_RETAINED_PARTIAL_BYTES = 32 << 20;
-
   private final PartitionHost host;
   private final MergeService mergeService;
   private final JobMemory memory;
@@ -42,11 +40,15 @@ final class RevisionScheduler {
       }
       oversizedRootEpoch = job.getOversizedWindows().findRootEpoch();
       admitRounds(job);
+      List<RevisionRound> rounds = admission.listAdmittedRounds(job);
+      TimeRanges lostPanes = job.findLostPanes();
+      List<RevisionRound> unblockedRounds =
+          rounds.stream()
+              .map(round -> job.getRevisions().selectUnblockedWindows(round, lostPanes))
+              .toList();
       List<OperatorRevisions> changedRevisions =
           operators.stream()
-              .map(
-                  operator ->
-                      OperatorRevisions.fromJob(job, operator, admission.getLastAdmittedRound()))
+              .map(operator -> OperatorRevisions.fromJob(job, operator, rounds, unblockedRounds))
               .toList();
       // Every step compares this list in each partition, which is fast only for the same object.
       revisions = changedRevisions.equals(revisions) ? revisions : changedRevisions;
@@ -55,8 +57,7 @@ final class RevisionScheduler {
 
   /** Returns whether it has admitted a round, which the next {@link #handleJobChange} starts. */
   boolean admitRounds(JobState job) {
-    return job.getPlan().source().allowsLateness()
-        && admission.admitRounds(job, clock.getMonotonicMillis());
+    return job.getPlan().source().allowsLateness() && admission.admitRounds(job);
   }
 
   /** Runs one short step, or returns false. Hedges and lost partitions cache, but emit nothing. */
@@ -69,12 +70,19 @@ final class RevisionScheduler {
 
   /** Selects the partitions in round-robin order, because a window needs all of them. */
   private boolean emitNextBatch() {
-    boolean selectsOldestOnly =
-        mergeService.getRevisionBytes()
-            > Math.min(
-                MAX_RETAINED_PARTIAL_BYTES, memory.getLimitBytes(BufferLimit.REVISION_PARTIALS));
+    long limitBytes = memory.getRevisionLimitBytes();
+    boolean exceedsLimit = mergeService.getRevisionBytes() > limitBytes;
+    // Only further partials can complete the retained ones, so the excess may be half the limit.
+    long maxExcessBytes = limitBytes / (2L * Math.max(1, host.listPartitions().size()));
     for (PartitionState state : host.listPartitions()) {
-      state.getRevisions().setRevisions(revisions, selectsOldestOnly);
+      RevisionSelection selection = RevisionSelection.ALL;
+      if (exceedsLimit) {
+        selection =
+            mergeService.getExcessRevisionBytes(state.getPartition()) < maxExcessBytes
+                ? RevisionSelection.IN_ORDER
+                : RevisionSelection.OLDEST;
+      }
+      state.getRevisions().setRevisions(revisions, selection);
     }
     List<PartitionState> partitions = host.listAssignedPartitions();
     for (int count = partitions.size(); count > 0; count--) {

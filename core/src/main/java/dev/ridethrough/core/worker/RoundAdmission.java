@@ -3,69 +3,60 @@ package dev.ridethrough.core.worker;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.control.RevisionState;
-import dev.ridethrough.core.plan.WindowEnds;
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * Limits the revision rounds of one job that a worker runs concurrently. A round needs every
- * partition, so all workers admit rounds in the same order, oldest first.
+ * partition, so all workers derive the rounds to admit from the control topic alone, oldest first.
  */
 final class RoundAdmission {
   private static final int MAX_CONCURRENT_ROUND_COUNT = 8;
 
   /**
-   * A blocked round no longer counts after this time, so that later ones run. A round that is only
-   * slow still counts, because further rounds would slow it down more.
+   * Limits the rounds in which every window needs a lost pane. They do not count as concurrent, so
+   * that later rounds run. Some must run, because workers retry only the lost panes that they need.
    */
-  private static final long ROUND_TIMEOUT_MILLIS = 5_000;
+  private static final int MAX_BLOCKED_ROUND_COUNT = 8;
 
-  private final Map<Long, Long> deadlineMillisByRound = new HashMap<>();
-  private long lastAdmittedRound;
+  private final SortedSet<Long> admittedRounds = new TreeSet<>();
 
-  long getLastAdmittedRound() {
-    return lastAdmittedRound;
-  }
-
-  /** Returns whether it has admitted a further round. */
-  boolean admitRounds(JobState job, long nowMillis) {
-    RevisionState revisions = job.getRevisions();
-    if (lastAdmittedRound == revisions.getRoundCount()) {
-      return false;
-    }
-    deadlineMillisByRound
-        .entrySet()
-        .removeIf(
-            entry -> {
-              RevisionRound round = revisions.findRound(entry.getKey());
-              return round == null || (nowMillis >= entry.getValue() && isBlocked(job, round));
-            });
-    long previousRound = lastAdmittedRound;
-    for (RevisionRound round : revisions.listRoundsAfter(previousRound)) {
-      if (deadlineMillisByRound.size() == MAX_CONCURRENT_ROUND_COUNT) {
-        break;
-      }
-      lastAdmittedRound = round.number();
-      deadlineMillisByRound.put(lastAdmittedRound, nowMillis + ROUND_TIMEOUT_MILLIS);
-    }
-    return lastAdmittedRound != previousRound;
+  /** Returns the admitted rounds without their oversized windows, oldest first. */
+  List<RevisionRound> listAdmittedRounds(JobState job) {
+    return admittedRounds.stream()
+        .map(job.getRevisions()::findRound)
+        .filter(Objects::nonNull)
+        .map(job.getOversizedWindows()::selectBuildableWindows)
+        .toList();
   }
 
   /**
-   * Returns whether a pending window is oversized, or may have on-time or late rows that are lost.
+   * Returns whether it has admitted a further round. A round that becomes blocked stays admitted,
+   * since the report of its lost panes would otherwise be withdrawn.
    */
-  private static boolean isBlocked(JobState job, RevisionRound round) {
-    TimeRanges lostPanes =
-        job.findLostPanes().intersectRanges(TimeRanges.of(0, round.position().getEndMillis()));
-    for (Map.Entry<Integer, TimeRanges> entry : round.pendingEnds().entrySet()) {
-      WindowSpec window = job.getPlan().queries().get(entry.getKey()).window();
-      long startMillis = window.getFirstPaneStart(WindowEnds.getFirstEnd(window, entry.getValue()));
-      if (lostPanes.containsAny(TimeRanges.of(startMillis, Long.MAX_VALUE))) {
-        return true;
+  boolean admitRounds(JobState job) {
+    RevisionState revisions = job.getRevisions();
+    admittedRounds.removeIf(number -> revisions.findRound(number) == null);
+    TimeRanges lostPanes = job.findLostPanes();
+    boolean hasAdmitted = false;
+    int concurrentCount = 0;
+    int blockedCount = 0;
+    for (RevisionRound round : revisions.listRounds()) {
+      RevisionRound buildable = job.getOversizedWindows().selectBuildableWindows(round);
+      if (!buildable.hasPendingWindow()) {
+        admittedRounds.remove(round.number());
+      } else if (revisions.selectUnblockedWindows(buildable, lostPanes).hasPendingWindow()) {
+        hasAdmitted |= admittedRounds.add(round.number());
+        if (++concurrentCount == MAX_CONCURRENT_ROUND_COUNT) {
+          break;
+        }
+      } else if (++blockedCount <= MAX_BLOCKED_ROUND_COUNT) {
+        hasAdmitted |= admittedRounds.add(round.number());
       }
     }
-    return !job.getOversizedWindows().selectBuildableWindows(round).equals(round);
+    return hasAdmitted;
   }
 }

@@ -25,6 +25,33 @@ class MissingInputReportTest extends WorkerFixture {
                 "",
                 formatQuery("", "COUNT(*) AS n", "'1' SECOND"),
                 formatQuery("", "COUNT(*) AS n", "'1' HOUR")));
+
+    restartWorkerWithoutLastManifest(job);
+
+    assertThat(ingestAndDetectLoss(job, 30_000)).as("the job reported missing input").isFalse();
+  }
+
+  /** The replay of the open hour takes over 30 s, and precedes the retries of lost panes. */
+  @Test
+  void reportsNoMissingInputForDroppedManifestDuringLongReplay() {
+    addWorkers(1, 1 << 30);
+    JobState job =
+        submitJob(
+            formatJob(
+                "job",
+                1,
+                "replay: {max_records_per_second: 100}",
+                formatQuery("", "COUNT(*) AS n", "'1' SECOND"),
+                formatQuery("", "COUNT(*) AS n", "'1' HOUR")));
+    ingestAndDetectLoss(job, 30_000);
+
+    restartWorkerWithoutLastManifest(job);
+
+    assertThat(ingestAndDetectLoss(job, 90_000)).as("the job reported missing input").isFalse();
+    assertThat(job.findUnfinishedPanes(job.getClosedTimeMillis() - 5_000).ranges()).isEmpty();
+  }
+
+  private void restartWorkerWithoutLastManifest(JobState job) {
     List<Long> manifestOffsets = new ArrayList<>();
     SimulatedBroker broker = cluster.getBroker();
     broker.addAppendListener(
@@ -43,8 +70,6 @@ class MissingInputReportTest extends WorkerFixture {
       input.setDefect(index, manifestOffsets.getLast(), RecordDefect.SKIPPED);
     }
     addWorkers(1, 1 << 30);
-
-    assertThat(ingestAndDetectLoss(job, 30_000)).as("the job reported missing input").isFalse();
   }
 
   /** Returns whether the job had lost panes at any time within {@code durationMillis}. */

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,7 +36,7 @@ public final class PartitionRevisions {
   private final Deque<SealedPanes> queue = new ArrayDeque<>();
   private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
   private List<OperatorRevisions> revisions = List.of();
-  private boolean selectsOldestOnly;
+  private RevisionSelection selection = RevisionSelection.ALL;
 
   /** False only if no operator can emit. */
   private boolean mayEmit;
@@ -44,14 +45,11 @@ public final class PartitionRevisions {
     this.output = output;
   }
 
-  /**
-   * Applies the control topic's state, by operator index.
-   *
-   * @param oldestOnly whether only the oldest window of each operator may be read and emitted
-   */
-  public void setRevisions(List<OperatorRevisions> changedRevisions, boolean oldestOnly) {
-    mayEmit |= oldestOnly != selectsOldestOnly;
-    selectsOldestOnly = oldestOnly;
+  /** Applies the control topic's state, by operator index. */
+  public void setRevisions(
+      List<OperatorRevisions> changedRevisions, RevisionSelection changedSelection) {
+    mayEmit |= changedSelection != selection;
+    selection = changedSelection;
     if (changedRevisions.equals(revisions)) {
       return;
     }
@@ -80,8 +78,7 @@ public final class PartitionRevisions {
         mayEmit
             && operators.stream()
                 .anyMatch(
-                    operator ->
-                        operator.emitRevisions(selectsOldestOnly, this::findClosedAt, output));
+                    operator -> operator.emitRevisions(selection, this::findClosedAt, output));
     return mayEmit;
   }
 
@@ -161,9 +158,18 @@ public final class PartitionRevisions {
 
   /** Returns the panes, and the positions in panes, that the selected revisions lack. */
   TimeRanges findUnreadTimes() {
+    return collectTimes(operator -> operator.findUnreadTimes(selection));
+  }
+
+  /** Like {@link #findUnreadTimes}, but also for the revisions that flow control defers. */
+  TimeRanges findNeededTimes() {
+    return collectTimes(RevisionOperator::findNeededTimes);
+  }
+
+  private TimeRanges collectTimes(Function<RevisionOperator, TimeRanges> selector) {
     TimeRanges times = TimeRanges.EMPTY;
     for (RevisionOperator operator : operators) {
-      times = times.addRanges(operator.findUnreadTimes(selectsOldestOnly));
+      times = times.addRanges(selector.apply(operator));
     }
     for (SealedPanes queued : queue) {
       times = times.subtractRanges(queued.range);

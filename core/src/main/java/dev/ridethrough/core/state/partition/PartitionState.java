@@ -50,6 +50,7 @@ public final class PartitionState {
   private PaneAssembler live;
   private TimeRanges lostPanes = TimeRanges.EMPTY;
   private TimeRanges panesWithoutManifest = TimeRanges.EMPTY;
+  private TimeRanges retriedPanes = TimeRanges.EMPTY;
   private @Nullable Pane lastSealedPane;
   private long liveStartMillis;
   private long latestSealMillis;
@@ -202,7 +203,7 @@ public final class PartitionState {
 
   /** Returns the panes behind the live assembler that revisions lack, and that are not lost. */
   public TimeRanges findUnreadRevisionPanes() {
-    return findRevisionPanes().subtractRanges(lostPanes);
+    return findSealedPanes(revisions.findUnreadTimes()).subtractRanges(lostPanes);
   }
 
   /** Returns the needed panes of which a scan has found a record on no replica. */
@@ -211,19 +212,32 @@ public final class PartitionState {
     return lostPanes;
   }
 
-  /** Returns the lost panes whose manifest is missing, so that no block is known to be. */
+  /**
+   * Returns the lost panes whose manifest is missing, so that no block is known to be. Omits those
+   * for which a scan has confirmed that after {@link #retryPanesWithoutManifest}.
+   */
   public TimeRanges findPanesWithoutManifest() {
-    return panesWithoutManifest.intersectRanges(findLostPanes());
+    TimeRanges panes = panesWithoutManifest.intersectRanges(lostPanes).subtractRanges(retriedPanes);
+    return panes.hasAny() ? panes.intersectRanges(findLostPanes()) : panes;
+  }
+
+  /** Moves the panes of {@link #findPanesWithoutManifest} back to the replay backlog. */
+  public void retryPanesWithoutManifest() {
+    TimeRanges panes = findPanesWithoutManifest();
+    if (panes.hasAny()) {
+      retriedPanes = retriedPanes.intersectRanges(findNeededPanes()).addRanges(panes);
+      lostPanes = lostPanes.subtractRanges(panes);
+    }
   }
 
   /** Returns the panes behind the live assembler that exact partials still depend on. */
   public TimeRanges findNeededPanes() {
-    return findUnfinishedPanes().addRanges(findRevisionPanes());
+    return findUnfinishedPanes().addRanges(findSealedPanes(revisions.findNeededTimes()));
   }
 
-  private TimeRanges findRevisionPanes() {
+  private TimeRanges findSealedPanes(TimeRanges times) {
     return paneLayout
-        .alignRanges(revisions.findUnreadTimes())
+        .alignRanges(times)
         .intersectRanges(TimeRanges.of(0, live.getSealedTimeMillis()));
   }
 

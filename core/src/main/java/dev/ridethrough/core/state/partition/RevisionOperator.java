@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,11 +130,26 @@ final class RevisionOperator {
     cachedPanes = cachedPanes.addRanges(newPanes);
   }
 
+  /** Returns the panes, and the positions in panes, that any window still lacks. */
+  TimeRanges findNeededTimes() {
+    return findUnreadTimes(Task::ends);
+  }
+
   /** Returns the panes, and the positions in panes, that the selected windows still lack. */
-  TimeRanges findUnreadTimes(boolean selectsOldestOnly) {
+  TimeRanges findUnreadTimes(RevisionSelection selection) {
+    return findUnreadTimes(
+        task -> {
+          TimeRanges ends = selectEnds(task, selection);
+          return ends.selectFirstRanges(MAX_RANGE_COUNT)
+              .addRanges(
+                  ends.intersectRanges(task.unblockedEnds().selectFirstRanges(MAX_RANGE_COUNT)));
+        });
+  }
+
+  private TimeRanges findUnreadTimes(Function<Task, TimeRanges> endSelector) {
     List<TimeRanges> times = new ArrayList<>();
     for (Task task : tasksByRound.values()) {
-      TimeRanges ends = selectEnds(task, selectsOldestOnly).selectFirstRanges(MAX_RANGE_COUNT);
+      TimeRanges ends = endSelector.apply(task);
       for (TimeRange range : WindowEnds.getPanes(window, ends).ranges()) {
         // The ledger admits no row of a window once the closing time is the lateness past its end.
         long lastPosition =
@@ -158,10 +174,17 @@ final class RevisionOperator {
 
   /** Does one {@link StepBudget} of work and emits at most one batch, or returns false. */
   boolean emitRevisions(
-      boolean selectsOldestOnly, LongUnaryOperator closedAtByEnd, Consumer<PartialBatch> output) {
+      RevisionSelection selection, LongUnaryOperator closedAtByEnd, Consumer<PartialBatch> output) {
+    RevisionSelection taskSelection = selection;
     for (Task task : tasksByRound.values()) {
-      TimeRanges ends = selectEnds(task, selectsOldestOnly);
+      TimeRanges ends = selectEnds(task, taskSelection);
       TimeRanges completeEnds = ends.hasAny() ? selectCompleteEnds(ends, task.position()) : ends;
+      if (taskSelection == RevisionSelection.IN_ORDER
+          && !completeEnds.containsAll(task.unblockedEnds())) {
+        TimeRange firstGap = task.unblockedEnds().subtractRanges(completeEnds).ranges().getFirst();
+        completeEnds = completeEnds.intersectRanges(TimeRanges.of(0, firstGap.startMillis()));
+        taskSelection = RevisionSelection.OLDEST;
+      }
       if (completeEnds.hasAny()) {
         PartialBatch batch =
             buildBatch(task, completeEnds.selectFirstRanges(MAX_RANGE_COUNT), closedAtByEnd);
@@ -181,12 +204,9 @@ final class RevisionOperator {
    */
   boolean evictSlice() {
     TimeRanges taskPanes = TimeRanges.EMPTY;
-    TimeRanges nextPanes = TimeRanges.EMPTY;
+    TimeRanges nextPanes = findNextPanes(Task::ends).addRanges(findNextPanes(Task::unblockedEnds));
     for (Task task : tasksByRound.values()) {
       taskPanes = taskPanes.addRanges(WindowEnds.getPanes(window, task.ends()));
-      if (task.ends().hasAny() && !nextPanes.hasAny()) {
-        nextPanes = WindowEnds.getPanes(window, WindowEnds.getFirstEnd(window, task.ends()));
-      }
     }
     Long startMillis = findSliceOutside(cache.getSlices().keySet(), taskPanes);
     if (startMillis == null) {
@@ -222,19 +242,49 @@ final class RevisionOperator {
   }
 
   private void setTaskEnds(Task task, TimeRanges ends) {
-    tasksByRound.put(task.round(), new Task(task.round(), task.position(), ends));
+    tasksByRound.put(
+        task.round(),
+        new Task(task.round(), task.position(), ends, ends.intersectRanges(task.unblockedEnds())));
   }
 
-  /** The oldest window is that of the whole job, so that every partition selects the same one. */
-  private TimeRanges selectEnds(Task task, boolean selectsOldestOnly) {
-    if (!selectsOldestOnly) {
+  /**
+   * The oldest window is that of the whole job, so that every partition selects the same one. If it
+   * needs a lost pane, it may never finish, so the oldest unblocked window is selected too.
+   */
+  private TimeRanges selectEnds(Task task, RevisionSelection selection) {
+    if (selection == RevisionSelection.ALL || !task.ends().hasAny()) {
       return task.ends();
     }
-    Task oldest = revisions.tasks().getFirst();
-    long endMillis = WindowEnds.getFirstEnd(window, oldest.ends());
-    return task.round() == oldest.round()
-        ? task.ends().intersectRanges(WindowEnds.createEnds(window, endMillis, endMillis))
-        : TimeRanges.EMPTY;
+    TimeRanges unblockedEnds =
+        selection == RevisionSelection.IN_ORDER
+            ? task.unblockedEnds()
+            : findOldestEnd(task.round(), Task::unblockedEnds);
+    return task.ends()
+        .intersectRanges(findOldestEnd(task.round(), Task::ends).addRanges(unblockedEnds));
+  }
+
+  /** Returns the job's oldest window among {@code endsByTask}, if it belongs to {@code round}. */
+  private TimeRanges findOldestEnd(long round, Function<Task, TimeRanges> endsByTask) {
+    for (Task task : revisions.tasks()) {
+      TimeRanges ends = endsByTask.apply(task);
+      if (ends.hasAny()) {
+        long endMillis = WindowEnds.getFirstEnd(window, ends);
+        return task.round() == round
+            ? WindowEnds.createEnds(window, endMillis, endMillis)
+            : TimeRanges.EMPTY;
+      }
+    }
+    return TimeRanges.EMPTY;
+  }
+
+  /** Returns the panes of the first window among {@code endsByTask} that has not been emitted. */
+  private TimeRanges findNextPanes(Function<Task, TimeRanges> endsByTask) {
+    return tasksByRound.values().stream()
+        .map(endsByTask)
+        .filter(TimeRanges::hasAny)
+        .findFirst()
+        .map(ends -> WindowEnds.getPanes(window, WindowEnds.getFirstEnd(window, ends)))
+        .orElse(TimeRanges.EMPTY);
   }
 
   /** A window's late rows arrive from the end of its first slice to the lateness past its end. */

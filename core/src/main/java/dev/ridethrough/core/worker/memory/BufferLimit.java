@@ -24,7 +24,7 @@ public enum BufferLimit {
 
   /** Beyond it, the root derives no scale hints from a window, and a worker decodes none. */
   SCALE_HINTS(0.1),
-  /** Beyond it, only the oldest window of each operator is revised. */
+  /** Beyond it, windows are revised in order, and beyond half as much again, only the oldest. */
   REVISION_PARTIALS(0.08),
 
   /**

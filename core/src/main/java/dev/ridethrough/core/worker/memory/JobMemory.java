@@ -8,6 +8,7 @@ public final class JobMemory {
   private static final String RESULT_BUILD_OWNER = "result builds";
 
   private static final double LARGE_PARTITION_SHARE = 0.125;
+  private static final long MAX_REVISION_BYTES = 32 << 20;
 
   private final MemoryPool pool;
   private final MemoryPool.Reservation reservation;
@@ -66,6 +67,11 @@ public final class JobMemory {
 
   public long getLimitBytes(BufferLimit limit) {
     return (long) (Math.max(0, reservation.getLimitBytes() - stateBytes) * limit.share);
+  }
+
+  /** Returns the limit for the partials of unfinished revisions. */
+  public long getRevisionLimitBytes() {
+    return Math.min(MAX_REVISION_BYTES, getLimitBytes(BufferLimit.REVISION_PARTIALS));
   }
 
   public long getFreeBytes() {

@@ -24,6 +24,12 @@ enum BatchPriority {
   static BatchPriority classifyBatch(PartialBatch batch, JobState job, FinishedWindows finished) {
     OperatorPlan operator = finished.operators().get(batch.operatorIndex());
     if (batch.round() > 0) {
+      RevisionRound unblocked = finished.firstUnblockedRound();
+      if (unblocked != null
+          && unblocked.number() == batch.round()
+          && batch.ends().containsTime(operator.findFirstPendingEnd(unblocked))) {
+        return OLDEST;
+      }
       for (RevisionRound round : job.getRevisions().listRounds()) {
         long endMillis =
             operator.findFirstPendingEnd(job.getOversizedWindows().selectBuildableWindows(round));

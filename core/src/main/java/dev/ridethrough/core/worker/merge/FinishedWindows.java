@@ -6,25 +6,38 @@ import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The windows of a job that had a durable exact result at one control offset.
  *
  * @param endsByOperator the finished window ends, by operator index
  * @param lostPanes panes whose windows cannot finish, so that later windows must not wait for them
+ * @param firstUnblockedRound the oldest revision round with buildable windows that need none of
+ *     {@code lostPanes}, reduced to those; null if no pane is lost
  * @param firstUnfinishedEndMillis derived from the other components, once for all hedge checks
  */
 public record FinishedWindows(
     List<OperatorPlan> operators,
     List<TimeRanges> endsByOperator,
     TimeRanges lostPanes,
+    @Nullable RevisionRound firstUnblockedRound,
     long firstUnfinishedEndMillis) {
   public FinishedWindows(
       List<OperatorPlan> operators, List<TimeRanges> endsByOperator, TimeRanges lostPanes) {
+    this(operators, endsByOperator, lostPanes, null);
+  }
+
+  private FinishedWindows(
+      List<OperatorPlan> operators,
+      List<TimeRanges> endsByOperator,
+      TimeRanges lostPanes,
+      @Nullable RevisionRound firstUnblockedRound) {
     this(
         operators,
         endsByOperator,
         lostPanes,
+        firstUnblockedRound,
         operators.stream()
             .mapToLong(operator -> findFirstUnfinishedEnd(operator, endsByOperator, lostPanes))
             .min()
@@ -32,10 +45,22 @@ public record FinishedWindows(
   }
 
   public static FinishedWindows fromJob(JobState job, List<OperatorPlan> operators) {
+    TimeRanges lostPanes = job.findLostPanes();
     return new FinishedWindows(
         operators,
         operators.stream().map(operator -> operator.getFinishedEnds(job)).toList(),
-        job.findLostPanes());
+        lostPanes,
+        lostPanes.hasAny() ? findFirstUnblockedRound(job, lostPanes) : null);
+  }
+
+  private static @Nullable RevisionRound findFirstUnblockedRound(
+      JobState job, TimeRanges lostPanes) {
+    return job.getRevisions().listRounds().stream()
+        .map(job.getOversizedWindows()::selectBuildableWindows)
+        .map(round -> job.getRevisions().selectUnblockedWindows(round, lostPanes))
+        .filter(RevisionRound::hasPendingWindow)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Omits the operators of removed queries whose last windows are finished. */

@@ -151,6 +151,11 @@ public final class MergeService {
     return outbox.getRevisionBytes();
   }
 
+  /** Returns the part of the revisions' bytes that {@code partition} has added above the limit. */
+  public long getExcessRevisionBytes(int partition) {
+    return outbox.getExcessRevisionBytes(partition);
+  }
+
   /** Returns the memory of the windows that this worker's mergers have not passed on. */
   public long getPendingBytes() {
     return mergers.values().stream().mapToLong(Merger::getRetainedBytes).sum();

@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What the control topic asks of one operator's revisions, at one offset.
@@ -19,20 +20,30 @@ import java.util.List;
  */
 public record OperatorRevisions(
     List<Task> tasks, LatePosition minPosition, TimeRanges neededPanes) {
-  /** The windows of the operator that one round still needs. */
-  public record Task(long round, LatePosition position, TimeRanges ends) {}
+  /**
+   * The windows of the operator that one round still needs.
+   *
+   * @param unblockedEnds those that need no lost pane
+   */
+  public record Task(
+      long round, LatePosition position, TimeRanges ends, TimeRanges unblockedEnds) {}
 
-  /** Omits the tasks of the rounds after {@code lastAdmittedRound}. */
+  /** {@code unblockedRounds} has each of {@code admittedRounds} without its blocked windows. */
   public static OperatorRevisions fromJob(
-      JobState job, OperatorPlan operator, long lastAdmittedRound) {
+      JobState job,
+      OperatorPlan operator,
+      List<RevisionRound> admittedRounds,
+      List<RevisionRound> unblockedRounds) {
     RevisionState revisions = job.getRevisions();
     List<Task> tasks =
-        revisions.listRounds().stream()
-            .takeWhile(round -> round.number() <= lastAdmittedRound)
-            .map(job.getOversizedWindows()::selectBuildableWindows)
-            .map(
-                round ->
-                    new Task(round.number(), round.position(), operator.findPendingEnds(round)))
+        IntStream.range(0, admittedRounds.size())
+            .mapToObj(
+                index ->
+                    new Task(
+                        admittedRounds.get(index).number(),
+                        admittedRounds.get(index).position(),
+                        operator.findPendingEnds(admittedRounds.get(index)),
+                        operator.findPendingEnds(unblockedRounds.get(index))))
             .filter(task -> task.ends.hasAny())
             .toList();
     // A later root builds the oversized windows, so their rounds still limit the position.

@@ -54,6 +54,7 @@ final class PartialOutbox {
     final PartialBatch batch;
     int byteCount;
     long firstSentAtMillis;
+    boolean exceedsRevisionLimit;
 
     /** Maintained by {@link OutboxIndex}. */
     BatchPriority priority = BatchPriority.BACKLOG;
@@ -119,6 +120,7 @@ final class PartialOutbox {
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private final OutboxIndex index = new OutboxIndex();
   private final Set<Entry> refusedEntries = new LinkedHashSet<>();
+  private final Map<Integer, Long> excessBytesByPartition = new HashMap<>();
   private long nextSequence;
   private long retainedBytes;
   private long mergedBytes;
@@ -155,8 +157,14 @@ final class PartialOutbox {
     return revisionBytes;
   }
 
+  long getExcessRevisionBytes(int partition) {
+    return excessBytesByPartition.getOrDefault(partition, 0L);
+  }
+
   void addBatch(MergerId target, PartialBatch batch) {
     Entry entry = new Entry(nextSequence++, target, batch);
+    entry.exceedsRevisionLimit =
+        batch.round() > 0 && target.level() == 0 && revisionBytes > memory.getRevisionLimitBytes();
     hedger.recordBatch(batch);
     entries.put(entry.sequence, entry);
     index.addEntry(entry);
@@ -483,5 +491,9 @@ final class PartialOutbox {
     retainedBytes += sign * entry.byteCount;
     revisionBytes += entry.batch.round() == 0 ? 0 : sign * entry.byteCount;
     mergedBytes += entry.target.level() == 0 ? 0 : sign * entry.byteCount;
+    if (entry.exceedsRevisionLimit) {
+      excessBytesByPartition.merge(
+          entry.batch.getFirstInput(), (long) sign * entry.byteCount, Long::sum);
+    }
   }
 }
