@@ -154,6 +154,36 @@ class ResultIndexMemoryTest extends GatewayFixture {
   }
 
   @Test
+  void leavesMemoryForReadsBesideManyEqualBackfills() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    long poolBytes = 100 * POOL_BYTES;
+    first.getMemoryPool().setCapacityBytes(poolBytes);
+    startMillis -= 86_400_000;
+    Map<UUID, JobPlan> plansByJobId = new LinkedHashMap<>();
+    // One row has 100 windows, so the ledgers take little of the pool.
+    String jobFile =
+        SOURCE_TEXT
+            .replace("TUMBLE", "HOP")
+            .replace("'1' SECOND", "'1' SECOND, INTERVAL '100' SECOND(3)");
+    for (int index = 0; index < 12; index++) {
+      submitJobFile(jobFile.replace("clicks", "job" + index), "producer_timeout: 1h");
+      assertThat(postRows(HOLDER, IntStream.of(0), 0)).isTrue();
+      plansByJobId.put(heldJobId, heldPlan);
+    }
+    int windowCount = 0;
+
+    for (int second = 0; second < 4_000; second += 100) {
+      for (Map.Entry<UUID, JobPlan> job : plansByJobId.entrySet()) {
+        heldJobId = job.getKey();
+        heldPlan = job.getValue();
+        windowCount += postRows("leader", IntStream.of(second), second) ? 100 : 0;
+      }
+    }
+
+    assertThat(windowCount * 256L).isBetween(poolBytes * 7 / 10, poolBytes * 8 / 10);
+  }
+
+  @Test
   void boundsTheOpenWindowsOfSeveralLiveJobs() {
     submitHeldJob("producer_timeout: 1h", "24h");
     int windowCount = 0;

@@ -13,12 +13,16 @@ import dev.ridethrough.core.gateway.serving.ResultService;
 import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.gateway.serving.StreamPosition;
 import dev.ridethrough.core.gateway.serving.Subscription;
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulation.environment.LinkConditions;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,11 +30,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultServiceTest {
   private static final long DAY_MILLIS = 86_400_000;
@@ -222,6 +229,73 @@ class ResultServiceTest {
       fixture.scheduler.runFor(100);
       assertThat(fixture.listAllResults(gateway)).hasSize(marginMillis < 0 ? 0 : 1);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing limits the unavailable versions in flight",
+      withExceptions = AssertionError.class)
+  void repeatsAFullRoundOfUnavailableVersionsOnlyAfterItsAppendsHaveEnded() {
+    AtomicBoolean isBlocked = new AtomicBoolean();
+    List<Callback<?>> blockedAppends = new ArrayList<>();
+    SimulatedProcess<ResultService> gateway =
+        fixture.cluster.startProcess(
+            "a",
+            Role.GATEWAY,
+            "rack",
+            environment -> new ResultService(blockAppends(environment, isBlocked, blockedAppends)));
+    gateway.submitTask(
+        () -> gateway.getAgent().openJob(fixture.query.jobId(), fixture.query.plan()));
+    fixture.listAllResults(gateway);
+    isBlocked.set(true);
+    long endMillis = 200 * WINDOW_MILLIS;
+    ClosedWindows windows =
+        new ClosedWindows(
+            endMillis,
+            TimeRanges.of(0, endMillis),
+            TimeRanges.EMPTY,
+            _ -> endMillis,
+            OpenInput.NONE);
+    Runnable runRounds =
+        () -> {
+          for (int round = 0; round < 4; round++) {
+            gateway.submitTask(
+                () -> gateway.getAgent().publishOverdueWindows(fixture.query.jobId(), windows));
+            fixture.scheduler.runFor(250);
+          }
+        };
+
+    runRounds.run();
+    assertThat(blockedAppends.size()).isEqualTo(64);
+
+    blockedAppends.forEach(callback -> callback.handleFailure(new TimeoutException()));
+    runRounds.run();
+    assertThat(blockedAppends.size()).isEqualTo(128);
+  }
+
+  /** Returns an environment whose log only collects appends while {@code isBlocked} is set. */
+  private static NodeEnvironment blockAppends(
+      NodeEnvironment environment, AtomicBoolean isBlocked, List<Callback<?>> blockedAppends) {
+    Log log =
+        (Log)
+            Proxy.newProxyInstance(
+                Log.class.getClassLoader(),
+                new Class<?>[] {Log.class},
+                (_, method, arguments) -> {
+                  if (isBlocked.get() && method.getName().equals("appendRecord")) {
+                    blockedAppends.add((Callback<?>) arguments[arguments.length - 1]);
+                    return null;
+                  }
+                  return method.invoke(environment.log(), arguments);
+                });
+    return new NodeEnvironment(
+        environment.identity(),
+        environment.clock(),
+        environment.random(),
+        log,
+        environment.transport(),
+        environment.tasks(),
+        environment.memory());
   }
 
   static LongStream listSeeds() {

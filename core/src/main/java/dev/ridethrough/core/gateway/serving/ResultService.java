@@ -40,6 +40,9 @@ public final class ResultService implements Agent {
   /** Divided by the number of jobs, it is what a live job may always have in pending windows. */
   private static final double MIN_LIVE_PENDING_POOL_SHARE = 0.1;
 
+  /** Backlogs pause once all indexes would take it, since many equal shares leave reads nothing. */
+  private static final double MAX_BACKLOG_POOL_SHARE = 0.75;
+
   /** While the forecasts of all jobs exceed it, {@link #MIN_HOLDER_INDEX_SHARE} applies. */
   private static final double MAX_FORECAST_POOL_SHARE = 0.8;
 
@@ -268,7 +271,10 @@ public final class ResultService implements Agent {
                 .mapToLong(JobResults::getPendingBytes)
                 .sum()
             - job.getPendingBytes();
-    return forecast.totalBytes() <= computeLiveLimitBytes(job, otherPendingBytes)
+    return forecast.totalBytes()
+            <= Math.min(
+                computeLiveLimitBytes(job, otherPendingBytes),
+                computeBacklogLimitBytes(job, otherPendingBytes))
         ? null
         : new ResultIndexLimit.Refusal(
             "the pending result windows of this job and others would fill the gateway's heap; it"
@@ -297,14 +303,25 @@ public final class ResultService implements Agent {
   private long computeIndexLimitBytes(JobResults job, boolean isLive) {
     if (!isLive) {
       long pendingBytes = jobs.values().stream().mapToLong(JobResults::getPendingBytes).sum();
-      return job.getIndexLimitBytes(pendingBytes - job.getPendingBytes());
+      long otherPendingBytes = pendingBytes - job.getPendingBytes();
+      return Math.min(
+          job.getIndexLimitBytes(otherPendingBytes),
+          computeBacklogLimitBytes(job, otherPendingBytes));
     }
     return computeLiveLimitBytes(job, 0);
   }
 
+  private long computeBacklogLimitBytes(JobResults job, long otherPendingBytes) {
+    long maxBytes = (long) (environment.memory().getCapacityBytes() * MAX_BACKLOG_POOL_SHARE);
+    return Math.max(0, maxBytes - sumOtherIndexBytes(job) - otherPendingBytes);
+  }
+
+  private long sumOtherIndexBytes(JobResults job) {
+    return jobs.values().stream().mapToLong(JobResults::getIndexBytes).sum() - job.getIndexBytes();
+  }
+
   private long computeLiveLimitBytes(JobResults job, long otherPendingBytes) {
-    long otherIndexBytes =
-        jobs.values().stream().mapToLong(JobResults::getIndexBytes).sum() - job.getIndexBytes();
+    long otherIndexBytes = sumOtherIndexBytes(job);
     long minBytes = (long) (environment.memory().getCapacityBytes() * MIN_LIVE_INDEX_POOL_SHARE);
     return Math.max(
         job.getIndexLimitBytes(otherPendingBytes), minBytes - otherIndexBytes - otherPendingBytes);
