@@ -88,9 +88,6 @@ class SourceIngestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each reader lists its rejections before the commit that only one of them gets",
-      withExceptions = AssertionError.class)
   void listsAnInvalidMessageOnceIfTwoGatewaysReadIt() {
     openTopic("kafka: {topic: input}");
     long previousVersion =

@@ -10,6 +10,8 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.RejectedPage;
+import dev.ridethrough.core.gateway.ingest.RejectionTable;
 import dev.ridethrough.core.gateway.ingest.SourceAdvance;
 import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
 import dev.ridethrough.core.gateway.ingest.SourceIngest;
@@ -64,6 +66,9 @@ class SourceFormatsTest {
         .hasRootCauseInstanceOf(SourceAdvance.ConflictException.class);
 
     commitWindow(2);
+    // Since version 5, each of the sample's two batches has an invalid row.
+    assertRejectionCount(
+        file.getParent().getFileName().toString().matches("v[1-4](-final)?") ? 1 : 3);
     sample.closeWindow(2);
     assertThat(listFirstRows(0)).containsExactly("[200, 1]", "[202, 1]", "[204, 1]");
     assertThat(listFirstRows(1)).containsExactly("[1, 100]");
@@ -101,6 +106,19 @@ class SourceFormatsTest {
         DIRECTORY.resolve(System.getProperty("samples.version"), name + ".txt"));
   }
 
+  private void assertRejectionCount(int expectedCount) {
+    UUID jobId = sample.findJob().getId();
+    RejectedPage page =
+        sample.callGateway(
+            (node, callback) -> node.getIngestService().readRejectedPage(jobId, 0, callback));
+    RejectionTable counts =
+        sample.callGateway(
+            (node, callback) -> node.getIngestService().readRejections(jobId, callback));
+    assertThat(page.records()).hasSize(expectedCount);
+    assertThat(counts.listTotals().stream().mapToLong(RejectionTable.Total::recordCount).sum())
+        .isEqualTo(expectedCount);
+  }
+
   private SourceIngest getSource() {
     return sample
         .gateway
@@ -116,13 +134,16 @@ class SourceFormatsTest {
         (_, callback) -> source.openTopic(topicId, List.of(0L), callback));
   }
 
-  /** Commits the message at offset {@code windowIndex}. */
+  /** Commits the message at offset {@code windowIndex}, and an invalid row. */
   private void commitWindow(int windowIndex) {
     JobState job = sample.findJob();
     SourceCheckpoint next = createCheckpoint(windowIndex);
     RowBatch rows =
         RowBatch.fromRows(
-            job.getPlan(), List.of(List.of(1L, "Oslo", next.reachedMillis(), 100L + windowIndex)));
+            job.getPlan(),
+            List.of(
+                List.of(1L, "Oslo", next.reachedMillis(), 100L + windowIndex),
+                List.of(1L, "Oslo", -1L, 0L)));
     new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(rows);
     var advance =
         new SourceAdvance("second", null, List.of(new SourceAdvance.Step(0, windowIndex, next)));

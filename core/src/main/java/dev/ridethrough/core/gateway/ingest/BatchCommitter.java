@@ -9,6 +9,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each admitted batch of one job through its appends and its commit to its answer. */
 final class BatchCommitter {
@@ -34,6 +35,7 @@ final class BatchCommitter {
   private final BatchAnswerer answerer;
   private final RejectionReporter rejectionReporter;
   private long batchingEndMillis = Long.MIN_VALUE;
+  private @Nullable ListingLabel lastLabel;
 
   BatchCommitter(
       NodeEnvironment environment,
@@ -101,6 +103,11 @@ final class BatchCommitter {
   private void reportAnswer(
       PreparedBatch batch, AcceptedRange range, Callback<Supplier<IngestReply>> callback) {
     Admission admission = batch.admission();
+    if (admission.request().sourceAdvance() != null) {
+      // The commit has listed and counted them.
+      callback.handleSuccess(() -> batch.buildReply(range));
+      return;
+    }
     boolean isListed = reader.getState().getRejections().isCounted(admission.request().batchId());
     Callback<AcceptedRange> countCallback =
         Callback.of(
@@ -167,6 +174,7 @@ final class BatchCommitter {
     if (!batch.rejectedRecords().isEmpty()) {
       rejectedLog.markGrown();
     }
+    SourceRejections rejections = advance == null ? null : labelRejections(batch);
     Log.AppendMode mode = selectAppendMode(batch);
     long byteCount = batch.sumRecordBytes();
     limiter.acquireBytes(byteCount);
@@ -182,7 +190,7 @@ final class BatchCommitter {
               advance == null
                   ? commit
                   : new LedgerCommand.CommitSource(
-                      advance.withRowsEnd(commit.rowsEndMillis()), commit),
+                      advance.withRowsEnd(commit.rowsEndMillis()), commit, rejections),
               submission -> {
                 if (advance != null && !submission.hasAdvancedSource()) {
                   callback.handleFailure(new SourceAdvance.ConflictException());
@@ -218,7 +226,7 @@ final class BatchCommitter {
           admissions.removeAttempt(admission.attemptId());
           callback.handleFailure(cause);
         };
-    Runnable append = () -> appendBatch(batch, mode, successHandler, failureHandler);
+    Runnable append = () -> appendBatch(batch, rejections, mode, successHandler, failureHandler);
     if (byteCount == 0) {
       append.run();
     } else {
@@ -258,8 +266,25 @@ final class BatchCommitter {
         callback::handleFailure);
   }
 
+  /**
+   * Returns null if {@code batch} rejects nothing. A source's commit applies only with the admitted
+   * range, so the counts are known before it.
+   */
+  private @Nullable SourceRejections labelRejections(PreparedBatch batch) {
+    if (batch.rejections() == null) {
+      return null;
+    }
+    long activeMillis = reader.getState().getTime().getActiveMillis();
+    lastLabel =
+        lastLabel != null && reader.getState().getListings().containsCommit(lastLabel)
+            ? new ListingLabel(lastLabel.seriesId(), lastLabel.sequence() + 1, activeMillis)
+            : new ListingLabel(environment.random().nextLong(), 0, activeMillis);
+    return new SourceRejections(lastLabel, batch.rejections());
+  }
+
   private void appendBatch(
       PreparedBatch batch,
+      @Nullable SourceRejections rejections,
       Log.AppendMode mode,
       Consumer<BlockRanges> successHandler,
       Consumer<Exception> failureHandler) {
@@ -274,7 +299,7 @@ final class BatchCommitter {
             environment.log(),
             batch.admission().jobId(),
             labeledBlocks,
-            batch.listsAfterCommit() ? List.of() : batch.rejectedRecords(),
+            batch.encodeRejectionsBeforeCommit(rejections == null ? null : rejections.label()),
             mode,
             successHandler,
             failureHandler)

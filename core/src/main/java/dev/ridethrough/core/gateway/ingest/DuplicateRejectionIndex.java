@@ -42,7 +42,7 @@ final class DuplicateRejectionIndex {
       nextOffset = record.offset() + 1;
       duplicates.set(
           index,
-          RejectedCodec.hasSequence(record)
+          (RejectedCodec.hasSequence(record) || RejectedCodec.findLabel(record) != null)
               && !recentHashes.add(Hashing.xxh3_64().hashBytesToLong(record.value())));
       if (recentHashes.size() > MAX_HASH_COUNT) {
         recentHashes.removeFirstLong();

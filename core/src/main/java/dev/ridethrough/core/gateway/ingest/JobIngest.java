@@ -330,7 +330,13 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   void readRejectedPage(long startOffset, Callback<RejectedPage> callback) {
-    rejectedLog.readPage(startOffset, callback);
+    Consumer<LedgerState> pageReader =
+        state -> rejectedLog.readPage(startOffset, state.getListings(), callback);
+    if (getState().getPlan().source().kafka() == null) {
+      pageReader.accept(getState());
+    } else {
+      readCurrentState(Callback.of(pageReader, callback::handleFailure));
+    }
   }
 
   /** A gateway that has left the cluster may still have requests, which it cannot answer. */

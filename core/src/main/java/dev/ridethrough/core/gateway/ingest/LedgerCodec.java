@@ -25,7 +25,7 @@ import java.util.UUID;
 
 /** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
 final class LedgerCodec {
-  static final int VERSION = 4;
+  static final int VERSION = 5;
   private static final int ENTRY_TAG = 1;
   private static final int SNAPSHOT_TAG = 2;
   private static final int COMMIT_TAG = 1;
@@ -172,9 +172,10 @@ final class LedgerCodec {
               .writeByte(OPEN_SOURCE_TAG)
               .writeString(topicId)
               .writeList(offsets, writer::writeVarLong);
-      case LedgerCommand.CommitSource(SourceAdvance advance, Commit commit) -> {
-        advance.writeTo(writer.writeByte(COMMIT_SOURCE_TAG));
-        writeCommand(writer, commit);
+      case LedgerCommand.CommitSource source -> {
+        source.advance().writeTo(writer.writeByte(COMMIT_SOURCE_TAG));
+        writeCommand(writer, source.commit());
+        writer.writeOptional(source.rejections(), rejections -> rejections.writeTo(writer));
       }
       case LedgerCommand.ReportSource(String topicId, List<SourceReport> reports) ->
           writer
@@ -244,7 +245,9 @@ final class LedgerCodec {
           new LedgerCommand.OpenSource(reader.readString(), reader.readList(reader::readVarLong));
       case COMMIT_SOURCE_TAG ->
           new LedgerCommand.CommitSource(
-              SourceAdvance.readFrom(reader), (Commit) readCommand(reader, version));
+              SourceAdvance.readFrom(reader),
+              (Commit) readCommand(reader, version),
+              version >= 5 ? reader.readOptional(() -> SourceRejections.readFrom(reader)) : null);
       case REPORT_SOURCE_TAG ->
           new LedgerCommand.ReportSource(
               reader.readString(), reader.readList(() -> SourceReport.readFrom(reader)));

@@ -126,8 +126,13 @@ sealed interface LedgerCommand {
   /** Lists the partitions of a Kafka source. Those that are new start at their offset. */
   record OpenSource(String topicId, List<Long> startOffsets) implements LedgerCommand {}
 
-  /** Applies both parts, or neither. */
-  record CommitSource(SourceAdvance advance, Commit commit) implements LedgerCommand {}
+  /**
+   * Applies all parts, or none.
+   *
+   * @param rejections null if the batch has none, and before format version 5
+   */
+  record CommitSource(SourceAdvance advance, Commit commit, @Nullable SourceRejections rejections)
+      implements LedgerCommand {}
 
   record ReportSource(String topicId, List<SourceReport> reports) implements LedgerCommand {}
 

@@ -46,6 +46,7 @@ final class LedgerState {
   private final FirstCommitTable firstCommits = new FirstCommitTable(time);
   private final WriterTable writers = new WriterTable(time);
   private final RejectionTable rejections = new RejectionTable(time);
+  private final ListingTable listings = new ListingTable();
   private final LoadTable loads = new LoadTable(time);
   private final ProducerTable producers;
   private final JobWatermark watermark;
@@ -102,6 +103,9 @@ final class LedgerState {
     if (version >= 4) {
       state.archive.readFrom(reader);
     }
+    if (version >= 5) {
+      state.listings.readFrom(reader);
+    }
     state.producers.updateHolder(state.closingMillis);
     return state;
   }
@@ -125,6 +129,7 @@ final class LedgerState {
     }
     planState.writeTo(writer.writeVarLong(closingMillis));
     archive.writeTo(writer);
+    listings.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -289,6 +294,10 @@ final class LedgerState {
     return rejections;
   }
 
+  ListingTable getListings() {
+    return listings;
+  }
+
   LoadTable getLoads() {
     return loads;
   }
@@ -364,12 +373,7 @@ final class LedgerState {
           watermark.getSource().applyFormat1(checkpoint);
       case LedgerCommand.OpenSource(String topicId, List<Long> offsets) ->
           watermark.getSource().openTopic(topicId, offsets);
-      case LedgerCommand.CommitSource(SourceAdvance advance, Commit commit) -> {
-        if (watermark.getSource().canAdvance(advance) && !isIgnored(commit)) {
-          applyCommit(commit);
-          watermark.getSource().applyAdvance(advance);
-        }
-      }
+      case LedgerCommand.CommitSource source -> applySourceCommit(source);
       case LedgerCommand.ReportSource(String topicId, List<SourceReport> reports) ->
           watermark.getSource().applyReports(topicId, reports, time.getActiveMillis());
     }
@@ -384,6 +388,17 @@ final class LedgerState {
         || (formatVersion > 1
             && (commit.missesClose(getClosedMillis(), getSealedPosition())
                 || manifests.isTrimmed(commit.blocks())));
+  }
+
+  private void applySourceCommit(LedgerCommand.CommitSource source) {
+    if (watermark.getSource().canAdvance(source.advance()) && !isIgnored(source.commit())) {
+      applyCommit(source.commit());
+      watermark.getSource().applyAdvance(source.advance());
+      if (source.rejections() != null) {
+        rejections.addBatch(source.commit().batchId(), source.rejections().counts());
+        listings.addCommit(source.rejections().label(), time.getActiveMillis());
+      }
+    }
   }
 
   private void applyCommit(Commit commit) {

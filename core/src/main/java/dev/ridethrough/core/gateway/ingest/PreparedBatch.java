@@ -117,11 +117,19 @@ public record PreparedBatch(
   }
 
   /** A retry may accept the future rows of an attempt that is never committed. */
-  boolean listsAfterCommit() {
+  private boolean listsAfterCommit() {
     BatchRequest request = admission.request();
     return request.batchId() != null
         && request.producer() != null
         && admission.range().untilMillis() != Long.MAX_VALUE;
+  }
+
+  /** {@code label} is null unless the batch is from the source. */
+  List<byte[]> encodeRejectionsBeforeCommit(@Nullable ListingLabel label) {
+    if (label != null) {
+      return rejectedRecords.stream().map(record -> RejectedCodec.addLabel(record, label)).toList();
+    }
+    return listsAfterCommit() ? List.of() : rejectedRecords;
   }
 
   /**

@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a record of the rejected topic: a version, the producer headers, then rows up
- * to the record's end. A message that equals the previous row's is omitted.
+ * to the record's end. A message that equals the previous row's is omitted. Version 2, which only a
+ * source's records have, adds a {@link ListingLabel} before the headers.
  */
 final class RejectedCodec {
   private static final int VERSION = 1;
+  private static final int LABELED_VERSION = 2;
   private static final int MAX_ROWS_PER_RECORD = 1_000;
 
   /** Beyond the rate limit, this many rows of each batch are kept. */
@@ -64,6 +66,17 @@ final class RejectedCodec {
     return records;
   }
 
+  /** Returns a labeled copy of {@code record}, which is from {@link #encodeRecords}. */
+  static byte[] addLabel(byte[] record, ListingLabel label) {
+    ByteWriter writer = new ByteWriter().writeByte(LABELED_VERSION);
+    label.writeTo(writer);
+    return writer.writeRawBytes(record, 1, record.length - 1).toByteArray();
+  }
+
+  static @Nullable ListingLabel findLabel(LogRecord record) {
+    return readLabel(new ByteReader(record.value()));
+  }
+
   static List<RejectedRecord> decodeRecord(LogRecord record) {
     ByteReader reader = new ByteReader(record.value());
     ProducerHeaders producer = readProducer(reader);
@@ -105,8 +118,13 @@ final class RejectedCodec {
     return producer != null && producer.sequence() != null;
   }
 
+  private static @Nullable ListingLabel readLabel(ByteReader reader) {
+    int version = reader.readVersion("rejected record", LABELED_VERSION);
+    return version == LABELED_VERSION ? ListingLabel.readFrom(reader) : null;
+  }
+
   private static @Nullable ProducerHeaders readProducer(ByteReader reader) {
-    reader.checkVersion("rejected record", VERSION);
+    readLabel(reader);
     return reader.readOptional(() -> ProducerHeaders.readFrom(reader));
   }
 

@@ -57,7 +57,8 @@ final class RejectedLog {
     }
   }
 
-  void readPage(long startOffset, Callback<RejectedPage> callback) {
+  /** Omits the records of a source's attempts that {@code listings} shows as uncommitted. */
+  void readPage(long startOffset, ListingTable listings, Callback<RejectedPage> callback) {
     environment
         .log()
         .getOffsetRange(
@@ -70,7 +71,10 @@ final class RejectedLog {
                       Math.min(pageOffset, duplicateIndex.getNextOffset()),
                       range.endOffset(),
                       0,
-                      record -> duplicateIndex.addRecord(record) && record.offset() >= pageOffset,
+                      record ->
+                          duplicateIndex.addRecord(record)
+                              && record.offset() >= pageOffset
+                              && isVisible(record, listings),
                       callback);
                 },
                 callback::handleFailure));
@@ -93,6 +97,11 @@ final class RejectedLog {
                         visitor,
                         callback),
                 callback::handleFailure));
+  }
+
+  private static boolean isVisible(LogRecord record, ListingTable listings) {
+    ListingLabel label = RejectedCodec.findLabel(record);
+    return label == null || listings.mayBeCommitted(label);
   }
 
   private void scanRange(

@@ -1,0 +1,183 @@
+package dev.ridethrough.simulation.ingest;
+
+import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
+import static dev.ridethrough.simulation.ingest.IngestFixture.JOB_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.Rejection.Reason;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.RejectedPage;
+import dev.ridethrough.core.gateway.ingest.RejectedRecord;
+import dev.ridethrough.core.gateway.ingest.RejectionTable;
+import dev.ridethrough.core.gateway.ingest.SourceAdvance;
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
+import dev.ridethrough.core.gateway.ingest.SourceIngest;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A source's rejections are listed and counted exactly if their batch is committed. */
+class SourceRejectionsTest {
+  private static final long INVALID_TIME_MILLIS = -1;
+
+  private final IngestFixture fixture =
+      new IngestFixture(1, IngestFixture.planJob("kafka: {topic: input}", 10));
+  private long nextVersion = 1;
+
+  @BeforeEach
+  void openTopic() {
+    getSource(0).openTopic("input", List.of(0L), Callback.ignoreOutcome());
+    fixture.scheduler.runFor(200);
+    fixture.awaitResult(sendMessage(0, HISTORY_MILLIS + 11_000));
+    fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 10_000));
+    fixture.scheduler.runFor(500);
+  }
+
+  @Test
+  void omitsAFutureMessageThatIsAcceptedAfterAKillBeforeTheCommit() {
+    long timeMillis = getSource(0).startCycle(null).clockMillis() + 62_000;
+    var log = fixture.getGateway(0).getLog();
+    runOnRejectedAppend(() -> log.setBlockedRequestPartitions(Topics.getLedger(JOB_ID)::equals));
+    var attempt = sendMessage(0, timeMillis);
+    assertThat(fixture.scheduler.runUntil(() -> getRejectedEndOffset() == 1, 1_000)).isTrue();
+    fixture.getGateway(0).killProcess();
+    fixture.scheduler.runFor(5_000);
+
+    assertThat(attempt).isNotDone();
+    assertThat(fixture.awaitResult(sendMessage(1, timeMillis)).acceptedCount()).isOne();
+    assertThat(fixture.listCountedKeys()).containsExactlyInAnyOrder(0L, 1L);
+    assertRejections(1);
+  }
+
+  @Test
+  void listsAndCountsALateMessageAfterAKillThatFollowsTheCommit() {
+    var log = fixture.getGateway(0).getLog();
+    runOnRejectedAppend(() -> log.setBlockedReadPartitions(Set.of(Topics.getLedger(JOB_ID))));
+    var attempt = sendMessage(0, HISTORY_MILLIS);
+    assertThat(fixture.scheduler.runUntil(() -> getCheckpoint(1).offset() == 2, 2_000)).isTrue();
+    fixture.getGateway(0).killProcess();
+    fixture.startGateway(0);
+    fixture.scheduler.runFor(2_000);
+
+    assertThat(attempt).isNotDone();
+    assertRejections(0, Reason.LATE);
+    assertRejections(1, Reason.LATE);
+    var window = fixture.plan.queries().getFirst().window();
+    assertThat(readCounts(1).getLatePanes().findNewestWindow(window).lateRecordCount()).isOne();
+  }
+
+  @Test
+  void omitsAnIgnoredAttemptBetweenCommitsOfTheSameGateway() {
+    fixture.awaitResult(sendMessage(0, INVALID_TIME_MILLIS));
+    var log = fixture.getGateway(0).getLog();
+    log.setBlockedRequestPartitions(Topics.getRejected(JOB_ID)::equals);
+    var attempt = sendMessage(0, HISTORY_MILLIS);
+    fixture.scheduler.runFor(500);
+    fixture.awaitResult(sendMessage(1, HISTORY_MILLIS));
+    log.setBlockedRequestPartitions(_ -> false);
+    fixture.scheduler.runFor(2_000);
+    fixture.awaitResult(sendMessage(0, INVALID_TIME_MILLIS));
+    fixture.awaitResult(sendMessage(0, INVALID_TIME_MILLIS));
+
+    assertThat(attempt).isCompletedExceptionally();
+    assertThat(getRejectedEndOffset()).isEqualTo(5);
+    assertRejections(1, Reason.INVALID, Reason.LATE, Reason.INVALID, Reason.INVALID);
+  }
+
+  @Test
+  void listsAMessageOnAGatewayThatHasNotYetReadItsCommit() {
+    var log = fixture.getGateway(1).getLog();
+    log.setBlockedReadPartitions(Set.of(Topics.getLedger(JOB_ID)));
+    fixture.awaitResult(sendMessage(0, INVALID_TIME_MILLIS));
+    CompletableFuture<RejectedPage> page = readPage(1);
+    fixture.scheduler.runFor(500);
+    log.setBlockedReadPartitions(Set.of());
+
+    assertThat(fixture.awaitResult(page).records()).hasSize(1);
+  }
+
+  @Test
+  void listsAMessageOnceIfTheLogRepeatsItsAppend() {
+    fixture.awaitResult(sendMessage(0, INVALID_TIME_MILLIS));
+    var partition = fixture.cluster.getBroker().findPartition(Topics.getRejected(JOB_ID));
+    LogRecord record = partition.getRecord(0);
+    partition.restoreRecord(new LogRecord(1, record.timestampMillis(), record.value()));
+
+    assertRejections(1, Reason.INVALID);
+  }
+
+  private void runOnRejectedAppend(Runnable action) {
+    fixture
+        .cluster
+        .getBroker()
+        .addAppendListener(
+            (partition, _) -> {
+              if (partition.equals(Topics.getRejected(JOB_ID))) {
+                action.run();
+              }
+            });
+  }
+
+  private void assertRejections(int gatewayIndex, Reason... expectedReasons) {
+    assertThat(fixture.awaitResult(readPage(gatewayIndex)).records())
+        .extracting(RejectedRecord::reason)
+        .containsExactly(expectedReasons);
+    for (RejectionTable.Total total : readCounts(gatewayIndex).listTotals()) {
+      assertThat(total.recordCount())
+          .as("recordCount of reason=%s", total.reason())
+          .isEqualTo(Collections.frequency(List.of(expectedReasons), total.reason()));
+    }
+  }
+
+  private CompletableFuture<RejectedPage> readPage(int gatewayIndex) {
+    return fixture.callGateway(
+        gatewayIndex,
+        (gateway, callback) -> gateway.service().readRejectedPage(JOB_ID, 0, callback));
+  }
+
+  private RejectionTable readCounts(int gatewayIndex) {
+    return fixture.awaitResult(
+        fixture.callGateway(
+            gatewayIndex,
+            (gateway, callback) -> gateway.service().readRejections(JOB_ID, callback)));
+  }
+
+  /** Sends the message at the gateway's checkpoint, with its offset as the key. */
+  private CompletableFuture<IngestReply> sendMessage(int gatewayIndex, long timeMillis) {
+    SourceCheckpoint previous = getCheckpoint(gatewayIndex);
+    var next = new SourceCheckpoint(nextVersion++, previous.offset() + 1, null, 0);
+    var steps = List.of(new SourceAdvance.Step(0, previous.version(), next));
+    var request =
+        new BatchRequest(null, next.version(), null, new SourceAdvance("input", null, steps));
+    RowBatch rows =
+        RowBatch.fromRows(fixture.plan, List.of(List.of(previous.offset(), timeMillis)));
+    return fixture.callGateway(
+        gatewayIndex,
+        (gateway, callback) -> gateway.service().ingestBatch(JOB_ID, request, rows, callback));
+  }
+
+  private long getRejectedEndOffset() {
+    return fixture
+        .cluster
+        .getBroker()
+        .findPartition(Topics.getRejected(JOB_ID))
+        .getOffsetRange()
+        .endOffset();
+  }
+
+  private SourceCheckpoint getCheckpoint(int gatewayIndex) {
+    return getSource(gatewayIndex).startCycle(null).partitions().getFirst().checkpoint();
+  }
+
+  private SourceIngest getSource(int gatewayIndex) {
+    return fixture.getGateway(gatewayIndex).getAgent().service().findSource(JOB_ID).orElseThrow();
+  }
+}
