@@ -36,3 +36,6 @@ in that order had been rejected, and is accepted again. `MisreadInputTest` has t
 
 The tester of that change found two more on real processes: `ss.999'+00:00'` was read as local time, and `'UTC' + 2` as UTC. A zero offset now counts after constant digits,
 and a space may follow the plus sign of another offset. Three cases in `readsAUtcLiteralAnywhereInAPattern` failed before.
+
+The next tester found that this made `'UTC' + 0` local time, and that `ss.999'+00'` still was. Both are UTC now, with cases in the same test.
+`-00:00` directly after constant digits stays local, because it may be a separator and a time of day.

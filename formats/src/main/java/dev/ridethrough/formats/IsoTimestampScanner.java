@@ -17,7 +17,7 @@ final class IsoTimestampScanner {
 
   private long epochMillis;
 
-  /** Returns whether the range is exactly such a timestamp, within the years 1 to 9999 in UTC. */
+  /** Returns whether the range is exactly such a timestamp. */
   boolean scanTimestamp(byte[] bytes, int start, int end) {
     if (end - start <= SECONDS_END || !hasPunctuation(bytes, start)) {
       return false;
@@ -33,8 +33,7 @@ final class IsoTimestampScanner {
     }
     long epochDay = LocalDate.of(year, month, day).toEpochDay();
     epochMillis = (((epochDay * 24 + hour) * 60 + minute) * 60 + second) * 1000;
-    return scanOffset(bytes, scanFraction(bytes, start + SECONDS_END, end), end)
-        && TimestampParser.isInRange(epochMillis);
+    return scanOffset(bytes, scanFraction(bytes, start + SECONDS_END, end), end);
   }
 
   long getEpochMillis() {

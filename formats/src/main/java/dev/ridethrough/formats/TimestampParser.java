@@ -30,10 +30,12 @@ final class TimestampParser {
   private static final String EPOCH_SECONDS = "epoch_seconds";
   private static final String EPOCH_MILLIS = "epoch_millis";
 
-  /** The years 0001 to 9999. */
-  private static final long MIN_MILLIS = -62_135_596_800_000L;
+  /** The years 0000 to 9999 in UTC. */
+  private static final long MIN_MILLIS = -62_167_219_200_000L;
 
   private static final long MAX_MILLIS = 253_402_300_799_999L;
+
+  private static final long MAX_OFFSET_MILLIS = ZoneOffset.MAX.getTotalSeconds() * 1000L;
 
   /** As seconds this range is the years 1973 to 5138; as milliseconds it is 1970 to 1973. */
   private static final long MIN_AMBIGUOUS_NUMBER = 100_000_000L;
@@ -54,14 +56,14 @@ final class TimestampParser {
 
   /** Matches a pattern's literal that names only UTC, unlike GMT+1 or GMT/BST. */
   private static final Pattern UTC_LITERAL =
-      Pattern.compile("([ 0.:,_(\\[-]*(Z|(ETC/)?(UTC|GMT)|\\+0| -00:?00))+[ 0.:,_)\\]-]*");
+      Pattern.compile("([ 0.:,_(\\[-]*(Z|(ETC/)?(UTC|GMT)|\\+ ?0| -00:?00))+[ 0.:,_)\\]-]*");
 
   /** Finds a quoted name of UTC beside other literal text that is no offset or second zone. */
   private static final Pattern QUOTED_UTC_NAME =
       Pattern.compile("[\\d'] ?(Z|UTC|GMT)'(?![' (]*(\\+[' ]*|-'?)\\d|'?/'?\\p{L})");
 
   /** Finds the offset +00:00 at the end of a literal that also has constant digits of the time. */
-  private static final Pattern TRAILING_UTC_OFFSET = Pattern.compile("\\d[' ]*\\+00:?00[' ]*$");
+  private static final Pattern TRAILING_UTC_OFFSET = Pattern.compile("\\d[' ]*\\+00(:?00)?[' ]*$");
 
   private static final DateTimeFormatter ISO_FORMATTER =
       new DateTimeFormatterBuilder()
@@ -196,13 +198,15 @@ final class TimestampParser {
     return convertLocalTime(LocalDateTime.ofEpochSecond(epochSecond, nanos, ZoneOffset.UTC), zone);
   }
 
+  /** Returns whether {@code epochMillis} has a four-digit year at some UTC offset. */
   static boolean isInRange(long epochMillis) {
-    return epochMillis >= MIN_MILLIS && epochMillis <= MAX_MILLIS;
+    return epochMillis >= MIN_MILLIS - MAX_OFFSET_MILLIS
+        && epochMillis <= MAX_MILLIS + MAX_OFFSET_MILLIS;
   }
 
   static long checkRange(long epochMillis) throws InvalidRecordException {
     if (!isInRange(epochMillis)) {
-      throw new InvalidRecordException("is outside the years 1 to 9999");
+      throw new InvalidRecordException("is outside the years 0 to 9999");
     }
     return epochMillis;
   }

@@ -40,6 +40,11 @@ class ValueParserTest {
           TIMESTAMP | 1800000000000                    | 1800000000000
           TIMESTAMP | 0001-01-01T00:00:00Z             | -62135596800000
           TIMESTAMP | 9999-12-31T18:59:59.999-05:00    | 253402300799999
+          TIMESTAMP | 9999-12-31T23:59:59-05:00        | 253402318799000
+          TIMESTAMP | 9999-12-31T23:59:59-0500         | 253402318799000
+          TIMESTAMP | 9999-12-31T23:59:59.999-18:00    | 253402365599999
+          TIMESTAMP | 0001-01-01T00:00:00+01:00        | -62135600400000
+          TIMESTAMP | 0000-01-01T00:00:00+18:00        | -62167284000000
           TIMESTAMP | 5000                             | 5000
           TIMESTAMP | 2027-01-15T08:00:00Z             | 1800000000000
           TIMESTAMP | 2027-01-15T13:30:00.123999+05:30 | 1800000000123
@@ -81,10 +86,8 @@ class ValueParserTest {
           TIMESTAMP | 2027-01-15T08:00:00  | source.time_zone
           TIMESTAMP | 2027-02-30T08:00:00Z | not a valid ISO 8601
           TIMESTAMP | 01/02/2027 08:00     | source.timestamp_format
-          TIMESTAMP | 9999-12-31T23:59:59-05:00 | outside the years 1 to 9999
-          TIMESTAMP | 9999-12-31T23:59:59-0500  | outside the years 1 to 9999
-          TIMESTAMP | 0001-01-01T00:00:00+01:00 | outside the years 1 to 9999
-          TIMESTAMP | 0000-12-31T23:59:59.999Z  | outside the years 1 to 9999
+          TIMESTAMP | +10000-01-01T18:00:00Z    | outside the years 0 to 9999
+          TIMESTAMP | -0001-12-31T05:59:59.999Z | outside the years 0 to 9999
           """)
   void namesCauseOfInvalidValue(Kind kind, String text, String expectedMessage) {
     assertThatThrownBy(() -> parseValue(kind, TextFormat.DEFAULT, text))
