@@ -72,6 +72,7 @@ public final class Producer implements AutoCloseable {
   private int inFlightLimit;
   private long answerNanos = System.nanoTime() - MAX_IDLE_NANOS;
   private boolean closed;
+  private boolean hasCloseEnded;
   private @Nullable Throwable failure;
 
   Producer(RidethroughClient client, ProducerOptions options) {
@@ -139,12 +140,16 @@ public final class Producer implements AutoCloseable {
     return totals;
   }
 
-  /** Delivers the remaining records and the watermark, then stops holding windows open. */
+  /**
+   * Delivers the remaining records and the watermark, then stops holding windows open. A repeated
+   * call waits for the first, and throws if that has left records undelivered.
+   */
   @Override
   public void close() {
     checkOutsideListener();
     synchronized (this) {
       if (closed) {
+        waitUntil(() -> hasCloseEnded);
         return;
       }
       closed = true;
@@ -161,9 +166,18 @@ public final class Producer implements AutoCloseable {
         (jobClient == null ? client : jobClient).deleteProducer(job, producerId);
       }
     } finally {
+      finishClose();
       lingerTimer.shutdownNow();
       senders.shutdownNow();
     }
+  }
+
+  private synchronized void finishClose() {
+    if (failure == null && !watermarksBySequence.isEmpty()) {
+      failure = new IllegalStateException("close has ended with unanswered records");
+    }
+    hasCloseEnded = true;
+    notifyAll();
   }
 
   /** Delivers the records that the listener has added during a flush. */
@@ -269,7 +283,8 @@ public final class Producer implements AutoCloseable {
           try {
             request.run();
             finishRequest(watermark, null);
-          } catch (RuntimeException | Error cause) {
+          } catch (Throwable cause) {
+            // A listener in another JVM language can throw a checked exception.
             finishRequest(watermark, cause);
           }
         });
