@@ -128,6 +128,11 @@ public final class KafkaClientSettings {
   public KafkaClientSettings selectVerifiedServer() {
     Map<String, Object> properties = new HashMap<>(connectionProperties);
     properties.put("bootstrap.servers", ProtocolProbe.findServer(createAdminProperties()));
+    Object maxSetupTimeout = properties.get("socket.connection.setup.timeout.max.ms");
+    if (usesSasl() && maxSetupTimeout != null) {
+      // It covers the handshakes, and a new client's call would expire before it has doubled.
+      properties.putIfAbsent("socket.connection.setup.timeout.ms", maxSetupTimeout);
+    }
     return new KafkaClientSettings(properties);
   }
 
