@@ -64,6 +64,8 @@ final class SinkTopic implements AutoCloseable {
   /** Kafka expires a position after {@code offsets.retention.minutes}, which is at least 1. */
   private static final Duration POSITION_RENEWAL_INTERVAL = Duration.ofSeconds(20);
 
+  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(10);
+
   private final TopicPartition firstPartition;
   private final int maxMessageBytes;
   private final Duration transactionTimeout;
@@ -204,7 +206,13 @@ final class SinkTopic implements AutoCloseable {
     // Both clients refuse to close on an interrupted thread.
     Thread.interrupted();
     admin.close(Duration.ZERO);
-    producer.close(Duration.ZERO);
+    if (transactionStartNanos == null) {
+      producer.close(Duration.ZERO);
+    } else {
+      // Only a graceful close aborts the transaction, which blocks read_committed consumers. It has
+      // its own thread, because a further interrupt would end it.
+      Thread.ofPlatform().name("sink-abort").daemon().start(() -> producer.close(ABORT_TIMEOUT));
+    }
   }
 
   /** The key sends all versions of a window to one partition, which keeps their order. */
@@ -217,7 +225,7 @@ final class SinkTopic implements AutoCloseable {
         .writeMessages(message -> sendMessage(key, message));
   }
 
-  private void sendMessage(String key, byte[] message) {
+  void sendMessage(String key, byte[] message) {
     producer.send(
         new ProducerRecord<>(
             firstPartition.topic(),

@@ -1,20 +1,29 @@
 package dev.ridethrough.runtime.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.gateway.serving.Subscription;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -118,6 +127,41 @@ class CancelledSinkTest {
     }
 
     assertThat(readProducerEpoch(grantedId)).isGreaterThan(epoch);
+  }
+
+  /** Kafka itself aborts the transaction only after the test's timeout. */
+  @Test
+  @Timeout(90)
+  void abortsOpenTransactionWhenSessionIsInterrupted() throws Exception {
+    Subscription.Batch batch = new Subscription.Batch(Collections.singletonList(null), null);
+    try (SinkTopic topic = createSinkTopic()) {
+      topic.fenceOtherWriters();
+      assertThatThrownBy(
+              () ->
+                  topic.writeBatches(
+                      List.of(batch),
+                      _ -> {
+                        topic.sendMessage("key", new byte[1]);
+                        throw new IllegalStateException("the job is deleted");
+                      }))
+          .hasMessage("the job is deleted");
+      waitUntilReadable(IsolationLevel.READ_UNCOMMITTED);
+      Thread.currentThread().interrupt();
+    }
+
+    waitUntilReadable(IsolationLevel.READ_COMMITTED);
+    String id = formatTransactionalId(JOB_ID);
+    assertThat(admin.describeTransactions(List.of(id)).description(id).get().state())
+        .isIn(TransactionState.PREPARE_ABORT, TransactionState.COMPLETE_ABORT);
+  }
+
+  private static void waitUntilReadable(IsolationLevel level) throws Exception {
+    TopicPartition partition = new TopicPartition("output", 0);
+    var request = Map.of(partition, OffsetSpec.latest());
+    ListOffsetsOptions options = new ListOffsetsOptions(level);
+    while (admin.listOffsets(request, options).partitionResult(partition).get().offset() == 0) {
+      Thread.sleep(10);
+    }
   }
 
   private static SinkTopic createSinkTopic() {
