@@ -105,3 +105,17 @@ write_stream("missing-column", build_table(price=None))
 write_stream("list-column", build_table(count=pa.array([[1], [2], [3]])))
 with pa.ipc.new_file(DIRECTORY / "file-format.arrows", build_table().schema) as file_writer:
     file_writer.write_table(build_table())
+
+LONG_ROW_COUNT = 8_000_001
+long_table = pa.table(
+    {
+        "id": pa.array((index % 127 for index in range(LONG_ROW_COUNT)), pa.int8()),
+        "ts": pa.DictionaryArray.from_arrays(
+            pa.array([0] * (LONG_ROW_COUNT - 1) + [None], pa.int8()), [TIME_MILLIS]
+        ),
+        "note": pa.nulls(LONG_ROW_COUNT),
+    }
+)
+with pa.output_stream(DIRECTORY / "long-batch.arrows.gz") as gzip_stream:
+    with pa.ipc.new_stream(gzip_stream, long_table.schema) as long_writer:
+        long_writer.write_table(long_table)

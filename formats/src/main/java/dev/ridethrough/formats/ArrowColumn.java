@@ -55,6 +55,8 @@ final class ArrowColumn {
     ArrowArray array = cursor.readDictionary(field);
     appendValues(
         array,
+        0,
+        array.length(),
         decoder.createReader(array, dictionary),
         dictionary,
         (message, entry) -> {
@@ -65,12 +67,13 @@ final class ArrowColumn {
         });
   }
 
-  void appendArray(ArrowArray array) {
-    boolean isPlain = field.dictionary() == null && !array.hasNulls();
+  void appendArray(ArrowArray array, int fromIndex, int toIndex) {
+    boolean isPlain =
+        field.dictionary() == null && !array.hasNulls() && toIndex - fromIndex == array.length();
     if (isPlain && tryAppendIntegers(array)) {
       return;
     }
-    vector.reserveRows(array.length());
+    vector.reserveRows(toIndex - fromIndex);
     if (isPlain && tryAppendAscii(array)) {
       return;
     }
@@ -78,7 +81,13 @@ final class ArrowColumn {
         field.dictionary() == null
             ? decoder.createReader(array, vector)
             : createDictionaryReader(array.buffers().get(1));
-    appendValues(array, reader, vector, (message, row) -> builder.rejectRow(row, message));
+    appendValues(
+        array,
+        fromIndex,
+        toIndex,
+        reader,
+        vector,
+        (message, row) -> builder.rejectRow(row, message));
   }
 
   /** The fast path: values without NULL that are in their stored form, and stay in the body. */
@@ -155,8 +164,13 @@ final class ArrowColumn {
   }
 
   private static void appendValues(
-      ArrowArray array, ValueReader reader, ColumnVector target, ObjIntConsumer<String> errors) {
-    for (int index = 0; index < array.length(); index++) {
+      ArrowArray array,
+      int fromIndex,
+      int toIndex,
+      ValueReader reader,
+      ColumnVector target,
+      ObjIntConsumer<String> errors) {
+    for (int index = fromIndex; index < toIndex; index++) {
       try {
         if (array.isNull(index)) {
           target.appendNull();

@@ -33,20 +33,35 @@ final class ArrowStreamParser {
   private final List<Field> fields = new ArrayList<>();
   private final Map<Integer, ArrowColumn> columnsByField = new HashMap<>();
   private final LongConsumer allocationHandler;
+  private final int maxRowCount;
+  private long remainingSkipCount;
   private long decodedBytes;
 
-  private ArrowStreamParser(InputSchema schema, LongConsumer allocationHandler) {
+  private ArrowStreamParser(
+      InputSchema schema, LongConsumer allocationHandler, long firstRow, int maxRowCount) {
+    this.maxRowCount = maxRowCount;
+    remainingSkipCount = firstRow;
     this.allocationHandler = allocationHandler;
     builder = new BatchBuilder(schema, 0);
   }
 
   static RowBatch parseStream(byte[] body, InputSchema schema, LongConsumer allocationHandler) {
+    return parseRows(body, schema, allocationHandler, 0, Integer.MAX_VALUE);
+  }
+
+  static RowBatch parseRows(
+      byte[] body,
+      InputSchema schema,
+      LongConsumer allocationHandler,
+      long firstRow,
+      int maxRowCount) {
     if (new String(body, 0, Math.min(body.length, FILE_MAGIC.length()), US_ASCII)
         .equals(FILE_MAGIC)) {
       throw new MalformedBatchException(
           "the body is in the Arrow file (Feather) format; write the IPC stream format");
     }
-    ArrowStreamParser parser = new ArrowStreamParser(schema, allocationHandler);
+    ArrowStreamParser parser =
+        new ArrowStreamParser(schema, allocationHandler, firstRow, maxRowCount);
     try {
       parser.readMessages(ByteBuffer.wrap(body));
     } catch (IndexOutOfBoundsException
@@ -112,12 +127,16 @@ final class ArrowStreamParser {
 
   private void readRecords(RecordBatch batch, ByteBuffer body) {
     ArrowBatchCursor cursor = new ArrowBatchCursor(batch, body);
-    builder.addRows(batch.length());
+    long fromIndex = Math.clamp(batch.length(), 0, remainingSkipCount);
+    long rowCount =
+        Math.min(batch.length() - fromIndex, (long) maxRowCount - builder.getRowCount());
+    remainingSkipCount -= fromIndex;
+    builder.addRows(rowCount);
     for (int index = 0; index < fields.size(); index++) {
       ArrowArray array = cursor.readColumn(fields.get(index));
       ArrowColumn column = columnsByField.get(index);
       if (column != null) {
-        column.appendArray(array);
+        column.appendArray(array, (int) fromIndex, (int) (fromIndex + rowCount));
       }
     }
   }
@@ -134,7 +153,7 @@ final class ArrowStreamParser {
   private void countBytes(long byteCount) {
     decodedBytes = Math.addExact(decodedBytes, byteCount);
     if (decodedBytes > MAX_DECODED_BYTES) {
-      throw new MalformedBatchException(
+      throw new BatchTooLargeException(
           "the Arrow stream's strings and dictionaries decode to more than %d bytes; split it"
               .formatted(MAX_DECODED_BYTES));
     }

@@ -109,7 +109,7 @@ final class BatchBuilder {
   /** Counts rows whose values the caller has appended, or is about to append, to every column. */
   void addRows(long addedCount) {
     if (addedCount > maxRowCount - rowCount) {
-      throw new MalformedBatchException(
+      throw new BatchTooLargeException(
           "the request has more than %d records; split it".formatted(maxRowCount));
     }
     rowCount += (int) addedCount;

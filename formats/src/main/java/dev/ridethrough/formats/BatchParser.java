@@ -46,6 +46,12 @@ public final class BatchParser {
         : parseText(format, body, schema).batch();
   }
 
+  /** Parses at most {@code maxRowCount} rows of an Arrow stream, from index {@code firstRow}. */
+  public static RowBatch parseArrowRows(
+      byte[] body, InputSchema schema, long firstRow, int maxRowCount) {
+    return ArrowStreamParser.parseRows(body, schema, _ -> {}, firstRow, maxRowCount);
+  }
+
   /** Parses a text format, and also returns where each record is in {@code body}. */
   public static ParsedText parseText(InputFormat format, byte[] body, InputSchema schema) {
     return switch (format) {

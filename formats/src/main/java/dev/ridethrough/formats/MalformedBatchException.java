@@ -1,7 +1,7 @@
 package dev.ridethrough.formats;
 
 /** A body cannot be divided into records, or does not match the job. No record of it is used. */
-public final class MalformedBatchException extends RuntimeException {
+public class MalformedBatchException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public MalformedBatchException(String message) {

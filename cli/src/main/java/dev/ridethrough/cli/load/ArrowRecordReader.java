@@ -6,6 +6,7 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.ArrowStreamSplitter;
+import dev.ridethrough.formats.BatchTooLargeException;
 import dev.ridethrough.formats.TimestampFormatter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +25,11 @@ record ArrowRecordReader(
     RecordSink sink,
     TimestampFormatter timestamps) {
   private static final int PART_BYTES = 4 << 20;
+  private static final int MAX_SLICE_ROW_COUNT = 1 << 20;
+
+  /** Each slice decodes the dictionaries again. */
+  private static final int MIN_SLICE_ROW_COUNT = 1 << 8;
+
   private static final JsonMapper MAPPER = new JsonMapper();
 
   ArrowRecordReader(
@@ -40,18 +46,48 @@ record ArrowRecordReader(
     ArrowStreamSplitter splitter = new ArrowStreamSplitter(input, PART_BYTES);
     long recordNumber = 1;
     while (splitter.hasNextPart()) {
-      RowBatch batch = validator.checkArrow(splitter.readPart());
-      Iterator<Rejection> rejections = batch.listRejections().iterator();
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        boolean rejected = batch.isRejected(row);
-        if (!rejected) {
-          nullColumns.addRow(batch, row);
+      recordNumber += readPart(splitter.readPart(), recordNumber);
+    }
+  }
+
+  /**
+   * Returns the row count of {@code part}. Only a part above a request's limits is parsed in
+   * slices, because some checks apply to a whole batch, and a resumed load must have the same
+   * records.
+   */
+  private long readPart(byte[] part, long firstRecordNumber) {
+    long rowCount = 0;
+    int maxRowCount = Integer.MAX_VALUE;
+    while (true) {
+      RowBatch batch;
+      try {
+        batch = validator.checkArrow(part, rowCount, maxRowCount);
+      } catch (BatchTooLargeException cause) {
+        if (maxRowCount == MIN_SLICE_ROW_COUNT) {
+          throw cause;
         }
-        byte[] text = rejected ? new byte[0] : encodeRow(batch, row);
-        sink.acceptRecord(
-            new FileRecord(batch.getEventTimeMillis(row), fileIndex, recordNumber++, text),
-            rejected ? rejections.next().message() : null);
+        maxRowCount = Math.min(maxRowCount / 2, MAX_SLICE_ROW_COUNT);
+        continue;
       }
+      emitRecords(batch, firstRecordNumber + rowCount);
+      rowCount += batch.getRowCount();
+      if (batch.getRowCount() < maxRowCount) {
+        return rowCount;
+      }
+    }
+  }
+
+  private void emitRecords(RowBatch batch, long firstRecordNumber) {
+    Iterator<Rejection> rejections = batch.listRejections().iterator();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      boolean rejected = batch.isRejected(row);
+      if (!rejected) {
+        nullColumns.addRow(batch, row);
+      }
+      byte[] text = rejected ? new byte[0] : encodeRow(batch, row);
+      sink.acceptRecord(
+          new FileRecord(batch.getEventTimeMillis(row), fileIndex, firstRecordNumber + row, text),
+          rejected ? rejections.next().message() : null);
     }
   }
 

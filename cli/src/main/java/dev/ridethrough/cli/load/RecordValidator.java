@@ -59,8 +59,10 @@ record RecordValidator(JobPlan plan, boolean isDryRun) {
     return new CheckedText(text, versions);
   }
 
-  RowBatch checkArrow(byte[] body) {
-    return checkRows(version -> parseRows(InputFormat.ARROW, body, version));
+  RowBatch checkArrow(byte[] body, long firstRow, int maxRowCount) {
+    return checkRows(
+        version ->
+            BatchParser.parseArrowRows(body, InputSchema.fromPlan(version), firstRow, maxRowCount));
   }
 
   private RowBatch checkRows(Function<JobPlan, RowBatch> parser) {
