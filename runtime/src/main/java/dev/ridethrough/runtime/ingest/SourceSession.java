@@ -357,6 +357,8 @@ final class SourceSession implements AutoCloseable {
     long totalBytes =
         Math.min(limits.getFetchBytes(), pendingMemory.getLimitBytes() / ROW_TO_FETCH_RATIO);
     int maxBytes = (int) Math.max(MIN_FETCH_BYTES, totalBytes / topic.leaderCount());
+    // A backlog would close windows before the periodic metadata shows an added partition.
+    Integer maxPartitionCount = progress.isBehindClock() ? progress.partitions().size() : null;
     cursorsByLeader.forEach(
         (leader, dueCursors) -> {
           dueCursors.sort(
@@ -378,7 +380,8 @@ final class SourceSession implements AutoCloseable {
             positions.put(cursor.getPartitionIndex(), position);
             fetch.positions.put(cursor, cursor.getPosition());
           }
-          resources.kafka.sendFetch(leader, topic, positions, maxBytes, limits.getTimeout(), fetch);
+          resources.kafka.sendFetch(
+              leader, topic, positions, maxBytes, limits.getTimeout(), maxPartitionCount, fetch);
         });
   }
 

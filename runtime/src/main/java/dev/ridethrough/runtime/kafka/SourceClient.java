@@ -33,8 +33,10 @@ import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,30 @@ public final class SourceClient<T> implements AutoCloseable {
     public long sumRecordBytes() {
       return partitions.stream().mapToLong(FetchResponse::recordsSize).sum();
     }
+
+    private Response<T> dropPartitions() {
+      return new Response<>(context, List.of(), null, false, latency);
+    }
+  }
+
+  /** A fetch in flight. {@code maxPartitionCount} is as in {@link #sendFetch}. */
+  private static final class PendingFetch<T> {
+    final Node broker;
+    final T context;
+    final int timeoutMillis;
+    final @Nullable Integer maxPartitionCount;
+
+    /** The fetch's response, while it awaits the broker's partition count. */
+    @Nullable Response<T> response;
+
+    boolean hasRequestedMetadata;
+
+    PendingFetch(Node broker, T context, int timeoutMillis, @Nullable Integer maxPartitionCount) {
+      this.broker = broker;
+      this.context = context;
+      this.timeoutMillis = timeoutMillis;
+      this.maxPartitionCount = maxPartitionCount;
+    }
   }
 
   private final String topicName;
@@ -71,7 +97,7 @@ public final class SourceClient<T> implements AutoCloseable {
   private final MemoryPool.Reservation reservation;
   private final ResponseMemory responseMemory;
   private final int minTimeoutMillis;
-  private final Map<String, T> contextsByBrokerId = new HashMap<>();
+  private final Map<String, PendingFetch<T>> fetchesByBrokerId = new HashMap<>();
   private final AtomicBoolean isWakeUpPending = new AtomicBoolean();
 
   /** {@code reservation} covers each response until {@link #pollResponses} returns it. */
@@ -145,17 +171,23 @@ public final class SourceClient<T> implements AutoCloseable {
   }
 
   public boolean canSend(Node broker) {
-    return !contextsByBrokerId.containsKey(broker.idString())
+    return !fetchesByBrokerId.containsKey(broker.idString())
         && client.isReady(broker, Time.SYSTEM.milliseconds());
   }
 
-  /** The broker responds at once, and fills its response in the order of {@code positions}. */
+  /**
+   * The broker responds at once, and fills its response in the order of {@code positions}.
+   *
+   * @param maxPartitionCount unless null, a response with records is followed by a metadata
+   *     request, and is returned without its partitions if the topic then has more than this many
+   */
   public void sendFetch(
       Node broker,
       Topic topic,
       SequencedMap<Integer, SourcePosition> positions,
       int maxBytes,
       Duration timeout,
+      @Nullable Integer maxPartitionCount,
       T context) {
     Uuid topicId = Uuid.fromString(topic.id);
     Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
@@ -178,12 +210,10 @@ public final class SourceClient<T> implements AutoCloseable {
         FetchRequest.Builder.forConsumer(maxVersion, 0, 0, partitions)
             .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(maxBytes);
-    long nowMillis = Time.SYSTEM.milliseconds();
     int timeoutMillis = (int) Math.max(minTimeoutMillis, timeout.toMillis());
-    contextsByBrokerId.put(broker.idString(), context);
-    client.send(
-        client.newClientRequest(broker.idString(), request, nowMillis, true, timeoutMillis, null),
-        nowMillis);
+    var fetch = new PendingFetch<T>(broker, context, timeoutMillis, maxPartitionCount);
+    fetchesByBrokerId.put(broker.idString(), fetch);
+    sendRequest(fetch, request);
   }
 
   /** Blocks until a response arrives, {@link #wakeUp} is called, or {@code timeout} expires. */
@@ -194,18 +224,21 @@ public final class SourceClient<T> implements AutoCloseable {
       long remainingMillis =
           Math.max(0, Math.ceilDiv(deadlineNanos - System.nanoTime(), 1_000_000));
       for (ClientResponse response : client.poll(remainingMillis, Time.SYSTEM.milliseconds())) {
-        T context = contextsByBrokerId.remove(response.destination());
-        if (context != null) {
-          responses.add(convertResponse(context, response));
+        PendingFetch<T> fetch = fetchesByBrokerId.get(response.destination());
+        Response<T> outcome = fetch == null ? null : handleResponse(fetch, response);
+        if (outcome != null) {
+          fetchesByBrokerId.remove(response.destination());
+          responses.add(outcome);
         }
       }
+      sendMetadataRequests(responses);
       metadata.maybeThrowAnyException();
     } while (responses.isEmpty()
         && !isWakeUpPending.getAndSet(false)
         && deadlineNanos - System.nanoTime() > 0);
     long receivedBytes = responses.stream().mapToLong(Response::sumRecordBytes).sum();
     reservation.forceResize(
-        contextsByBrokerId.isEmpty() ? 0 : Math.max(0, reservation.getSizeBytes() - receivedBytes));
+        fetchesByBrokerId.isEmpty() ? 0 : Math.max(0, reservation.getSizeBytes() - receivedBytes));
     return responses;
   }
 
@@ -218,6 +251,51 @@ public final class SourceClient<T> implements AutoCloseable {
   public void close() {
     client.close();
     reservation.close();
+  }
+
+  private void sendRequest(PendingFetch<T> fetch, AbstractRequest.Builder<?> request) {
+    long nowMillis = Time.SYSTEM.milliseconds();
+    client.send(
+        client.newClientRequest(
+            fetch.broker.idString(), request, nowMillis, true, fetch.timeoutMillis, null),
+        nowMillis);
+  }
+
+  /** Returns the outcome of {@code fetch}, or null if it awaits the broker's partition count. */
+  private @Nullable Response<T> handleResponse(PendingFetch<T> fetch, ClientResponse response) {
+    Response<T> fetched = fetch.response;
+    if (fetched != null && response.responseBody() instanceof MetadataResponse topics) {
+      int partitionCount =
+          topics.data().topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
+      if (partitionCount <= Objects.requireNonNull(fetch.maxPartitionCount)) {
+        return fetched;
+      }
+      metadata.requestUpdate(true);
+      return fetched.dropPartitions();
+    }
+    Response<T> outcome = convertResponse(fetch.context, response);
+    if (fetch.maxPartitionCount == null || outcome.sumRecordBytes() == 0) {
+      return outcome;
+    }
+    fetch.response = outcome;
+    return null;
+  }
+
+  /** Adds to {@code responses} the fetches whose connection has closed since their response. */
+  private void sendMetadataRequests(List<Response<T>> responses) {
+    for (PendingFetch<T> fetch : List.copyOf(fetchesByBrokerId.values())) {
+      Response<T> fetched = fetch.response;
+      if (fetched == null || fetch.hasRequestedMetadata) {
+        continue;
+      }
+      if (client.connectionFailed(fetch.broker)) {
+        fetchesByBrokerId.remove(fetch.broker.idString());
+        responses.add(fetched.dropPartitions());
+      } else if (client.ready(fetch.broker, Time.SYSTEM.milliseconds())) {
+        fetch.hasRequestedMetadata = true;
+        sendRequest(fetch, metadata.newMetadataRequestBuilder());
+      }
+    }
   }
 
   /** Starts to connect if necessary. */

@@ -19,8 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +32,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class SourceSessionTest {
@@ -160,6 +166,32 @@ class SourceSessionTest {
     assertThat(session.takeReports(1_000).orElseThrow()).isEmpty();
   }
 
+  /** The new partition may have older messages, whose windows the others would close. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsNoBacklogUntilTheLedgerHasAnAddedPartition(boolean isLive) throws Exception {
+    try (Admin admin = Admin.create(kafka.createSettings().createAdminProperties())) {
+      admin
+          .createPartitions(Map.of("input", NewPartitions.increaseTo(2, List.of(List.of(0, 1)))))
+          .all()
+          .get();
+    }
+    try (var producer =
+        new KafkaProducer<byte[], byte[]>(kafka.createSettings().createProducerProperties())) {
+      producer.send(new ProducerRecord<>("input", 1, null, "{}".getBytes(UTF_8))).get();
+    }
+    for (int partitionCount : List.of(1, 2)) {
+      startSession(null, partitionCount, isLive);
+      session.handleResponse(fetchResponse());
+      assertThat(session.findFailure()).isNull();
+      assertThat(
+              session.takeReports(1_000).orElse(List.of()).stream()
+                  .mapToLong(SourceReport::nextOffset)
+                  .sum())
+          .isEqualTo(partitionCount == 1 ? 0 : 3);
+    }
+  }
+
   private Path getSegmentPath(int brokerId) {
     return directory.resolve("log-%d/input-0/00000000000000000000.log".formatted(brokerId));
   }
@@ -183,14 +215,21 @@ class SourceSessionTest {
   }
 
   private void startSession(Format1Checkpoint format1Checkpoint) {
+    startSession(format1Checkpoint, 1, false);
+  }
+
+  private void startSession(
+      Format1Checkpoint format1Checkpoint, int partitionCount, boolean isLive) {
     progress =
         new SourceProgress(
             JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)),
             client.findTopic().id(),
-            List.of(new SourceProgress.Partition(new SourceCheckpoint(0, 0, null, 0), null, 0)),
+            Collections.nCopies(
+                partitionCount,
+                new SourceProgress.Partition(new SourceCheckpoint(0, 0, null, 0), null, 0)),
             format1Checkpoint,
             List.of(0),
-            false,
+            isLive,
             false,
             false,
             false,

@@ -34,6 +34,8 @@ public record SourceProgress(
     long clockMillis,
     @Nullable SourceOrigin origin,
     @Nullable SourceOrigin formerOrigin) {
+  private static final long MAX_LAG_MILLIS = 2_000;
+
   /**
    * One partition in the ledger.
    *
@@ -46,6 +48,12 @@ public record SourceProgress(
   /** Returns null unless the given topic may have a copy of a row that could still be counted. */
   public @Nullable SourceOrigin findOriginOfCopies(@Nullable String clusterId, String readTopicId) {
     return origin != null && origin.mayHaveCopiesIn(clusterId, readTopicId) ? origin : formerOrigin;
+  }
+
+  /** Returns whether the job is in a backfill, or a close is overdue by {@link #MAX_LAG_MILLIS}. */
+  public boolean isBehindClock() {
+    long overdueMillis = clockMillis - plan.source().watermarkDelayMillis() - MAX_LAG_MILLIS;
+    return !isLive || plan.getLastWindowEnd(overdueMillis) > closingMillis;
   }
 
   /** Returns for how long the clock has allowed a close that has not begun, or a negative time. */
