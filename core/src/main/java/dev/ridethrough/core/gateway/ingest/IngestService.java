@@ -238,6 +238,10 @@ public final class IngestService implements Agent {
     findJob(jobId).ifPresent(job -> job.setEndpointError(role, message));
   }
 
+  public Optional<String> findEndpointError(UUID jobId, EndpointRole role) {
+    return findJob(jobId).map(job -> job.getState().findEndpointError(role));
+  }
+
   /** Refuses a backfill's records with {@code message} until it is set to null. */
   public void setResultRefusal(UUID jobId, @Nullable String message) {
     findJob(jobId).ifPresent(job -> job.setResultRefusal(message));
