@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.log.Topics;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -70,6 +71,25 @@ class ExpiredAnswerTest {
     expireAnswers();
 
     assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
+  }
+
+  @Test
+  void keepsAnswerWithInvalidRowWhileItsWindowIsOpen() {
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), OPEN_MILLIS, -1);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    evictArchivedAnswers();
+    expireAnswers();
+    startGatewayFromSnapshot();
+    // The same body, as it is parsed once the query that rejected a row has been discarded.
+    IngestFixture.Batch repeat =
+        new IngestFixture.Batch(
+            batch.producer(), batch.firstKey(), List.of(OPEN_MILLIS, OPEN_MILLIS));
+
+    assertThat(fixture.postBatch(2, repeat)).isEqualTo(firstReply);
+    assertThat(fixture.listCountedKeys())
+        .containsOnlyOnce(batch.firstKey())
+        .doesNotContain(batch.firstKey() + 1);
   }
 
   @Test

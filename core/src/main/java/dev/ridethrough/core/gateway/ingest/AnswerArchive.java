@@ -3,57 +3,119 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The answers to the latest batches, kept beyond the retention of the {@link BatchTable}. Snapshots
  * include them. No other part of the ledger's state depends on them.
+ *
+ * <p>An older answer with invalid rows stays until its batch's panes are final. A repeat may find
+ * those rows valid, and workers would drop its larger blocks as copies of the first ones.
  */
 final class AnswerArchive {
-  private static final int MAX_ANSWER_COUNT = 4_096;
+  static final int MAX_ANSWER_COUNT = 4_096;
+  static final int MAX_OLDER_ANSWER_COUNT = 32_768;
 
-  private final SequencedMap<Long, BatchAnswer> answersByBatchId = new LinkedHashMap<>();
+  /** {@code requiredUntilMillis} is the end of the batch's panes, or 0 without invalid rows. */
+  private record ArchivedAnswer(BatchAnswer answer, long requiredUntilMillis) {}
 
-  void readFrom(ByteReader reader) {
+  private final SequencedMap<Long, ArchivedAnswer> answersByBatchId = new LinkedHashMap<>();
+  private final SequencedMap<Long, ArchivedAnswer> olderAnswersByBatchId = new LinkedHashMap<>();
+
+  /** No older answer is required only until this time or less. */
+  private long checkedFinalMillis;
+
+  /** Before version 5, an answer has no time of its own, and gets the end of {@code allPanes}. */
+  void readFrom(ByteReader reader, int version, TimeRanges allPanes) {
+    LongSupplier timeReader = version >= 5 ? reader::readVarLong : () -> getEndMillis(allPanes);
     for (int count = reader.readVarInt(); count > 0; count--) {
-      answersByBatchId.put(
-          reader.readLong(),
-          new BatchAnswer(AcceptedRange.readFrom(reader), RowValidity.readFrom(reader)));
+      long batchId = reader.readLong();
+      BatchAnswer answer =
+          new BatchAnswer(AcceptedRange.readFrom(reader), RowValidity.readFrom(reader));
+      (count > MAX_ANSWER_COUNT ? olderAnswersByBatchId : answersByBatchId)
+          .put(
+              batchId,
+              new ArchivedAnswer(answer, hasInvalidRows(answer) ? timeReader.getAsLong() : 0));
     }
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeVarLong(answersByBatchId.size());
-    answersByBatchId.forEach(
-        (batchId, answer) -> {
-          answer.range().writeTo(writer.writeLong(batchId));
-          Objects.requireNonNull(answer.validity()).writeTo(writer);
-        });
+    writer.writeVarLong((long) olderAnswersByBatchId.size() + answersByBatchId.size());
+    for (var answers : List.of(olderAnswersByBatchId, answersByBatchId)) {
+      answers.forEach(
+          (batchId, archived) -> {
+            archived.answer.range().writeTo(writer.writeLong(batchId));
+            Objects.requireNonNull(archived.answer.validity()).writeTo(writer);
+            if (hasInvalidRows(archived.answer)) {
+              writer.writeVarLong(archived.requiredUntilMillis);
+            }
+          });
+    }
   }
 
   @Nullable BatchAnswer findAnswer(long batchId) {
-    return answersByBatchId.get(batchId);
+    ArchivedAnswer archived = selectMap(batchId).get(batchId);
+    return archived == null ? null : archived.answer;
   }
 
   /** {@code isRepeat} tells whether an earlier commit of the batch is known. */
-  void addCommit(Commit commit, BatchAnswer attempt, boolean isRepeat) {
+  void addCommit(Commit commit, BatchAnswer attempt, boolean isRepeat, long finalMillis) {
     ProducerHeaders producer = commit.producer();
     if (attempt.validity() == null || producer == null || producer.sequence() == null) {
       return;
     }
     long batchId = Objects.requireNonNull(commit.batchId());
+    ArchivedAnswer merged =
+        selectMap(batchId)
+            .computeIfPresent(
+                batchId,
+                (_, first) ->
+                    createAnswer(
+                        first.answer.mergeAttempt(attempt),
+                        Math.max(first.requiredUntilMillis, getEndMillis(commit.storedPanes()))));
     // A repeat adds no answer, since a concurrent attempt's range may be narrower than the first's.
-    if (answersByBatchId.computeIfPresent(batchId, (_, first) -> first.mergeAttempt(attempt))
-            != null
-        || isRepeat) {
-      return;
+    if (merged == null && !isRepeat) {
+      addAnswer(batchId, attempt, getEndMillis(commit.storedPanes()), finalMillis);
     }
-    answersByBatchId.put(batchId, attempt);
+  }
+
+  /** Adds the first answer to a batch that has stored no row from {@code panesEndMillis} on. */
+  void addAnswer(long batchId, BatchAnswer answer, long panesEndMillis, long finalMillis) {
+    answersByBatchId.put(batchId, createAnswer(answer, panesEndMillis));
+    if (finalMillis > checkedFinalMillis) {
+      checkedFinalMillis = finalMillis;
+      olderAnswersByBatchId.values().removeIf(each -> each.requiredUntilMillis <= finalMillis);
+    }
     if (answersByBatchId.size() > MAX_ANSWER_COUNT) {
-      answersByBatchId.pollFirstEntry();
+      var oldest = answersByBatchId.pollFirstEntry();
+      if (oldest.getValue().requiredUntilMillis > finalMillis) {
+        olderAnswersByBatchId.put(oldest.getKey(), oldest.getValue());
+      }
     }
+    if (olderAnswersByBatchId.size() > MAX_OLDER_ANSWER_COUNT) {
+      olderAnswersByBatchId.pollFirstEntry();
+    }
+  }
+
+  private SequencedMap<Long, ArchivedAnswer> selectMap(long batchId) {
+    return olderAnswersByBatchId.containsKey(batchId) ? olderAnswersByBatchId : answersByBatchId;
+  }
+
+  private static ArchivedAnswer createAnswer(BatchAnswer answer, long panesEndMillis) {
+    return new ArchivedAnswer(answer, hasInvalidRows(answer) ? panesEndMillis : 0);
+  }
+
+  private static boolean hasInvalidRows(BatchAnswer answer) {
+    return Objects.requireNonNull(answer.validity()).invalidRowsHash() != 0;
+  }
+
+  private static long getEndMillis(TimeRanges panes) {
+    return panes.hasAny() ? panes.ranges().getLast().endMillis() : 0;
   }
 }

@@ -101,7 +101,7 @@ final class LedgerState {
       state.planState.readFrom(reader);
     }
     if (version >= 4) {
-      state.archive.readFrom(reader);
+      state.archive.readFrom(reader, version, state.closedInput.populatedTimes());
     }
     if (version >= 5) {
       state.listings.readFrom(reader);
@@ -423,7 +423,7 @@ final class LedgerState {
       AcceptedRange range = commit.computeAcceptedRange(getClosedMillis());
       BatchAnswer attempt =
           new BatchAnswer(range, commit.claim() == null ? null : commit.claim().validity());
-      archive.addCommit(commit, attempt, firstCommits.isRepeat(commit));
+      archive.addCommit(commit, attempt, firstCommits.isRepeat(commit), getFinalMillis());
       batches.addAttempt(
           commit.batchId(),
           attempt,
