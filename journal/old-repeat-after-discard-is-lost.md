@@ -12,6 +12,7 @@ By the code, other answers need no such rule: workers add formerly future rows f
 **Cost.** A snapshot of ledger version 5 has a time for each such answer. A job keeps up to 32,768 more answers: by estimate 1 MB of each snapshot, and 6 MB of heap outside the memory pool.
 
 **Tests.** `ExpiredAnswerTest.keepsAnswerWithInvalidRowWhileItsWindowIsOpen` failed before. `AnswerArchiveTest` covers the expiry.
+In the tester's script, the repeat now gets 422 with 90 accepted, and the final counts equal the acknowledged ones.
 
 **Still open.** Beyond that number the oldest answer is forgotten, so `AnswerArchiveTest.keepsEveryAnswerWithInvalidRowsOfAnOpenPane` is expected to fail. The archive also lacks the answers of earlier releases.
 
