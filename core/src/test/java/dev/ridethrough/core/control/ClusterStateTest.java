@@ -152,6 +152,24 @@ class ClusterStateTest {
   }
 
   @Test
+  void choosesAStandbyGatewayBesideTheOwnerAndPrefersAnotherRack() {
+    ControlTopic topic = new ControlTopic();
+    topic.joinWorker(0, 1);
+    for (int index = 0; index < 20; index++) {
+      assertThat(topic.state.findStandbyGateway(topic.submitJob("job-" + index, 1, 1))).isNull();
+    }
+    NodeIdentity owner = joinGateway(topic, "gateway-0", "rack-0");
+    assertThat(topic.state.listJobs()).map(topic.state::findStandbyGateway).containsOnlyNulls();
+
+    for (int index = 1; index <= 2; index++) {
+      NodeIdentity standby = joinGateway(topic, "gateway-" + index, "rack-" + (index - 1));
+      assertThat(topic.state.listOwnedJobs(owner))
+          .map(topic.state::findStandbyGateway)
+          .containsOnly(standby);
+    }
+  }
+
+  @Test
   void compressesSnapshotOf600WorkersToAFewFragments() {
     ControlTopic topic = new ControlTopic();
     topic.joinWorkers(600, 30);
@@ -200,6 +218,13 @@ class ClusterStateTest {
       }
       topic.state.listJobs().forEach(job -> assertValidAssignments(topic.state, job));
     }
+  }
+
+  private static NodeIdentity joinGateway(ControlTopic topic, String id, String rack) {
+    var gateway =
+        new NodeIdentity(id, topic.records.size(), NodeIdentity.Role.GATEWAY, rack, id, id);
+    topic.appendRecord(new ControlRecord.NodeJoined(gateway, topic.records.size()));
+    return gateway;
   }
 
   private static void appendCopy(ControlTopic topic, int offset) {

@@ -38,12 +38,23 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the Kafka result sinks that belong to this gateway, and restarts those that fail. Ownership
  * follows the membership and only avoids duplicate work: {@link SinkSession} is safe without it.
+ *
+ * <p>A job's standby gateway also runs a session while the sink's error says that the owner failed
+ * before its fence, so the two do not keep fencing each other. Only the owner sets or clears that
+ * error.
  */
 public final class ResultSinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultSinks.class);
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
   private static final int MIN_MESSAGE_BYTES = 2 << 10;
   private static final double POOL_SHARE = 0.4;
+
+  /** Ends the error of an owner that has not fenced the other writers. */
+  private static final String STANDBY_REQUEST =
+      "cannot open the topic, so a second gateway tries to write it";
+
+  /** After a standby's failure, this lets an owner that has fenced it clear the error. */
+  private static final Duration STANDBY_RETRY_DELAY = Duration.ofSeconds(5);
 
   /** Kafka's default {@code transaction.max.timeout.ms}. */
   private static final Duration MAX_TRANSACTION_TIMEOUT = Duration.ofMinutes(15);
@@ -66,6 +77,9 @@ public final class ResultSinks {
           .labelNames("job_name")
           .register();
 
+  /** As of the latest {@link #findAssignedJobs}. */
+  private volatile Set<UUID> ownedJobIds = Set.of();
+
   public ResultSinks(EndpointSettings settings, NodeRuntime runtime, GatewayNode gateway) {
     this.settings = settings;
     this.runtime = runtime;
@@ -81,21 +95,22 @@ public final class ResultSinks {
 
   private void updateSessions() {
     try {
-      Map<UUID, JobState> ownedJobs =
-          caller.readState(() -> findOwnedJobs(gateway.getMember().getControlClient().getState()));
-      maxMessageBytesByJobId.keySet().retainAll(ownedJobs.keySet());
-      transactionTimeoutsByJobId.keySet().retainAll(ownedJobs.keySet());
+      Map<UUID, JobState> assignedJobs =
+          caller.readState(
+              () -> findAssignedJobs(gateway.getMember().getControlClient().getState()));
+      maxMessageBytesByJobId.keySet().retainAll(assignedJobs.keySet());
+      transactionTimeoutsByJobId.keySet().retainAll(assignedJobs.keySet());
       threadsByJobId.values().removeIf(thread -> !thread.isAlive());
       threadsByJobId.forEach(
           (jobId, thread) -> {
-            if (!ownedJobs.containsKey(jobId)) {
+            if (!assignedJobs.containsKey(jobId)) {
               thread.interrupt();
             }
           });
-      if (!threadsByJobId.keySet().containsAll(ownedJobs.keySet())) {
+      if (!threadsByJobId.keySet().containsAll(assignedJobs.keySet())) {
         // A new session fences the running one, so a gateway with a stale view must not start it.
         caller
-            .callAndRead(gateway::readClusterState, this::findOwnedJobs)
+            .callAndRead(gateway::readClusterState, this::findAssignedJobs)
             .forEach(this::startSession);
       }
     } catch (ServingException e) {
@@ -103,10 +118,24 @@ public final class ResultSinks {
     }
   }
 
-  private Map<UUID, JobState> findOwnedJobs(ClusterState state) {
-    return state.listOwnedJobs(runtime.getEnvironment().identity()).stream()
+  private Map<UUID, JobState> findAssignedJobs(ClusterState state) {
+    ownedJobIds =
+        state.listOwnedJobs(runtime.getEnvironment().identity()).stream()
+            .map(JobState::getId)
+            .collect(Collectors.toUnmodifiableSet());
+    return state.listJobs().stream()
         .filter(job -> job.getPlan().resultSink() != null)
+        .filter(job -> ownedJobIds.contains(job.getId()) || isRequestedStandby(state, job))
         .collect(Collectors.toMap(JobState::getId, job -> job));
+  }
+
+  private boolean isRequestedStandby(ClusterState state, JobState job) {
+    return gateway
+            .getIngestService()
+            .findEndpointError(job.getId(), EndpointRole.SINK)
+            .filter(error -> error.endsWith(STANDBY_REQUEST))
+            .isPresent()
+        && runtime.getEnvironment().identity().equals(state.findStandbyGateway(job));
   }
 
   private void startSession(UUID jobId, JobState job) {
@@ -130,24 +159,34 @@ public final class ResultSinks {
           jobId,
           plan,
           "the gateway cannot reserve %d bytes for the sink; increase its heap"
-              .formatted(SESSION_BYTES));
+              .formatted(SESSION_BYTES),
+          /* hasFencedWriters= */ false);
       return;
     }
     Duration timeout =
         transactionTimeoutsByJobId.getOrDefault(jobId, SinkTopic.MIN_TRANSACTION_TIMEOUT);
+    boolean hasFencedWriters = false;
     try (memory;
         SinkTopic topic =
             new SinkTopic(
                 settings.chooseSettings(sink), sink.topic(), jobId, maxMessageBytes, timeout)) {
-      copyResults(job, topic, timeout);
+      try {
+        copyResults(job, topic, timeout);
+      } finally {
+        hasFencedWriters = topic.hasFencedWriters();
+      }
     } catch (InterruptedException | InterruptException e) {
       LOGGER.info("Stopped writing job={} to topic={}", plan.name(), sink.topic());
     } catch (ExecutionException | RuntimeException e) {
+      if (!hasFencedWriters) {
+        // The brokers have refused the timeout, or an outage and no slow result has raised it.
+        transactionTimeoutsByJobId.remove(jobId);
+      }
       // Halving needs no permission to describe the topic's configuration.
       if (isMessageTooLarge(e)) {
         maxMessageBytesByJobId.put(jobId, Math.max(MIN_MESSAGE_BYTES, maxMessageBytes / 2));
       }
-      reportFailure(jobId, plan, KafkaErrors.describeCauses(e));
+      reportFailure(jobId, plan, KafkaErrors.describeCauses(e), hasFencedWriters);
     }
   }
 
@@ -165,10 +204,7 @@ public final class ResultSinks {
               fencedJobIds,
               () -> reportError(job.getId(), null));
     } finally {
-      if (!topic.hasFencedWriters()) {
-        // The brokers refuse a timeout above their own limit at this step.
-        transactionTimeoutsByJobId.remove(job.getId());
-      } else if (topic.getTransactionAge().compareTo(timeout.dividedBy(2)) > 0) {
+      if (topic.getTransactionAge().compareTo(timeout.dividedBy(2)) > 0) {
         transactionTimeoutsByJobId.put(
             job.getId(),
             Collections.min(List.of(timeout.multipliedBy(4), MAX_TRANSACTION_TIMEOUT)));
@@ -195,17 +231,36 @@ public final class ResultSinks {
         || (cause != null && isMessageTooLarge(cause));
   }
 
-  private void reportFailure(UUID jobId, JobPlan plan, @Nullable String cause) {
+  private void reportFailure(
+      UUID jobId, JobPlan plan, @Nullable String cause, boolean hasFencedWriters) {
     failures.labelValues(plan.name()).inc();
     String topic = Objects.requireNonNull(plan.resultSink()).topic();
+    if (!ownedJobIds.contains(jobId)) {
+      LOGGER.warn(
+          "job={}: this standby gateway cannot write topic={}: {}", plan.name(), topic, cause);
+      try {
+        Thread.sleep(STANDBY_RETRY_DELAY);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+      return;
+    }
+    String request =
+        hasFencedWriters
+            ? ""
+            : "; gateway=%s %s"
+                .formatted(runtime.getEnvironment().identity().id(), STANDBY_REQUEST);
     reportError(
         jobId,
         ("cannot write topic=%s: %.500s; unwritten results do not expire, so repair the sink before"
-                + " they fill the gateways' heap or the brokers' disks")
-            .formatted(topic, cause));
+                + " they fill the gateways' heap or the brokers' disks%s")
+            .formatted(topic, cause, request));
   }
 
   private void reportError(UUID jobId, @Nullable String message) {
+    if (!ownedJobIds.contains(jobId)) {
+      return;
+    }
     var _ =
         runtime.callAsync(
             _ -> gateway.getIngestService().setEndpointError(jobId, EndpointRole.SINK, message));

@@ -15,6 +15,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -38,6 +41,7 @@ import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KafkaSinkIT {
@@ -75,6 +79,66 @@ class KafkaSinkIT {
           () -> gateway.getJobStatus("http").hasNonNull("sink_error"));
       assertThat(gateway.getJobStatus("http").get("sink_error").asString())
           .contains("another protocol");
+    }
+  }
+
+  /** A job's owner is random, so jobs are submitted until gateway-1 owns one. */
+  @Test
+  void writesThroughAnotherGatewayWhileTheOwnerCannotConnect(@TempDir Path directory)
+      throws Exception {
+    String servers = SharedCluster.getCluster().getKafkaServers();
+    String settings = "ridethrough.default=true\nbootstrap.servers=";
+    Path file = Files.writeString(directory.resolve("kafka.properties"), settings + servers);
+    try (var proxy = new ThrottledKafkaProxy(URI.create("kafka://" + servers).getPort(), 1 << 30);
+        LocalCluster cluster =
+            LocalCluster.startCluster(
+                ClusterOptions.ofSize(1, 1, 2, 1)
+                    .withExtraArguments("--external-kafka-config=" + file));
+        Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
+      proxy.setAcceptsConnections(false);
+      cluster.killNode("gateway-1");
+      Files.writeString(file, settings + proxy.getAddress());
+      cluster.startNode("gateway-1");
+      ApiClient gateway = cluster.getGateway(0);
+
+      String name =
+          Stream.generate(() -> SharedCluster.createJobName("standby"))
+              .limit(40)
+              .filter(candidate -> hasSinkErrorAfterFirstWrite(gateway, admin, candidate))
+              .findFirst()
+              .orElseThrow();
+
+      assertThat(gateway.getJobStatus(name).get("sink_error").asString()).contains("gateway-1");
+      proxy.setAcceptsConnections(true);
+      Waits.waitUntil(
+          "the owner's session",
+          Duration.ofMinutes(1),
+          () -> !gateway.getJobStatus(name).hasNonNull("sink_error"));
+    }
+  }
+
+  /** A timeout that the first outage had raised would hide the second for 80 s. */
+  @Test
+  void reportsASecondOutageAsSoonAsTheFirst() throws Exception {
+    LocalCluster cluster = SharedCluster.getCluster();
+    int brokerPort = URI.create("kafka://" + cluster.getKafkaServers()).getPort();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()));
+        var proxy = new ThrottledKafkaProxy(brokerPort, 1 << 30);
+        var job = new CountingJob(cluster.getGateway(0), SharedCluster.createJobName("outages"))) {
+      String groupId = publishResult(job.gateway(), job.name(), proxy.getAddress(), 1);
+      Waits.waitUntil("a position", Duration.ofMinutes(1), () -> hasPosition(admin, groupId));
+
+      for (int outage = 1; outage <= 2; outage++) {
+        proxy.disconnectClients();
+        closeWindowWithOneRow(job, HISTORY_MILLIS + outage * 1_000L);
+        Waits.waitUntil(
+            "a failed connection in outage=" + outage,
+            Duration.ofSeconds(70),
+            () -> job.getStatus().path("sink_error").toString().contains("no bootstrap server"));
+        proxy.setAcceptsConnections(true);
+        Waits.waitUntil(
+            "a write", Duration.ofMinutes(1), () -> !job.getStatus().hasNonNull("sink_error"));
+      }
     }
   }
 
@@ -213,6 +277,16 @@ class KafkaSinkIT {
         otherWriter.commitTransaction();
       }
     }
+  }
+
+  /** Submits a job for the default cluster, and waits until its first result is in the topic. */
+  private static boolean hasSinkErrorAfterFirstWrite(ApiClient gateway, Admin admin, String name) {
+    String jobFile = JOB_FILE.replace(", bootstrap_servers: \"%2$s\"", "").formatted(name);
+    String jobId = gateway.submitJob(jobFile).requireStatus(201).parseJson().get("id").asString();
+    closeWindowWithOneRow(new CountingJob(gateway, name), HISTORY_MILLIS);
+    String groupId = "ridethrough." + jobId + ".sink.0.v2";
+    Waits.waitUntil("a position", Duration.ofSeconds(90), () -> hasPosition(admin, groupId));
+    return gateway.getJobStatus(name).hasNonNull("sink_error");
   }
 
   private static KafkaProducer<String, String> openTransaction(
