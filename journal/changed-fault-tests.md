@@ -48,3 +48,12 @@ A second checker, who wrote neither commit, read these diffs and ran all of thei
 | a2119127 | `KafkaMirrorIT` | As strict. The earlier case's setup moved unchanged into a method, and two cases were added. |
 | a2119127 | `SourceStateTest`, `SourceSessionTest`, `SourceBacklogTest` | As strict. Constructors gained arguments, an equality covers two more fields, and cases were added. `SourceCopyCheckTest` is new. |
 | 5cc16edf | `SourceTopicTest` | Stricter. Its added assertion expects the earliest retained offset, so a start at `earliest` would pass too. A further one now expects a later offset. |
+
+## The replaced mirror test
+
+A third checker, who wrote neither 761fa8fa nor f33d6804, read both diffs and ran the two replacements of `SourceWatermarkTest.countsEachMessageOnceAfterAFailoverToAMirror`.
+
+| test | verdict |
+| --- | --- |
+| `KafkaMirrorIT.countsEachMessageOnceFromAMirrorWithTheSameClusterId` | Stricter on the double count: it runs the real reader, and fails at its assertion with 2 rows instead of 1. But the old test also required the mirror's new messages, so a reader that stalled would have passed only the new one. That assertion is back. |
+| `SourceCopyCheckTest.findsAFirstCopyWithANewTimestampAfterTheWatermark` | An added case, which fails at its assertion. A fix needs more evidence than the check has, because `readsAFirstMessageOnlyIfItIsNew` requires that a similar message is read. |

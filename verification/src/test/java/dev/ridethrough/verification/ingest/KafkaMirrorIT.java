@@ -99,6 +99,10 @@ class KafkaMirrorIT {
       job.closeWindows(SECOND_WINDOW_MILLIS);
 
       assertThat(job.waitForTotals(HISTORY_MILLIS).get("row_count").asLong()).isEqualTo(1);
+
+      Waits.waitUntil("the mirror's commit", TIMEOUT, () -> hasRead(job, "input-0@2"));
+      job.closeWindows(SECOND_WINDOW_MILLIS + WINDOW_MILLIS);
+      assertThat(job.waitForRowCount(SECOND_WINDOW_MILLIS)).isOne();
     }
   }
 
