@@ -10,7 +10,7 @@ and now logs an error if Kafka has the topics of jobs.
 
 | deleted topic, on real processes | outcome |
 | --- | --- |
-| input or ledger | Ingest gets 503. A restarted gateway serves the other jobs, but is ready only after the job's cancel. |
+| input or ledger | Ingest gets 503. A restarted gateway serves the other jobs, but was ready only after the job's cancel, until [a later fix](deleted-topic-unready-gateways.md). |
 | either, then created by another client | The open window is `unavailable`, and `missing_input` names it. The next window is exact. |
 | results | Reads get 503. |
 | control | After a restart the cluster has no jobs, and logs that error. |

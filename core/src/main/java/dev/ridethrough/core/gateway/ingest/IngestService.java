@@ -42,6 +42,9 @@ public final class IngestService implements Agent {
 
   private static final long MEASUREMENT_INTERVAL_MILLIS = 1_000;
 
+  /** Readiness stops waiting for jobs that read nothing for this long, as with a deleted topic. */
+  private static final long CATCH_UP_STALL_TIMEOUT_MILLIS = 30_000;
+
   private record Departure(NodeIdentity gateway, long confirmationMillis) {}
 
   private final NodeEnvironment environment;
@@ -53,6 +56,7 @@ public final class IngestService implements Agent {
   private List<NodeIdentity> memberGateways = List.of();
   private long clusterVersion;
   private long nextMeasurementMillis = Long.MIN_VALUE;
+  private long catchUpDeadlineMillis = Long.MAX_VALUE;
   private boolean ready;
   private BooleanSupplier isWarm = () -> true;
 
@@ -72,8 +76,16 @@ public final class IngestService implements Agent {
     departures.forEach(departure -> gateways.add(departure.gateway));
     boolean isReachable = isWarm.getAsBoolean() && isReady();
     int workCount = 0;
+    boolean hasCatchUpProgress = false;
     for (JobIngest job : List.copyOf(jobs.values())) {
-      workCount += job.doWork(gateways, isReachable);
+      boolean wasCatchingUp = !job.isCaughtUp();
+      int jobWorkCount = job.doWork(gateways, isReachable);
+      hasCatchUpProgress |= wasCatchingUp && jobWorkCount > 0;
+      workCount += jobWorkCount;
+    }
+    if (hasCatchUpProgress) {
+      catchUpDeadlineMillis =
+          environment.clock().getMonotonicMillis() + CATCH_UP_STALL_TIMEOUT_MILLIS;
     }
     measureLedgersIfDue();
     return workCount;
@@ -96,13 +108,18 @@ public final class IngestService implements Agent {
   }
 
   /**
-   * Returns whether this gateway has applied every job's ledger up to its own start. The result
-   * stays true, because a submitted job would otherwise make all gateways unready at once.
+   * Returns whether this gateway has applied every job's ledger up to its own start, or some
+   * ledgers while the others have stalled. The result stays true, because a submitted job would
+   * otherwise make all gateways unready at once.
    */
   public boolean isReady() {
     if (!ready) {
       updateJobs();
-      ready = controlClient.isReady() && jobs.values().stream().allMatch(JobIngest::isCaughtUp);
+      boolean isStalled = environment.clock().getMonotonicMillis() >= catchUpDeadlineMillis;
+      long caughtUpCount = jobs.values().stream().filter(JobIngest::isCaughtUp).count();
+      ready =
+          controlClient.isReady()
+              && (caughtUpCount == jobs.size() || (caughtUpCount > 0 && isStalled));
     }
     return ready;
   }
