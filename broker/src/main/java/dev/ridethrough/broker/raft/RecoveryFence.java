@@ -118,6 +118,14 @@ final class RecoveryFence {
               .formatted(voters));
       return null;
     }
+    // With --trust-disk, empty brokers would otherwise found a cluster beside an intact log.
+    if (trustsDisk && best.position().equals(LogPosition.EMPTY) && !silentAddresses.isEmpty()) {
+      logWait(
+          "Waiting",
+          "no running broker has a log, but the brokers %s may; start them, on an empty disk if theirs is lost"
+              .formatted(silentAddresses));
+      return null;
+    }
     if (reason != null && !overridesWait(reason)) {
       return null;
     }

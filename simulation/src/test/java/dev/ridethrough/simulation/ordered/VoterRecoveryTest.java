@@ -185,6 +185,36 @@ class VoterRecoveryTest {
   }
 
   @Test
+  void trustedEmptyDisksWaitForTheIntactOne() {
+    startCluster(5, 3);
+    OrderedCluster.Machine intact = cluster.findLeader().orElseThrow();
+    List<OrderedCluster.Machine> emptied = cluster.listFollowers();
+    cluster.machines.forEach(cluster::cutPower);
+    emptied.forEach(this::startOnTrustedEmptyDisk);
+    cluster.scheduler.runFor(20_000);
+    assertThat(cluster.findLeader()).isEmpty();
+    intact.trustsDisk = true;
+    cluster.startBroker(intact);
+    cluster.waitUntilHealthy();
+    appendRecord();
+    cluster.readHistory(history);
+  }
+
+  @Test
+  void trustedEmptyDisksFoundAClusterOnceAllBrokersRun() {
+    startCluster(5, 3);
+    cluster.machines.forEach(cluster::cutPower);
+    cluster.machines.forEach(this::startOnTrustedEmptyDisk);
+    assertThat(cluster.scheduler.runUntil(() -> cluster.findLeader().isPresent(), 20_000)).isTrue();
+  }
+
+  private void startOnTrustedEmptyDisk(OrderedCluster.Machine machine) {
+    machine.disk = new SimulatedDisk(cluster.scheduler);
+    machine.trustsDisk = true;
+    cluster.startBroker(machine);
+  }
+
+  @Test
   void holdsEveryBlobOnceReadyOnAnEmptyDisk() {
     startCluster(7, 3);
     int blobCount = 20;
