@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.node;
 
+import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.runtime.config.NodeConfig;
@@ -33,12 +34,16 @@ public final class WorkerServer {
         new WorkerCollector(() -> caller.readState(worker::getMetrics)));
     NodeRouting routing =
         new NodeRouting(
-            config,
-            () -> warmUp.isDone() && caller.readState(worker.getMember()::isReady),
-            List::of);
+            config, () -> warmUp.isDone() && checkReadiness(caller, worker.getMember()), List::of);
     HttpServers.startServer(config, server -> routing.configureServer(server, _ -> {}));
     runtime.startAgent(worker);
     NodeDrain.installShutdownHook(runtime, worker.getMember(), () -> {});
+  }
+
+  /** The barrier fails the probe of a worker that is cut off from the log. */
+  private static boolean checkReadiness(AgentCaller caller, ClusterMember member) {
+    return caller.readState(member::isReady)
+        && caller.callAndRead(member.getControlClient()::awaitBarrier, _ -> member.isReady());
   }
 
   /**
