@@ -55,6 +55,9 @@ public final class ClusterDirectory {
         var _ = lockFile.lock()) {
       requireOldReleaseStopped();
       ClusterDescriptor descriptor = resolveDataDirectories(update.apply(findDescriptor()));
+      if (readFormatVersion() == 1 && hasMovedCredentials(readDescriptor())) {
+        requireOldBrokersStopped(readDescriptor().withSettings(descriptor.settings()));
+      }
       JsonFiles.writeFile(getDescriptorFile(), ClusterDescriptor.FORMAT_VERSION, descriptor);
       return descriptor;
     } catch (IOException e) {
@@ -117,10 +120,7 @@ public final class ClusterDirectory {
    * still runs.
    */
   void requireOldReleaseStopped() {
-    int version =
-        JsonFiles.readFile(getDescriptorFile(), ClusterDescriptor.FORMAT_VERSION, Header.class)
-            .map(Header::formatVersion)
-            .orElse(ClusterDescriptor.FORMAT_VERSION);
+    int version = readFormatVersion();
     if (version == ClusterDescriptor.FORMAT_VERSION) {
       return;
     }
@@ -132,9 +132,24 @@ public final class ClusterDirectory {
                 .formatted(node.id(), version == 1 ? "release 0.1.0" : "an earlier release"));
       }
     }
-    if (version > 1) {
-      return;
+    // Moved credentials are known only to updateDescriptor, which then probes the brokers.
+    if (version == 1 && !hasMovedCredentials(cluster)) {
+      requireOldBrokersStopped(cluster);
     }
+  }
+
+  private int readFormatVersion() {
+    return JsonFiles.readFile(getDescriptorFile(), ClusterDescriptor.FORMAT_VERSION, Header.class)
+        .map(Header::formatVersion)
+        .orElse(ClusterDescriptor.FORMAT_VERSION);
+  }
+
+  private static boolean hasMovedCredentials(ClusterDescriptor cluster) {
+    return cluster.settings().credentialsDir() instanceof String path
+        && Files.notExists(Path.of(path));
+  }
+
+  private static void requireOldBrokersStopped(ClusterDescriptor cluster) {
     LaunchSettings settings = cluster.settings();
     if (!cluster.listNodes(NodeRole.BROKER).isEmpty()
         || (settings.credentialsDir() != null && settings.kafkaConfigFile() == null)) {

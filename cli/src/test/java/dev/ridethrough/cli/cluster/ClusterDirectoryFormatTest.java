@@ -2,7 +2,10 @@ package dev.ridethrough.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.runtime.security.CredentialsGenerator;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,6 +42,26 @@ class ClusterDirectoryFormatTest {
         .isEqualTo(
             new ClusterDescriptor(
                 "127.0.0.1:8100", nodes, List.of("rack-0", "rack-1"), "", 8100, settings));
+  }
+
+  @Test
+  void upgradesVersion1WithMovedCredentials(@TempDir Path directory) throws Exception {
+    Path credentials = directory.resolve("moved");
+    CredentialsGenerator.createCredentials(credentials, List.of());
+    LaunchSettings settings =
+        new LaunchSettings("127.0.0.1", "127.0.0.1", credentials.toString(), null, null, Map.of());
+    try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Files.writeString(
+          directory.resolve("cluster.json"),
+          Files.readString(Path.of("src/test/resources/stored-formats/v1/cluster.json"))
+              .replace(":8100", ":" + broker.getLocalPort())
+              .replace("_dir\" : null", "_dir\" : \"%s\"".formatted(directory.resolve("former"))));
+      ClusterDirectory cluster = ClusterDirectory.openDirectory(directory);
+
+      cluster.updateDescriptor(stored -> stored.orElseThrow().withSettings(settings));
+
+      assertThat(cluster.readDescriptor().settings()).isEqualTo(settings);
+    }
   }
 
   @Test
