@@ -30,6 +30,13 @@ class DemoIT {
   }
 
   @Test
+  void archiveHasTheChangelogWithTheUpgradeSteps() {
+    assertThat(launcher.getParent().resolveSibling("CHANGELOG.md"))
+        .content()
+        .contains("To upgrade");
+  }
+
+  @Test
   void printsExactResultsAndStopsAfterItsDuration(@TempDir Path directory) throws Exception {
     Path output = directory.resolve("demo.out");
     try (PortRange ports = PortRange.reserveRange()) {
