@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.plan.KafkaStart;
+import dev.ridethrough.runtime.kafka.BoundedClients;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +42,8 @@ final class SourceTopic implements AutoCloseable {
   private final String name;
 
   SourceTopic(KafkaClientSettings settings, String name) {
-    this.admin = Admin.create(settings.selectVerifiedServer().createAdminProperties());
+    this.admin =
+        BoundedClients.createAdmin(settings.selectVerifiedServer().createAdminProperties());
     this.name = name;
   }
 

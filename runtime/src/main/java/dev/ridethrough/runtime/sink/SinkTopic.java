@@ -6,6 +6,7 @@ import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.gateway.serving.StreamPosition;
 import dev.ridethrough.core.gateway.serving.Subscription;
+import dev.ridethrough.runtime.kafka.BoundedClients;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,9 +97,9 @@ final class SinkTopic implements AutoCloseable {
         properties, "transaction.timeout.ms", transactionTimeout.toMillis());
     properties.putAll(PRODUCER_PROPERTIES);
     properties.put("transactional.id", formatTransactionalId(jobId));
-    admin = Admin.create(distantSettings.createAdminProperties());
+    admin = BoundedClients.createAdmin(distantSettings.createAdminProperties());
     try {
-      producer = new KafkaProducer<>(properties);
+      producer = BoundedClients.createProducer(properties);
     } catch (RuntimeException e) {
       admin.close(Duration.ZERO);
       throw e;
