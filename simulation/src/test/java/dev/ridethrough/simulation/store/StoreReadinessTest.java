@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store is caught up only while it has verified and synced all that its peers hold. */
 final class StoreReadinessTest {
@@ -58,6 +59,26 @@ final class StoreReadinessTest {
     firstStore.disk.syncFile(name);
     firstStore.restartProcess();
     assertCompleteWhenCaughtUp(firstStore, recordIds);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without an index file, a start cannot distinguish corruption from a torn write",
+      withExceptions = AssertionError.class)
+  void countsCorruptEntriesOfTheLastSegment() throws IOException {
+    Set<Long> recordIds = appendRecords(50);
+    firstStore.process.killProcess();
+    String name =
+        firstStore.disk.listFiles().stream()
+            .filter(file -> file.endsWith(".segment"))
+            .toList()
+            .getLast();
+    firstStore.disk.writeBytes(name, 100, ByteBuffer.allocate(100));
+    firstStore.disk.syncFile(name);
+    firstStore.restartProcess();
+    assertCompleteWhenCaughtUp(firstStore, recordIds);
+
+    assertThat(firstStore.getStatus().corruptEntryCount()).isPositive();
   }
 
   @Test
