@@ -72,6 +72,20 @@ class MisreadInputTest {
   }
 
   @Test
+  @ExpectedToFail("other words in the literal may name a second zone, as in GMT (BST)")
+  void readsAUtcLiteralThatHasOtherWords() throws Exception {
+    readsAUtcLiteralAnywhereInAPattern(
+        "dd/MM/yyyy HH:mm 'UTC (server)'", "01/07/2026 12:00 UTC (server)");
+  }
+
+  @Test
+  @ExpectedToFail("-00:00 after constant digits may be a separator and a time of day")
+  void readsANegativeZeroOffsetAfterConstantDigits() throws Exception {
+    readsAUtcLiteralAnywhereInAPattern(
+        "dd/MM/yyyy HH:mm:ss.999'-00:00'", "01/07/2026 12:00:00.999-00:00");
+  }
+
+  @Test
   void rejectsEpochSecondsThatASpreadsheetHasRounded() throws Exception {
     TimestampParser parser = createParser("epoch_seconds", null);
 
