@@ -19,3 +19,5 @@ The same run took 33 s.
 
 **Not traced.** One simulated worker with a heap of 32 MB, `fan_in: 2`, 12 partitions and three queries still revised four windows a second, and its backfill was as slow.
 With the default fan-in, its 2,400 windows took 100 s.
+`RevisionFlowControlTest.revisesRoundInDeepMergeTreeWithinDeadline` is expected to fail: with 8 MB and one query, 474 of 1,400 windows are outdated after 5 minutes. It passes with the default fan-in.
+On real processes with `fan_in: 2` and three workers of 128 MB, about 1,500 outdated windows were revised within 45 s.

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revisions whose partials exceed a worker's limit, or that follow revisions with lost input. */
 class RevisionFlowControlTest {
@@ -47,6 +48,22 @@ class RevisionFlowControlTest {
     startSmallWorker();
 
     assertRevisedWithinDeadline(-800, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "with fan_in=2 and a small heap, only about three windows are revised per second",
+      withExceptions = AssertionError.class)
+  void revisesRoundInDeepMergeTreeWithinDeadline() {
+    startJob(12, "merge: {fan_in: 2}\n");
+    postWindows(-1_400, 0, ITEM_COUNT);
+    closeWindows();
+    fixture.worker.killProcess();
+
+    startRound(LongStream.range(-1_400, 0));
+    startSmallWorker();
+
+    assertRevisedWithinDeadline(-1_400, 0);
   }
 
   /** The other partition's partials of the lost windows exceed the limit for good. */
@@ -129,12 +146,17 @@ class RevisionFlowControlTest {
   }
 
   private void startJob(int partitionCount) {
+    startJob(partitionCount, "");
+  }
+
+  private void startJob(int partitionCount, String jobFileSuffix) {
     fixture =
         new RevisionFixture(
             RevisionFixture.formatJob(0, partitionCount, 1, "")
                     .replace("allowed_lateness: 2h", "allowed_lateness: 160m")
                     .replace("queries:", "  log_partitions: " + partitionCount + "\nqueries:")
-                + QUERY);
+                + QUERY
+                + jobFileSuffix);
     nowSeconds = fixture.scheduler.getEpochMillis() / 1_000;
   }
 
