@@ -3,6 +3,8 @@ package dev.ridethrough.simulation.ingest;
 import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.simulation.environment.StoredPartition;
@@ -11,7 +13,6 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A user's Kafka forgets a trim in a crash. A former leader then serves the trimmed offsets again,
@@ -46,18 +47,44 @@ class DivergedLedgerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a starting gateway does not compare the entries that it applies with later snapshots",
-      withExceptions = AssertionError.class)
   void countsEveryRowAfterUnreplicatedEntryReplacesTrimmedCommit() {
+    restartWithDivergedLedger();
+
+    assertEveryRowIsCounted();
+  }
+
+  @Test
+  void keepsAnswerThatSnapshotsOmit() {
+    IngestFixture.Batch batch =
+        fixture.createBatch(new ProducerHeaders("meter", 0L, null), HISTORY_MILLIS + 3_000);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    // These batches evict the first answer from the snapshots' archive.
+    for (long sequence = 1; sequence <= 4_200; sequence++) {
+      fixture.postHistory(new ProducerHeaders("meter", sequence, null), 3);
+    }
+    // The divergence follows the batch, so the state that has its answer is replaced.
+    commitStartOffset = ledger.getOffsetRange().endOffset();
+    fixture.postHistory(null, 3);
+    commitEndOffset = ledger.getOffsetRange().endOffset();
+    for (int step = 0; step < 100; step++) {
+      fixture.postHistory(null, 3);
+      fixture.scheduler.runFor(900);
+    }
+
+    restartWithDivergedLedger();
+    fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 10_000));
+
+    assertThat(firstReply.acceptedCount()).isOne();
+    assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
+    assertThat(fixture.listCountedKeys()).hasSize(5_303).doesNotHaveDuplicates();
+  }
+
+  private void restartWithDivergedLedger() {
     restartWithUntrimmedLedger(
         offset ->
             commitStartOffset <= offset && offset < commitEndOffset
                 ? commitStartOffset - 1
                 : offset);
-
-    assertEveryRowIsCounted();
   }
 
   /** Each offset of the ledger gets the record that was at {@code sourceOffsets} of it. */

@@ -64,6 +64,7 @@ final class LedgerAudit {
     this.reader = reader;
     this.writer = writer;
     isComplete = !environment.log().mayTruncateSilently();
+    reader.setComparingSnapshots(!isComplete);
   }
 
   /** Returns whether the gateway may write entries. */
@@ -82,6 +83,7 @@ final class LedgerAudit {
     int recordCount = tails.stream().mapToInt(InputTail::readRecords).sum();
     if (tails.stream().allMatch(InputTail::isRead)) {
       isComplete = true;
+      reader.setComparingSnapshots(false);
       submitFindings();
     }
     return recordCount;

@@ -41,7 +41,6 @@ final class LedgerState {
 
   private final PlanState planState;
   private final LedgerTime time = new LedgerTime();
-  private final BatchTable batches = new BatchTable();
   private final AnswerArchive archive = new AnswerArchive();
   private final FirstCommitTable firstCommits = new FirstCommitTable(time);
   private final WriterTable writers = new WriterTable(time);
@@ -52,6 +51,7 @@ final class LedgerState {
   private final JobWatermark watermark;
   private final ManifestTable manifests;
   private final @Nullable LateInputTable lateInput;
+  private BatchTable batches = new BatchTable();
   private int formatVersion = 1;
   private boolean needsInputUpgrade;
   private ClosedInput closedInput = ClosedInput.INITIAL;
@@ -131,6 +131,12 @@ final class LedgerState {
     archive.writeTo(writer);
     listings.writeTo(writer);
     return writer.toByteArray();
+  }
+
+  /** Takes what snapshots omit from {@code previous}, the state at the same ledger offset. */
+  void adoptBatches(LedgerState previous) {
+    batches = previous.batches;
+    unclaimedFromMillis = previous.unclaimedFromMillis;
   }
 
   /**
@@ -262,9 +268,7 @@ final class LedgerState {
     return manifests;
   }
 
-  /**
-   * Returns whether the input has blocks of format version 1 that the manifests do not list yet.
-   */
+  /** Returns whether the input has blocks of format version 1 that no manifest lists yet. */
   boolean needsInputUpgrade() {
     return needsInputUpgrade;
   }
@@ -379,10 +383,7 @@ final class LedgerState {
     }
   }
 
-  /**
-   * A commit that lost the race with a close, a trim or an update has no effect, except in format
-   * version 1.
-   */
+  /** A commit that lost the race with a close, trim or update has no effect, except in format 1. */
   private boolean isIgnored(Commit commit) {
     return planState.isOutdated(commit)
         || (formatVersion > 1
