@@ -15,9 +15,34 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class LogFetcherTest {
+  /** A worker reports missing input if its repair's cursors are idle and await no quorum. */
+  @Test
+  @ExpectedToFail(
+      value = "a Kafka cursor does not track which replicas have answered",
+      withExceptions = AssertionError.class)
+  void awaitsQuorumWhileNoReplicaAnswers(@TempDir Path directory) throws Exception {
+    try (EmbeddedKafka kafka = new EmbeddedKafka(directory)) {
+      kafka.startBroker(1);
+      kafka.createTopic("input", 1);
+      kafka.stopBroker(1);
+      try (LogFetcher fetcher =
+          new LogFetcher(
+              kafka.createSettings(),
+              kafka::getBootstrapServers,
+              ReadClass.LIVE,
+              () -> {},
+              _ -> {})) {
+        var cursor = fetcher.openCursor(new TopicPartition("input", 0), new OrderedReader(0), 0);
+
+        assertThat(cursor.isAwaitingQuorum()).isTrue();
+      }
+    }
+  }
+
   @Test
   void replacesBootstrapServersThatHaveFailed(@TempDir Path directory) throws Exception {
     try (EmbeddedKafka kafka = new EmbeddedKafka(directory);
