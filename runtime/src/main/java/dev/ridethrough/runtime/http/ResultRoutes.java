@@ -38,6 +38,8 @@ final class ResultRoutes implements HttpService {
   private static final long MAX_KEEP_ALIVE_MILLIS = 2_000;
   private static final int MAX_PAGE_RESULTS = 1_000;
   private static final Duration READ_TIMEOUT = RecordLoader.READ_TIMEOUT;
+  private static final Duration BARRIER_TIMEOUT =
+      Duration.ofMillis(ResultService.BARRIER_TIMEOUT_MILLIS);
 
   static final double STREAM_POOL_SHARE = 0.5;
 
@@ -94,6 +96,7 @@ final class ResultRoutes implements HttpService {
   }
 
   private void sendPage(ServerRequest request, ServerResponse response) {
+    long startNanos = System.nanoTime();
     QueryHandle query = findQuery(request, response);
     QueryParameters parameters =
         PageCursor.applyCursor(query, QueryParameters.fromQuery(request.query()));
@@ -102,7 +105,7 @@ final class ResultRoutes implements HttpService {
     long toMillis = requireNonNullElse(parameters.findTimeMillis("to"), Long.MAX_VALUE);
     int limit =
         requireNonNullElse(parameters.findCount("limit", MAX_PAGE_RESULTS), MAX_PAGE_RESULTS);
-    ResultPage page = readPage(query, fromMillis, toMillis, limit);
+    ResultPage page = readPage(query, fromMillis, toMillis, limit, startNanos);
     Long nextFromMillis = page.nextFromMillis();
     String next =
         nextFromMillis == null
@@ -119,21 +122,33 @@ final class ResultRoutes implements HttpService {
         });
   }
 
-  private ResultPage readPage(QueryHandle query, long fromMillis, long toMillis, int limit) {
+  private ResultPage readPage(
+      QueryHandle query, long fromMillis, long toMillis, int limit, long startNanos) {
     ResultPage page =
         caller.callAgent(
             READ_TIMEOUT,
-            callback -> results.listResults(query, fromMillis, toMillis, limit, callback));
+            callback ->
+                results.listResults(
+                    query,
+                    fromMillis,
+                    toMillis,
+                    limit,
+                    computeRemainingMillis(startNanos),
+                    callback));
     return new ResultPage(ServedResult.dropRecords(page.results()), page.nextFromMillis());
   }
 
   private void sendLatest(ServerRequest request, ServerResponse response) {
+    long startNanos = System.nanoTime();
     QueryHandle query = findQuery(request, response);
     KeyFilter filter = new KeyFilter(query.getQuery(), QueryParameters.fromQuery(request.query()));
     List<ServedResult> latest =
         ServedResult.dropRecords(
             caller.callAgent(
-                READ_TIMEOUT, callback -> results.listLatestResults(query, 1, callback)));
+                READ_TIMEOUT,
+                callback ->
+                    results.listLatestResults(
+                        query, 1, computeRemainingMillis(startNanos), callback)));
     if (latest.isEmpty()) {
       throw new ProblemException(
           Status.NOT_FOUND_404, "query=%s has no result yet".formatted(query.getQuery().name()));
@@ -152,6 +167,7 @@ final class ResultRoutes implements HttpService {
           "the gateway has its limit of %d result streams; use another gateway, or raise its limit of open files"
               .formatted(maxStreamCount));
     }
+    long startNanos = System.nanoTime();
     QueryHandle query = findQuery(request, response);
     QueryParameters parameters = QueryParameters.fromQuery(request.query());
     KeyFilter filter = new KeyFilter(query.getQuery(), parameters);
@@ -167,7 +183,9 @@ final class ResultRoutes implements HttpService {
         request.headers().first(KEEP_ALIVE_MILLIS).map(ResultRoutes::parseKeepAliveInterval);
     Subscription subscription =
         caller.callAgent(
-            callback -> results.openSubscription(query, fromMillis, lastPosition, callback));
+            callback ->
+                results.openSubscription(
+                    query, fromMillis, lastPosition, computeRemainingMillis(startNanos), callback));
     keepAliveInterval.ifPresent(
         interval -> response.header(KEEP_ALIVE_MILLIS, Long.toString(interval.toMillis())));
     // Lets a client resume without a gap when it is disconnected before the first event.
@@ -250,11 +268,17 @@ final class ResultRoutes implements HttpService {
   }
 
   /** Names the query in the response, so that a reader notices when it is replaced. */
+  /** A request's barriers on the control topic and on the results topic share one timeout. */
+  private static long computeRemainingMillis(long startNanos) {
+    return BARRIER_TIMEOUT.minusNanos(System.nanoTime() - startNanos).toMillis();
+  }
+
   private QueryHandle findQuery(ServerRequest request, ServerResponse response) {
     String jobName = request.path().pathParameters().get("job");
     String queryName = request.path().pathParameters().get("query");
     QueryHandle query =
-        caller.callAgent(callback -> gateway.findQuery(jobName, queryName, callback));
+        caller.callAgent(
+            BARRIER_TIMEOUT, callback -> gateway.findQuery(jobName, queryName, callback));
     response.header("Query-Id", query.formatId());
     response.header(HeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "Query-Id");
     return query;

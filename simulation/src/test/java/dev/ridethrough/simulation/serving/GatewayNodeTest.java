@@ -58,6 +58,36 @@ class GatewayNodeTest extends GatewayFixture {
   }
 
   @Test
+  void failsEachReadAfterItsOwnBarrierTimeout() {
+    awaitOutcome(submitJob(first));
+    QueryHandle query =
+        awaitOutcome(
+            this.<QueryHandle>startCall(
+                first, (gateway, callback) -> gateway.findQuery("clicks", "totals", callback)));
+    first.getLog().setRequestsBlocked(true);
+    CompletableFuture<List<ServedResult>> longRead =
+        startCall(
+            first,
+            (gateway, callback) ->
+                gateway.getResultService().listLatestResults(query, 1, callback));
+    cluster.getScheduler().runFor(100);
+    CompletableFuture<List<ServedResult>> shortRead =
+        startCall(
+            first,
+            (gateway, callback) ->
+                gateway.getResultService().listLatestResults(query, 1, 1_000, callback));
+
+    cluster.getScheduler().runFor(900);
+    assertThat(shortRead).isNotDone();
+    cluster.getScheduler().runFor(200);
+    assertThat(shortRead).isCompletedExceptionally();
+    cluster.getScheduler().runFor(3_700);
+    assertThat(longRead).isNotDone();
+    cluster.getScheduler().runFor(200);
+    assertThat(longRead).isCompletedExceptionally();
+  }
+
+  @Test
   void acceptsOneOfTwoConcurrentSubmissions() {
     List<CompletableFuture<UUID>> outcomes = List.of(submitJob(first), submitJob(second));
     cluster.getScheduler().runFor(15_000);

@@ -6,10 +6,12 @@ import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Proves that a index holds every record that was durable when a request arrived: it reads the last
@@ -47,6 +49,9 @@ final class ReadBarrier {
   private long lastSendMillis;
   private long provenAtMillis;
 
+  /** At most the earliest deadline of {@code waiters}, which are not ordered by deadline. */
+  private long nextExpiryMillis = Long.MAX_VALUE;
+
   /** Only a barrier record expires results, so one attempt in each interval appends one. */
   ReadBarrier(
       NodeEnvironment environment,
@@ -68,7 +73,12 @@ final class ReadBarrier {
 
   /** Reports the index's last offset once the index is current. */
   void awaitBarrier(Callback<Long> callback) {
-    long deadlineMillis = environment.clock().getMonotonicMillis() + TIMEOUT_MILLIS;
+    awaitBarrier(TIMEOUT_MILLIS, callback);
+  }
+
+  void awaitBarrier(long timeoutMillis, Callback<Long> callback) {
+    long deadlineMillis = environment.clock().getMonotonicMillis() + timeoutMillis;
+    nextExpiryMillis = Math.min(nextExpiryMillis, deadlineMillis);
     waiters.add(new Waiter(nextAttempt, deadlineMillis, callback));
   }
 
@@ -89,9 +99,8 @@ final class ReadBarrier {
         workCount++;
       }
     }
-    while (!waiters.isEmpty() && waiters.element().deadlineMillis() <= nowMillis) {
-      waiters.remove().callback().handleFailure(createStaleException());
-      workCount++;
+    if (nextExpiryMillis <= nowMillis) {
+      workCount += failExpiredWaiters(nowMillis);
     }
     // A confirmed time must precede a job's first results, as the leader's clock may be behind.
     boolean isFirstMarkerDue =
@@ -115,6 +124,16 @@ final class ReadBarrier {
     return new ServingException(
         ServingException.Kind.UNAVAILABLE,
         "the gateway has not caught up with the results log; retry, or use another gateway");
+  }
+
+  private int failExpiredWaiters(long nowMillis) {
+    Predicate<Waiter> isExpired = waiter -> waiter.deadlineMillis() <= nowMillis;
+    List<Waiter> expiredWaiters = waiters.stream().filter(isExpired).toList();
+    waiters.removeIf(isExpired);
+    nextExpiryMillis =
+        waiters.stream().mapToLong(Waiter::deadlineMillis).min().orElse(Long.MAX_VALUE);
+    expiredWaiters.forEach(waiter -> waiter.callback().handleFailure(createStaleException()));
+    return expiredWaiters.size();
   }
 
   private void startAttempt(long nowMillis) {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * returns.
  */
 public final class ResultService implements Agent {
+  /** The time in which a read must prove that the gateway has caught up with the log. */
+  public static final long BARRIER_TIMEOUT_MILLIS = ReadBarrier.TIMEOUT_MILLIS;
+
   /** Of one version: at most 4 MiB. */
   static final int MAX_FRAGMENTS_PER_READ = 8;
 
@@ -116,14 +119,39 @@ public final class ResultService implements Agent {
   /** Reports at most {@code limit} windows with {@code fromMillis <= start < toMillis}. */
   public void listResults(
       QueryHandle query, long fromMillis, long toMillis, int limit, Callback<ResultPage> callback) {
+    listResults(query, fromMillis, toMillis, limit, BARRIER_TIMEOUT_MILLIS, callback);
+  }
+
+  public void listResults(
+      QueryHandle query,
+      long fromMillis,
+      long toMillis,
+      int limit,
+      long barrierTimeoutMillis,
+      Callback<ResultPage> callback) {
     callAfterBarrier(
-        query, callback, job -> job.listResults(query, fromMillis, toMillis, limit, callback));
+        query,
+        barrierTimeoutMillis,
+        callback,
+        job -> job.listResults(query, fromMillis, toMillis, limit, callback));
   }
 
   /** Reports at most {@code limit} of the newest windows, oldest first. */
   public void listLatestResults(
       QueryHandle query, int limit, Callback<List<ServedResult>> callback) {
-    callAfterBarrier(query, callback, job -> job.listLatestResults(query, limit, callback));
+    listLatestResults(query, limit, BARRIER_TIMEOUT_MILLIS, callback);
+  }
+
+  public void listLatestResults(
+      QueryHandle query,
+      int limit,
+      long barrierTimeoutMillis,
+      Callback<List<ServedResult>> callback) {
+    callAfterBarrier(
+        query,
+        barrierTimeoutMillis,
+        callback,
+        job -> job.listLatestResults(query, limit, callback));
   }
 
   /**
@@ -137,8 +165,18 @@ public final class ResultService implements Agent {
       @Nullable Long fromMillis,
       @Nullable StreamPosition lastPosition,
       Callback<Subscription> callback) {
+    openSubscription(query, fromMillis, lastPosition, BARRIER_TIMEOUT_MILLIS, callback);
+  }
+
+  public void openSubscription(
+      QueryHandle query,
+      @Nullable Long fromMillis,
+      @Nullable StreamPosition lastPosition,
+      long barrierTimeoutMillis,
+      Callback<Subscription> callback) {
     callAfterBarrier(
         query,
+        barrierTimeoutMillis,
         callback,
         job -> callback.handleSuccess(job.createSubscription(query, fromMillis, lastPosition)));
   }
@@ -362,10 +400,13 @@ public final class ResultService implements Agent {
   }
 
   private void callAfterBarrier(
-      QueryHandle query, Callback<?> callback, Consumer<JobResults> call) {
-    awaitBarrier(
+      QueryHandle query, long timeoutMillis, Callback<?> callback, Consumer<JobResults> call) {
+    Callback<Long> barrierCallback =
+        Callback.of(_ -> callJob(query.jobId(), callback, call), callback::handleFailure);
+    callJob(
         query.jobId(),
-        Callback.of(_ -> callJob(query.jobId(), callback, call), callback::handleFailure));
+        callback,
+        job -> job.getBarrier().awaitBarrier(timeoutMillis, barrierCallback));
   }
 
   private void callJob(UUID jobId, Callback<?> callback, Consumer<JobResults> call) {
