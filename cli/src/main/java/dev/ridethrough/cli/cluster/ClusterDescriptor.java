@@ -19,10 +19,10 @@ public record ClusterDescriptor(
     int basePort,
     LaunchSettings settings) {
   /**
-   * In version 1, the brokers are Kafka. Version 3 has the fields of 2, and marks nodes that cannot
-   * run beside those of 2.
+   * In version 1, the brokers are Kafka. Versions 3 and 4 have the fields of 2, and mark nodes that
+   * cannot run beside those of an earlier version.
    */
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   public List<NodeEntry> listNodes(NodeRole role) {
     return nodes.stream().filter(node -> node.role() == role).toList();

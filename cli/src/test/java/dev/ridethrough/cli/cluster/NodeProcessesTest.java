@@ -100,7 +100,18 @@ class NodeProcessesTest {
     assertThat(directory.updateDescriptor(Optional::orElseThrow).nodes())
         .map(NodeEntry::id)
         .containsExactly("broker-0", "gateway-0", "worker-0");
-    assertThat(file).content().contains("\"format_version\" : 3");
+    assertThat(file).content().contains("\"format_version\" : 4");
+  }
+
+  @Test
+  void refusesARollingRestartOfTheNodesOfVersion3() throws IOException {
+    String sample = Files.readString(Path.of("src/test/resources/stored-formats/v3/cluster.json"));
+    Files.writeString(
+        original.resolve("cluster.json"), sample.replace("13829", Long.toString(process.pid())));
+    var option = CommandLine.populateCommand(new DirectoryOption(), "--data-dir=" + original);
+
+    assertThatThrownBy(() -> new ClusterCommand().restartNodes(option))
+        .hasMessageContaining("worker-0 still runs an earlier release");
   }
 
   @Test
@@ -116,7 +127,7 @@ class NodeProcessesTest {
   void refusesARollingRestartOnlyForTheDeadNodeIfAProcessIdWasNotStored() throws IOException {
     Files.writeString(
         original.resolve("cluster.json"),
-        Files.readString(Path.of("src/test/resources/stored-formats/v3/cluster.json")));
+        Files.readString(Path.of("src/test/resources/stored-formats/v4/cluster.json")));
     ClusterDirectory.openDirectory(original)
         .updateDescriptor(
             stored -> stored.orElseThrow().withNodes(stored.orElseThrow().nodes().reversed()));
