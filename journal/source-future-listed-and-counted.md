@@ -14,6 +14,6 @@ A ledger entry cannot hold them, as a batch may have 32 MiB. Removing copies by 
 **Tests.** Three cases of `SourceRejectionsTest` showed extra entries without the fix. `SourceIngestTest.listsAnInvalidMessageOnceIfTwoGatewaysReadIt` now passes. `ListingTableTest` covers the eviction.
 
 **Cost.** A source's rejected records have version 2, and the ledger [version 5](source-rejections-not-counted.md). `/rejected` of a job with a source waits for the ledger.
-An entry can become visible after later ones, so a cursor may have passed it.
+An entry could become visible after later ones, [until pages ended before pending attempts](rejected-cursor-passed-pending-attempt.md).
 
 **Limits.** Entries from before the upgrade have no label, and are all shown. So are those from before the latest 4,096 series, each of which takes a gateway's start or a failed attempt with rejections.

@@ -62,7 +62,7 @@ class SourceRejectionsTest {
     var log = fixture.getGateway(0).getLog();
     runOnRejectedAppend(() -> log.setBlockedReadPartitions(Set.of(Topics.getLedger(JOB_ID))));
     var attempt = sendMessage(0, HISTORY_MILLIS);
-    assertThat(fixture.scheduler.runUntil(() -> getCheckpoint(1).offset() == 2, 2_000)).isTrue();
+    assertThat(fixture.scheduler.runUntil(() -> getCheckpoint(1, 0).offset() == 2, 2_000)).isTrue();
     fixture.getGateway(0).killProcess();
     fixture.startGateway(0);
     fixture.scheduler.runFor(2_000);
@@ -114,6 +114,62 @@ class SourceRejectionsTest {
     assertRejections(1, Reason.INVALID);
   }
 
+  @Test
+  void endsAPageBeforeAnAttemptThatMayStillCommit() {
+    fixture.awaitResult(sendMessage(0, INVALID_TIME_MILLIS));
+    startBlockedAttempt();
+    RejectedPage lastPage = fixture.awaitResult(readPage(1));
+    assertThat(lastPage.records()).hasSize(1);
+    assertThat(lastPage.nextOffset()).isNull();
+
+    fixture.awaitResult(sendMessage(1, 1, INVALID_TIME_MILLIS));
+    RejectedPage firstPage = fixture.awaitResult(readPage(1));
+    assertThat(firstPage.records()).hasSize(1);
+    CompletableFuture<RejectedPage> secondPage = readPage(1, firstPage.nextOffset());
+    fixture.scheduler.runFor(200);
+    fixture.getGateway(0).getLog().setBlockedRequestPartitions(_ -> false);
+
+    assertThat(fixture.awaitResult(secondPage).records())
+        .extracting(RejectedRecord::reason)
+        .containsExactly(Reason.LATE, Reason.INVALID);
+  }
+
+  @Test
+  void skipsAKilledAttemptOnceItsMessagesAreReadAgain() {
+    startBlockedAttempt();
+    fixture.getGateway(0).killProcess();
+    fixture.awaitResult(sendMessage(1, 1, INVALID_TIME_MILLIS));
+    CompletableFuture<RejectedPage> page = readPage(1);
+    fixture.scheduler.runFor(500);
+    fixture.awaitResult(sendMessage(1, HISTORY_MILLIS));
+
+    assertThat(fixture.awaitResult(page).records())
+        .extracting(RejectedRecord::reason)
+        .containsExactly(Reason.INVALID, Reason.LATE);
+  }
+
+  @Test
+  void skipsAKilledAttemptOfAReplacedTopic() {
+    startBlockedAttempt();
+    fixture.getGateway(0).killProcess();
+    fixture.awaitResult(sendMessage(1, 1, INVALID_TIME_MILLIS));
+    getSource(1).openTopic("replacement", List.of(0L), Callback.ignoreOutcome());
+
+    assertRejections(1, Reason.INVALID);
+  }
+
+  /** Adds partition 1. Gateway 0 then lists a late message of partition 0, but cannot commit. */
+  private void startBlockedAttempt() {
+    getSource(0).openTopic("input", List.of(0L, 0L), Callback.ignoreOutcome());
+    fixture.scheduler.runFor(500);
+    long endOffset = getRejectedEndOffset();
+    fixture.getGateway(0).getLog().setBlockedRequestPartitions(Topics.getLedger(JOB_ID)::equals);
+    var attempt = sendMessage(0, HISTORY_MILLIS);
+    assertThat(fixture.scheduler.runUntil(() -> getRejectedEndOffset() > endOffset, 1_000))
+        .isTrue();
+    assertThat(attempt).isNotDone();
+  }
+
   private void runOnRejectedAppend(Runnable action) {
     fixture
         .cluster
@@ -138,9 +194,13 @@ class SourceRejectionsTest {
   }
 
   private CompletableFuture<RejectedPage> readPage(int gatewayIndex) {
+    return readPage(gatewayIndex, 0);
+  }
+
+  private CompletableFuture<RejectedPage> readPage(int gatewayIndex, long startOffset) {
     return fixture.callGateway(
         gatewayIndex,
-        (gateway, callback) -> gateway.service().readRejectedPage(JOB_ID, 0, callback));
+        (gateway, callback) -> gateway.service().readRejectedPage(JOB_ID, startOffset, callback));
   }
 
   private RejectionTable readCounts(int gatewayIndex) {
@@ -152,9 +212,14 @@ class SourceRejectionsTest {
 
   /** Sends the message at the gateway's checkpoint, with its offset as the key. */
   private CompletableFuture<IngestReply> sendMessage(int gatewayIndex, long timeMillis) {
-    SourceCheckpoint previous = getCheckpoint(gatewayIndex);
+    return sendMessage(gatewayIndex, 0, timeMillis);
+  }
+
+  private CompletableFuture<IngestReply> sendMessage(
+      int gatewayIndex, int partitionIndex, long timeMillis) {
+    SourceCheckpoint previous = getCheckpoint(gatewayIndex, partitionIndex);
     var next = new SourceCheckpoint(nextVersion++, previous.offset() + 1, null, 0);
-    var steps = List.of(new SourceAdvance.Step(0, previous.version(), next));
+    var steps = List.of(new SourceAdvance.Step(partitionIndex, previous.version(), next));
     var request =
         new BatchRequest(null, next.version(), null, new SourceAdvance("input", null, steps));
     RowBatch rows =
@@ -173,8 +238,8 @@ class SourceRejectionsTest {
         .endOffset();
   }
 
-  private SourceCheckpoint getCheckpoint(int gatewayIndex) {
-    return getSource(gatewayIndex).startCycle(null).partitions().getFirst().checkpoint();
+  private SourceCheckpoint getCheckpoint(int gatewayIndex, int partitionIndex) {
+    return getSource(gatewayIndex).startCycle(null).partitions().get(partitionIndex).checkpoint();
   }
 
   private SourceIngest getSource(int gatewayIndex) {

@@ -175,6 +175,12 @@ final class BatchCommitter {
       rejectedLog.markGrown();
     }
     SourceRejections rejections = advance == null ? null : labelRejections(batch);
+    List<byte[]> rejectedRecords =
+        advance == null || rejections == null
+            ? batch.encodeRejectionsBeforeCommit(null, null)
+            : batch.encodeRejectionsBeforeCommit(
+                rejections.label(),
+                reader.getState().getWatermark().getSource().selectPrecondition(advance));
     Log.AppendMode mode = selectAppendMode(batch);
     long byteCount = batch.sumRecordBytes();
     limiter.acquireBytes(byteCount);
@@ -226,7 +232,8 @@ final class BatchCommitter {
           admissions.removeAttempt(admission.attemptId());
           callback.handleFailure(cause);
         };
-    Runnable append = () -> appendBatch(batch, rejections, mode, successHandler, failureHandler);
+    Runnable append =
+        () -> appendBatch(batch, rejectedRecords, mode, successHandler, failureHandler);
     if (byteCount == 0) {
       append.run();
     } else {
@@ -284,7 +291,7 @@ final class BatchCommitter {
 
   private void appendBatch(
       PreparedBatch batch,
-      @Nullable SourceRejections rejections,
+      List<byte[]> rejectedRecords,
       Log.AppendMode mode,
       Consumer<BlockRanges> successHandler,
       Consumer<Exception> failureHandler) {
@@ -299,7 +306,7 @@ final class BatchCommitter {
             environment.log(),
             batch.admission().jobId(),
             labeledBlocks,
-            batch.encodeRejectionsBeforeCommit(rejections == null ? null : rejections.label()),
+            rejectedRecords,
             mode,
             successHandler,
             failureHandler)

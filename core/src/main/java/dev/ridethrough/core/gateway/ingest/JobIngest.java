@@ -330,13 +330,11 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   void readRejectedPage(long startOffset, Callback<RejectedPage> callback) {
-    Consumer<LedgerState> pageReader =
-        state -> rejectedLog.readPage(startOffset, state.getListings(), callback);
-    if (getState().getPlan().source().kafka() == null) {
-      pageReader.accept(getState());
-    } else {
-      readCurrentState(Callback.of(pageReader, callback::handleFailure));
-    }
+    Consumer<Callback<LedgerState>> ledgerBarrier =
+        getState().getPlan().source().kafka() == null
+            ? barrierCallback -> barrierCallback.handleSuccess(getState())
+            : this::readCurrentState;
+    rejectedLog.readPage(startOffset, ledgerBarrier, this::getState, callback);
   }
 
   /** A gateway that has left the cluster may still have requests, which it cannot answer. */

@@ -124,10 +124,13 @@ public record PreparedBatch(
         && admission.range().untilMillis() != Long.MAX_VALUE;
   }
 
-  /** {@code label} is null unless the batch is from the source. */
-  List<byte[]> encodeRejectionsBeforeCommit(@Nullable ListingLabel label) {
-    if (label != null) {
-      return rejectedRecords.stream().map(record -> RejectedCodec.addLabel(record, label)).toList();
+  /** Both arguments are null unless the batch is from the source, and has rejections. */
+  List<byte[]> encodeRejectionsBeforeCommit(
+      @Nullable ListingLabel label, @Nullable CommitPrecondition precondition) {
+    if (label != null && precondition != null) {
+      return rejectedRecords.stream()
+          .map(record -> RejectedCodec.addLabel(record, label, precondition))
+          .toList();
     }
     return listsAfterCommit() ? List.of() : rejectedRecords;
   }

@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored form of a record of the rejected topic: a version, the producer headers, then rows up
  * to the record's end. A message that equals the previous row's is omitted. Version 2, which only a
- * source's records have, adds a {@link ListingLabel} before the headers.
+ * source's records have, adds a {@link ListingLabel} before the headers. Version 3 adds a {@link
+ * CommitPrecondition} after the label.
  */
 final class RejectedCodec {
   private static final int VERSION = 1;
   private static final int LABELED_VERSION = 2;
+  private static final int PRECONDITION_VERSION = 3;
   private static final int MAX_ROWS_PER_RECORD = 1_000;
 
   /** Beyond the rate limit, this many rows of each batch are kept. */
@@ -35,6 +37,8 @@ final class RejectedCodec {
 
   /** One batch's rejections are kept up to this size, which bounds a request's memory. */
   private static final int MAX_BATCH_BYTES = 32 << 20;
+
+  private record Prefix(@Nullable ListingLabel label, @Nullable CommitPrecondition precondition) {}
 
   private RejectedCodec() {}
 
@@ -67,14 +71,19 @@ final class RejectedCodec {
   }
 
   /** Returns a labeled copy of {@code record}, which is from {@link #encodeRecords}. */
-  static byte[] addLabel(byte[] record, ListingLabel label) {
-    ByteWriter writer = new ByteWriter().writeByte(LABELED_VERSION);
+  static byte[] addLabel(byte[] record, ListingLabel label, CommitPrecondition precondition) {
+    ByteWriter writer = new ByteWriter().writeByte(PRECONDITION_VERSION);
     label.writeTo(writer);
+    precondition.writeTo(writer);
     return writer.writeRawBytes(record, 1, record.length - 1).toByteArray();
   }
 
   static @Nullable ListingLabel findLabel(LogRecord record) {
-    return readLabel(new ByteReader(record.value()));
+    return readPrefix(new ByteReader(record.value())).label;
+  }
+
+  static @Nullable CommitPrecondition findPrecondition(LogRecord record) {
+    return readPrefix(new ByteReader(record.value())).precondition;
   }
 
   static List<RejectedRecord> decodeRecord(LogRecord record) {
@@ -118,13 +127,15 @@ final class RejectedCodec {
     return producer != null && producer.sequence() != null;
   }
 
-  private static @Nullable ListingLabel readLabel(ByteReader reader) {
-    int version = reader.readVersion("rejected record", LABELED_VERSION);
-    return version == LABELED_VERSION ? ListingLabel.readFrom(reader) : null;
+  private static Prefix readPrefix(ByteReader reader) {
+    int version = reader.readVersion("rejected record", PRECONDITION_VERSION);
+    return new Prefix(
+        version >= LABELED_VERSION ? ListingLabel.readFrom(reader) : null,
+        version >= PRECONDITION_VERSION ? CommitPrecondition.readFrom(reader) : null);
   }
 
   private static @Nullable ProducerHeaders readProducer(ByteReader reader) {
-    readLabel(reader);
+    readPrefix(reader);
     return reader.readOptional(() -> ProducerHeaders.readFrom(reader));
   }
 

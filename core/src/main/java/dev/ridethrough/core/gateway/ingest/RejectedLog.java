@@ -12,8 +12,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Reads pages of a job's rejected topic, and keeps the topic within its size limit. */
 final class RejectedLog {
@@ -57,27 +59,40 @@ final class RejectedLog {
     }
   }
 
-  /** Omits the records of a source's attempts that {@code listings} shows as uncommitted. */
-  void readPage(long startOffset, ListingTable listings, Callback<RejectedPage> callback) {
-    environment
-        .log()
-        .getOffsetRange(
-            partition,
-            Callback.of(
-                range -> {
-                  duplicateIndex.trimBefore(range.startOffset());
-                  long pageOffset = Math.max(startOffset, range.startOffset());
-                  readRange(
-                      Math.min(pageOffset, duplicateIndex.getNextOffset()),
-                      range.endOffset(),
-                      0,
-                      record ->
-                          duplicateIndex.addRecord(record)
-                              && record.offset() >= pageOffset
-                              && isVisible(record, listings),
-                      callback);
-                },
-                callback::handleFailure));
+  /**
+   * Omits the records of a source's failed attempts, and ends before one that may still commit.
+   *
+   * @param ledgerBarrier completes once {@code stateSupplier} has all present ledger entries
+   */
+  void readPage(
+      long startOffset,
+      Consumer<Callback<LedgerState>> ledgerBarrier,
+      Supplier<LedgerState> stateSupplier,
+      Callback<RejectedPage> callback) {
+    RejectedPageFilter filter = new RejectedPageFilter(stateSupplier);
+    Consumer<RejectedPage> pageHandler =
+        page -> {
+          if (!filter.hasWithheldRecord()) {
+            callback.handleSuccess(page);
+          } else if (!page.records().isEmpty()) {
+            callback.handleSuccess(new RejectedPage(page.records(), filter.getPendingOffset()));
+          } else {
+            conditions.awaitCondition(
+                "the commit of the Kafka messages that are next in the rejected list",
+                filter::isAttemptDecided,
+                () -> readPage(startOffset, ledgerBarrier, stateSupplier, callback),
+                callback::handleFailure);
+          }
+        };
+    Callback<RejectedPage> pageCallback = Callback.of(pageHandler, callback::handleFailure);
+    // The barrier follows the range, so that the state is no older than any record's precondition.
+    Consumer<Log.OffsetRange> rangeHandler =
+        range ->
+            ledgerBarrier.accept(
+                Callback.of(
+                    _ -> readFilteredPage(startOffset, range, filter, pageCallback),
+                    callback::handleFailure));
+    environment.log().getOffsetRange(partition, Callback.of(rangeHandler, callback::handleFailure));
   }
 
   /**
@@ -99,9 +114,23 @@ final class RejectedLog {
                 callback::handleFailure));
   }
 
-  private static boolean isVisible(LogRecord record, ListingTable listings) {
-    ListingLabel label = RejectedCodec.findLabel(record);
-    return label == null || listings.mayBeCommitted(label);
+  private void readFilteredPage(
+      long startOffset,
+      Log.OffsetRange range,
+      RejectedPageFilter filter,
+      Callback<RejectedPage> callback) {
+    duplicateIndex.trimBefore(range.startOffset());
+    long pageOffset = Math.max(startOffset, range.startOffset());
+    readRange(
+        Math.min(pageOffset, duplicateIndex.getNextOffset()),
+        range.endOffset(),
+        0,
+        record ->
+            duplicateIndex.addRecord(record)
+                && record.offset() >= pageOffset
+                && filter.acceptRecord(record),
+        filter::hasWithheldRecord,
+        callback);
   }
 
   private void scanRange(
@@ -124,6 +153,7 @@ final class RejectedLog {
         endOffset,
         MIN_SCAN_PAGE_BYTES,
         _ -> true,
+        () -> false,
         Callback.of(pageHandler, callback::handleFailure));
   }
 
@@ -147,6 +177,7 @@ final class RejectedLog {
       long endOffset,
       int minPageBytes,
       Predicate<LogRecord> filter,
+      BooleanSupplier stopCondition,
       Callback<RejectedPage> callback) {
     if (startOffset >= endOffset) {
       callback.handleSuccess(new RejectedPage(List.of(), null));
@@ -159,7 +190,7 @@ final class RejectedLog {
               "%d reads of the rejected list are in progress".formatted(MAX_READ_COUNT)));
       return;
     }
-    PageRead read = new PageRead(startOffset, endOffset, minPageBytes, filter);
+    PageRead read = new PageRead(startOffset, endOffset, minPageBytes, filter, stopCondition);
     conditions.awaitCondition(
         "the rejected topic",
         read::pollRecords,
@@ -174,13 +205,20 @@ final class RejectedLog {
     private final LogCursor cursor;
     private final long endOffset;
     private final Predicate<LogRecord> filter;
+    private final BooleanSupplier stopCondition;
     private final List<RejectedRecord> rows = new ArrayList<>();
     private long nextOffset;
     private long missingBytes;
 
-    PageRead(long startOffset, long endOffset, int minPageBytes, Predicate<LogRecord> filter) {
+    PageRead(
+        long startOffset,
+        long endOffset,
+        int minPageBytes,
+        Predicate<LogRecord> filter,
+        BooleanSupplier stopCondition) {
       this.missingBytes = minPageBytes;
       this.filter = filter;
+      this.stopCondition = stopCondition;
       this.cursor = environment.log().openCursor(partition, startOffset, Log.ReadClass.REPLAY);
       this.endOffset = endOffset;
       this.nextOffset = startOffset;
@@ -189,7 +227,9 @@ final class RejectedLog {
 
     /** Returns whether the page is complete. */
     boolean pollRecords() {
-      while (nextOffset < endOffset && (rows.size() < TARGET_PAGE_ROW_COUNT || missingBytes > 0)) {
+      while (nextOffset < endOffset
+          && !stopCondition.getAsBoolean()
+          && (rows.size() < TARGET_PAGE_ROW_COUNT || missingBytes > 0)) {
         LogRecord record = cursor.pollRecord();
         if (record == null) {
           return false;

@@ -267,6 +267,27 @@ public final class SourceState {
                 step -> getCheckpoint(step.partitionIndex()).version() == step.previousVersion());
   }
 
+  /**
+   * Requires {@link #canAdvance}. Selects the partition with the most messages, whose checkpoint
+   * the next reader changes if this attempt fails.
+   */
+  CommitPrecondition selectPrecondition(SourceAdvance advance) {
+    SourceAdvance.Step step =
+        advance.steps().stream()
+            .max(
+                Comparator.comparingLong(
+                    each -> each.next().offset() - getCheckpoint(each.partitionIndex()).offset()))
+            .orElseThrow();
+    return new CommitPrecondition(topicId, step.partitionIndex(), step.previousVersion());
+  }
+
+  boolean meetsPrecondition(CommitPrecondition precondition) {
+    return precondition.topicId().equals(topicId)
+        && precondition.partitionIndex() < partitions.size()
+        && getCheckpoint(precondition.partitionIndex()).version()
+            == precondition.checkpointVersion();
+  }
+
   /** Requires {@link #canAdvance}. */
   public void applyAdvance(SourceAdvance advance) {
     updateOrigin(advance);
