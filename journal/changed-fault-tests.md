@@ -57,3 +57,9 @@ A third checker, who wrote neither 761fa8fa nor f33d6804, read both diffs and ra
 | --- | --- |
 | `KafkaMirrorIT.countsEachMessageOnceFromAMirrorWithTheSameClusterId` | Stricter on the double count: it runs the real reader, and fails at its assertion with 2 rows instead of 1. But the old test also required the mirror's new messages, so a reader that stalled would have passed only the new one. That assertion is back. |
 | `SourceCopyCheckTest.findsAFirstCopyWithANewTimestampAfterTheWatermark` | An added case, which fails at its assertion. A fix needs more evidence than the check has, because `readsAFirstMessageOnlyIfItIsNew` requires that a similar message is read. |
+
+## A corruption that stalled nothing
+
+`CorruptLogIT.resumesIngestAfterLeaderSendsCorruptBatchToBothFollowers` failed once because the leader had not changed. The count was right, and the test took 2.6 s instead of 5, so no append had stalled.
+30 further runs all stalled and passed, and the cause was not found; a new index entry or segment after the corrupt batch would explain it.
+The test now repeats the injection, up to three times, but only if every replica has a batch after the corrupt one. It still requires the new leader and the count.

@@ -136,15 +136,28 @@ class CorruptLogIT {
     Node leader = listReplicas(input).getFirst();
     String body = CountingJob.CSV_HEADER + "1," + HISTORY_MILLIS + ",1\n";
     int rowCount = REQUEST_COUNT * ROWS_PER_REQUEST;
-    // Small batches add no index entry, from which the search would start.
-    job.postCsv(body).requireStatus(200);
-    job.postCsv(body).requireStatus(200);
-    listBatches(leader, input).getLast().flipBits(2, 1);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      // Small batches add no index entry, from which the search would start.
+      job.postCsv(body).requireStatus(200);
+      job.postCsv(body).requireStatus(200);
+      StoredBatch corruptBatch = listBatches(leader, input).getLast();
+      corruptBatch.flipBits(2, 1);
 
-    sendBody(body);
+      sendBody(body);
+      rowCount += 3;
+      List<Node> replicas = listReplicas(input);
+      if (!replicas.getFirst().id().equals(leader.id())) {
+        break;
+      }
+      // The injection is repeated only if it has stopped neither follower.
+      assertThat(replicas)
+          .allMatch(
+              broker ->
+                  listBatches(broker, input).getLast().baseOffset() > corruptBatch.baseOffset());
+    }
     job.closeWindows(HISTORY_MILLIS + WINDOW_MILLIS);
 
-    assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(rowCount + 3);
+    assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(rowCount);
     assertThat(listReplicas(input).getFirst().id()).isNotEqualTo(leader.id());
   }
 
