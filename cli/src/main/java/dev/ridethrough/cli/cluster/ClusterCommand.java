@@ -133,15 +133,19 @@ public final class ClusterCommand {
     int idWidth = cluster.nodes().stream().mapToInt(node -> node.id().length()).max().orElse(2);
     String rowFormat = "%-" + idWidth + "s  %-10s  %-8s  %-9s  %s%n";
     System.out.printf(rowFormat, "ID", "RACK", "PID", "STATE", "URL");
-    boolean allReady = true;
+    List<NodeEntry> nodes = NodeProcesses.resolveProcessIds(cluster.nodes());
+    List<NodeEntry> readyNodes;
     try (ReadinessProbe probe = new ReadinessProbe(cluster)) {
-      for (NodeEntry node : NodeProcesses.resolveProcessIds(cluster.nodes())) {
-        Optional<ProcessHandle> process = NodeProcesses.findProcess(node);
-        String state = process.isEmpty() ? "dead" : describeState(node, process.get(), probe);
-        allReady &= state.equals(READY);
-        String pid = process.map(handle -> Long.toString(handle.pid())).orElse("-");
-        System.out.printf(rowFormat, node.id(), node.rack(), pid, state, node.url());
-      }
+      readyNodes = probe.listReadyNodes(nodes.stream().filter(ClusterCommand::isRunning).toList());
+    }
+    boolean allReady = true;
+    for (NodeEntry node : nodes) {
+      Optional<ProcessHandle> process = NodeProcesses.findProcess(node);
+      String state =
+          process.isEmpty() ? "dead" : describeState(process.get(), readyNodes.contains(node));
+      allReady &= state.equals(READY);
+      String pid = process.map(handle -> Long.toString(handle.pid())).orElse("-");
+      System.out.printf(rowFormat, node.id(), node.rack(), pid, state, node.url());
     }
     return check && !allReady ? ExitCode.SOFTWARE : ExitCode.OK;
   }
@@ -154,11 +158,14 @@ public final class ClusterCommand {
     System.out.println("All nodes have stopped.");
   }
 
-  private static String describeState(NodeEntry node, ProcessHandle process, ReadinessProbe probe)
-      throws InterruptedException {
+  private static boolean isRunning(NodeEntry node) {
+    return !NodeProcesses.findProcess(node).map(NodeProcesses::isPaused).orElse(true);
+  }
+
+  private static String describeState(ProcessHandle process, boolean isReady) {
     if (NodeProcesses.isPaused(process)) {
       return "paused";
     }
-    return probe.isReady(node) ? READY : "not-ready";
+    return isReady ? READY : "not-ready";
   }
 }
