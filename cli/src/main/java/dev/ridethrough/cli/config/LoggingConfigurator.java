@@ -26,6 +26,10 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
   private static final List<String> RETRYING_LOGGERS =
       List.of("org.apache.kafka.clients", "io.microraft");
 
+  /** Logs an error at every retry of an admin call for a topic that has been deleted. */
+  private static final String LEADER_LOOKUP_LOGGER =
+      "org.apache.kafka.clients.admin.internals.PartitionLeaderStrategy";
+
   @Override
   public ExecutionStatus configure(LoggerContext context) {
     if (System.getProperty("logback.configurationFile") != null) {
@@ -41,6 +45,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         logFile == null ? createConsoleAppender() : createFileAppender(context, logFile);
     appender.setContext(context);
     appender.setEncoder(encoder);
+    appender.addFilter(new RepeatedMessageFilter(LEADER_LOOKUP_LOGGER));
     appender.start();
 
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
