@@ -30,6 +30,8 @@ import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
@@ -227,13 +229,18 @@ final class SinkTopic implements AutoCloseable {
   }
 
   void sendMessage(String key, byte[] message) {
-    producer.send(
-        new ProducerRecord<>(
-            firstPartition.topic(),
-            null,
-            System.currentTimeMillis(),
-            key.getBytes(UTF_8),
-            message));
+    Future<RecordMetadata> delivery =
+        producer.send(
+            new ProducerRecord<>(
+                firstPartition.topic(),
+                null,
+                System.currentTimeMillis(),
+                key.getBytes(UTF_8),
+                message));
+    // Without metadata, each further message would block for max.block.ms before it fails too.
+    if (delivery.state() == Future.State.FAILED) {
+      throw new KafkaException("cannot send a message", delivery.exceptionNow());
+    }
   }
 
   private @Nullable OffsetAndMetadata readOffset(String groupId)
