@@ -20,13 +20,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -43,6 +47,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class KafkaSinkIT {
   private static final String JOB_FILE =
@@ -139,6 +144,39 @@ class KafkaSinkIT {
         Waits.waitUntil(
             "a write", Duration.ofMinutes(1), () -> !job.getStatus().hasNonNull("sink_error"));
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each query's position takes its own round trip to Kafka",
+      withExceptions = AssertionFailedError.class)
+  void writesResultsOf64QueriesWithinTwoSeconds() throws Exception {
+    LocalCluster cluster = SharedCluster.getCluster();
+    String servers = cluster.getKafkaServers();
+    Map<String, Object> properties =
+        Map.of("bootstrap.servers", servers, "isolation.level", "read_committed");
+    try (var proxy = new ThrottledKafkaProxy(URI.create("kafka://" + servers).getPort(), 1 << 30);
+        var consumer =
+            new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+        var job = new CountingJob(cluster.getGateway(0), SharedCluster.createJobName("queries"))) {
+      submitJobWithQueries(job, proxy.getAddress(), 64);
+      closeWindowWithOneRow(job, HISTORY_MILLIS);
+      consumer.assign(List.of(new TopicPartition(job.name(), 0)));
+      consumer.seekToBeginning(consumer.assignment());
+      Set<String> keys = new HashSet<>();
+      IntSupplier keyCounter =
+          () -> {
+            consumer.poll(Duration.ofMillis(100)).forEach(message -> keys.add(message.key()));
+            return keys.size();
+          };
+      Waits.waitUntil("64 results", Duration.ofMinutes(2), () -> keyCounter.getAsInt() == 64);
+      proxy.setResponseDelay(Duration.ofMillis(150));
+
+      closeWindowWithOneRow(job, HISTORY_MILLIS + 1_000);
+
+      assertThat(Waits.pollCondition(Duration.ofSeconds(2), () -> keyCounter.getAsInt() == 128))
+          .isTrue();
     }
   }
 
@@ -287,6 +325,16 @@ class KafkaSinkIT {
     String groupId = "ridethrough." + jobId + ".sink.0.v2";
     Waits.waitUntil("a position", Duration.ofSeconds(90), () -> hasPosition(admin, groupId));
     return gateway.getJobStatus(name).hasNonNull("sink_error");
+  }
+
+  /** Returns the ID of a job with {@code queryCount} equal queries. */
+  private static String submitJobWithQueries(CountingJob job, String servers, int queryCount) {
+    String query = JOB_FILE.substring(JOB_FILE.indexOf("  counts:"));
+    String jobFile =
+        IntStream.range(1, queryCount)
+            .mapToObj(index -> query.replace("counts", "counts_" + index))
+            .collect(Collectors.joining("", JOB_FILE.formatted(job.name(), servers), ""));
+    return job.gateway().submitJob(jobFile).requireStatus(201).parseJson().get("id").asString();
   }
 
   private static KafkaProducer<String, String> openTransaction(

@@ -35,6 +35,7 @@ final class ThrottledKafkaProxy implements AutoCloseable {
   private final boolean throttlesRequests;
   private final long bytesPerSecond;
   private volatile boolean acceptsConnections = true;
+  private volatile Duration responseDelay = Duration.ZERO;
 
   ThrottledKafkaProxy(int brokerPort, long bytesPerSecond) throws IOException {
     this(brokerPort, bytesPerSecond, false);
@@ -56,6 +57,10 @@ final class ThrottledKafkaProxy implements AutoCloseable {
   /** While {@code acceptsConnections} is false, each new connection is closed at once. */
   void setAcceptsConnections(boolean acceptsConnections) {
     this.acceptsConnections = acceptsConnections;
+  }
+
+  void setResponseDelay(Duration responseDelay) {
+    this.responseDelay = responseDelay;
   }
 
   /** Closes the open connections, and all later ones. */
@@ -92,6 +97,9 @@ final class ThrottledKafkaProxy implements AutoCloseable {
             new String(input.readNBytes(input.readInt()), ISO_8859_1)
                 .replace(encodeAddress(brokerPort), encodeAddress(listener.getLocalPort()))
                 .getBytes(ISO_8859_1);
+        if (responseDelay.isPositive()) {
+          Waits.sleepFor(responseDelay);
+        }
         output.writeInt(response.length);
         for (int offset = 0; offset < response.length; offset += CHUNK_BYTES) {
           int byteCount = Math.min(CHUNK_BYTES, response.length - offset);

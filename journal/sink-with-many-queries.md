@@ -1,0 +1,12 @@
+# A sink with many queries writes late
+
+**Found by** the independent tester of the connectors, and rerun by a second, both on 4 cores of a loaded machine.
+
+**Symptom.** With 64 queries and three Kafka brokers, results reached the topic a median of 3.2 to 5.2 s after their window's end, and the HTTP API after 0.6 s.
+With 24 queries of 1 s and one broker at a round-trip time of 150 ms, the topic lagged by 6 to 11 s.
+
+**Cause.** Each query's position has its own consumer group, and a transaction stores them one after another. Changes of the group coordinator probably add to that with several brokers, which was not isolated.
+
+**Open.** One group for all positions would change the stored format, and was not attempted.
+
+**Test.** `KafkaSinkIT.writesResultsOf64QueriesWithinTwoSeconds` is expected to fail.
