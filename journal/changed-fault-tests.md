@@ -63,3 +63,6 @@ A third checker, who wrote neither 761fa8fa nor f33d6804, read both diffs and ra
 `CorruptLogIT.resumesIngestAfterLeaderSendsCorruptBatchToBothFollowers` failed once because the leader had not changed. The count was right, and the test took 2.6 s instead of 5, so no append had stalled.
 30 further runs all stalled and passed, and the cause was not found; a new index entry or segment after the corrupt batch would explain it.
 The test now repeats the injection, up to three times, but only if every replica has a batch after the corrupt one. It still requires the new leader and the count.
+
+A checker who did not write the change read it and ran the test once. It is as strict on the product: the first injection and the timeout are unchanged, a stall that lasts still fails,
+and so does an acknowledgement by the old leader alone. The rows of all attempts are counted, and three injections without a new leader fail. The repeat itself was only read, because no way to force it is known.
