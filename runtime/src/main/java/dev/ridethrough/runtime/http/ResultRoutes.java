@@ -267,12 +267,12 @@ final class ResultRoutes implements HttpService {
     }
   }
 
-  /** Names the query in the response, so that a reader notices when it is replaced. */
   /** A request's barriers on the control topic and on the results topic share one timeout. */
   private static long computeRemainingMillis(long startNanos) {
     return BARRIER_TIMEOUT.minusNanos(System.nanoTime() - startNanos).toMillis();
   }
 
+  /** Names the query in the response, so that a reader notices when it is replaced. */
   private QueryHandle findQuery(ServerRequest request, ServerResponse response) {
     String jobName = request.path().pathParameters().get("job");
     String queryName = request.path().pathParameters().get("query");
