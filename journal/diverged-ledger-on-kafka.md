@@ -23,3 +23,6 @@ The table of answers keeps those of unreplicated entries until they expire. They
 
 **Test.** `DivergedLedgerTest.countsEveryRowAfterUnreplicatedEntryReplacesTrimmedCommit` failed before. `keepsAnswerThatSnapshotsOmit` fails if the table of answers is not kept.
 With the comparison forced on throughout the ingest, lateness, update and format simulations, it ran 673 times, and found a difference only in those two tests.
+
+A reviewing tester then killed gateways for 15 minutes on three Kafka brokers, also after the ledgers were trimmed. No healthy state differed, and counts, rejection counts and the answers to 780 repeats were right.
+A shorter run with job updates and a Kafka source also passed. A comparison took about 4 ms.
