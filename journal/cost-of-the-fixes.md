@@ -69,3 +69,25 @@ Three scenarios ran at a time, on 10 or 11 cores each, with `--warm-up 20s --dat
 | the same: gateway cores | 1.22, 1.18, 1.20 | 1.25, 1.26, 1.23 |
 
 With a paused worker or a Kafka source, the median delays rose by 50 to 90 ms. The exact results after a pause or a second loss came 0.7 to 1.1 s later. Neither was traced.
+
+## After the fixes up to 71ae40d
+
+`rack-loss-all-roles --long-window 20s --losses 3` had 13 cores of an AMD EPYC, and `gridwell --long-window 30s` ran beside it on 7. Both had `--warm-up 20s --data-dir /dev/shm`, with the commits in turn. Neither had a violation in any run.
+`surge --modes adaptive --long-window 60s` ended with an exception on both commits and was not measured. That scenario requires a long window of at least 90 s.
+
+| | 37541fa | 71ae40d |
+| --- | --- | --- |
+| CPU-seconds of the whole run | 1682, 1489, 1493 | 1597, 1564, 1496 |
+| `rack-loss-all-roles`: delay without a fault, p99, ms | 803, 692, 679 | 743, 685, 665 |
+| the same: worst delay after a loss, ms | 756, 768, 768 | 801, 765, 796 |
+| the same: time to exact, ms | 2414, 2353, 2428 | 2555, 2384, 2341 |
+| the same: slowest acknowledgement, ms | 252, 247, 274 | 261, 248, 248 |
+| the same: workers' time on backups, % | 16.0, 12.2, 12.1 | 12.5, 13.6, 11.3 |
+| `gridwell`: readings per CPU-second | 1.24M, 1.10M, 1.12M | 1.01M, 1.06M, 1.14M |
+| the same: delay without a fault, p99, ms | 705, 798, 789 | 896, 855, 882 |
+| the same: delay after the rack's loss, ms | 783, 808, 799 | 884, 781, 771 |
+| the same: time to exact, ms | 1851, 2346, 1888 | 2606, 2095, 1851 |
+| the same: slowest acknowledgement, ms | 73, 79, 81 | 94, 84, 84 |
+
+Four medians are worse than every run of 37541fa. In `gridwell`, the delay without a fault rose by 93 ms and the slowest acknowledgement by 5 ms, and the readings per CPU-second fell by 6%. In `rack-loss-all-roles`, the worst delay rose by 28 ms. The ranges of the first two do not overlap. None was traced.
+The VM's CPUs waited 19, 2 and 2 s for the host in the runs of 37541fa, and 9, 21 and 1 s in those of 71ae40d.
