@@ -9,10 +9,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CredentialsTest {
   @TempDir private static Path parentDirectory;
@@ -48,6 +50,27 @@ class CredentialsTest {
         .<Object>extracting(List::getLast)
         .containsOnly("localhost", "127.0.0.1", "*.example.com", "192.0.2.7");
     assertThat(store.isCertificateEntry(Credentials.CA_ALIAS)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no node checks the validity of its own certificate",
+      withExceptions = AssertionError.class)
+  void reportsAnExpiredCertificate() throws Exception {
+    Path expiredDirectory = parentDirectory.resolve("expired");
+    CredentialsGenerator.createCredentials(expiredDirectory, List.of());
+    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    List<String> command = new ArrayList<>(List.of(keytool, "-selfcert", "-startdate", "-2d"));
+    command.addAll(List.of("-validity", "1", "-alias", Credentials.NODE_ALIAS));
+    command.addAll(List.of("-storepass", Credentials.KEY_STORE_PASSWORD, "-keystore"));
+    command.add(expiredDirectory.resolve(Credentials.KEY_STORE_FILE).toString());
+    int exitCode = new ProcessBuilder(command).start().waitFor();
+    if (exitCode != 0) {
+      throw new IllegalStateException("keytool failed with exitCode=" + exitCode);
+    }
+
+    assertThatThrownBy(() -> Credentials.loadCredentials(expiredDirectory))
+        .hasMessageContaining("certificate");
   }
 
   @Test

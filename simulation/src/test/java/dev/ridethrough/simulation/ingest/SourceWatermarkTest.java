@@ -32,6 +32,18 @@ class SourceWatermarkTest {
     topic = new SourceTopicModel(readerCount, 3, "");
   }
 
+  @Test
+  void excludesTheTimeWithoutLagFromAHold() {
+    topic.runProducers(60_000, 100, 100);
+    long stopMillis = topic.getClockMillis();
+    while (topic.getClockMillis() < stopMillis + 10_000) {
+      topic.writeMessages(0, stopMillis, stopMillis + 1, 1);
+      topic.runProducers(100, 0, 100);
+    }
+    assertThat(topic.findHold().partitionIndex()).isZero();
+    assertThat(topic.findHold().sinceMillis()).isBetween(stopMillis, stopMillis + 2_000);
+  }
+
   @ParameterizedTest
   @CsvSource({"100, false", "1000, false", "1000, true"})
   void holdsForAPausedBusyPartition(long intervalMillis, boolean restartsReader) {

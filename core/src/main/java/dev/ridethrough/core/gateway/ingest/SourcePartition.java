@@ -172,7 +172,8 @@ final class SourcePartition {
             && !isMessageExpected(observation);
     idleTime = isIdle ? observation.idleTime() : null;
     HoldReason reason = selectHoldReason(read);
-    if (reason != holdReason) {
+    boolean isCurrent = clockMillis - reachedMillis <= SourceState.MIN_REPORTED_LAG_MILLIS;
+    if (reason != holdReason || (reason == HoldReason.BEHIND && isCurrent)) {
       holdReason = reason;
       holdSinceMillis = reason == HoldReason.SILENT ? clockMillis - silentMillis : clockMillis;
     }

@@ -28,7 +28,7 @@ public final class SourceState {
   private static final int HAS_FORMER_ORIGIN_FLAG = 4;
 
   /** No partition is reported as holding while the event time is this close to the clock. */
-  private static final long MIN_REPORTED_LAG_MILLIS = 2_000;
+  static final long MIN_REPORTED_LAG_MILLIS = 2_000;
 
   private final long delayMillis;
   private final List<Partition> partitions = new ArrayList<>();
