@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source's rejections are listed and counted exactly if their batch is committed. */
 class SourceRejectionsTest {
@@ -156,6 +157,22 @@ class SourceRejectionsTest {
     getSource(1).openTopic("replacement", List.of(0L), Callback.ignoreOutcome());
 
     assertRejections(1, Reason.INVALID);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no commit supersedes the attempt while the topic is missing, so the page times out",
+      withExceptions = AssertionError.class)
+  void skipsAKilledAttemptOfADeletedTopic() {
+    startBlockedAttempt();
+    fixture.getGateway(0).killProcess();
+    fixture.awaitResult(sendMessage(1, 1, INVALID_TIME_MILLIS));
+    getSource(1).openTopic("", List.of(), Callback.ignoreOutcome());
+    fixture.scheduler.runFor(60_000);
+    CompletableFuture<RejectedPage> page = readPage(1);
+    fixture.scheduler.runFor(15_000);
+
+    assertThat(page).isCompletedWithValueMatching(value -> value.records().size() == 1);
   }
 
   /** Adds partition 1. Gateway 0 then lists a late message of partition 0, but cannot commit. */
