@@ -104,7 +104,10 @@ public final class StockKafka implements AutoCloseable {
   /** Kills all brokers. They can be started again. */
   @Override
   public void close() {
-    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+    // For a dead process, onExit may wait for another one that has reused its ID.
+    processes.values().stream()
+        .filter(Process::isAlive)
+        .forEach(process -> process.destroyForcibly().onExit().join());
   }
 
   private void spawnBroker(int index) {
