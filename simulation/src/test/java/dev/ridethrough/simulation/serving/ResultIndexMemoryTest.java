@@ -247,6 +247,22 @@ class ResultIndexMemoryTest extends GatewayFixture {
   }
 
   @Test
+  void acceptsCurrentRowsOfSlidingWindowsBesideALiveJobWhoseForecastExceedsThePool() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    submitDelayedLiveJob("delayed");
+    assertThat(postRows("leader", IntStream.range(0, 780), 780)).isTrue();
+    submitJobFile(
+        SOURCE_TEXT
+            .replace("clicks", "live")
+            .replace("TUMBLE", "HOP")
+            .replace("'1' SECOND", "'1' SECOND, INTERVAL '60' SECOND"),
+        "producer_timeout: 1h");
+    assertThat(heldPlan.queries().getFirst().window().getSliceCount()).isEqualTo(60);
+
+    assertThat(sendOneRowEachSecond(heldJobId, heldPlan, 30)).isEqualTo(30);
+  }
+
+  @Test
   void acceptsSmallBackfillsBesideOneWhoseForecastExceedsThePool() {
     submitHeldJob("producer_timeout: 1h", "24h");
     startMillis -= 86_400_000;

@@ -112,6 +112,12 @@ final class JobResults {
     return Math.max(0, forecastBytes - getIndexBytes());
   }
 
+  /** Returns the index size of the windows that share a slice, less one for each query. */
+  long computeOverlapBytes() {
+    return WINDOW_INDEX_BYTES
+        * plan.queries().stream().mapToLong(query -> query.window().getSliceCount() - 1).sum();
+  }
+
   /** Returns whether the job was live at the latest {@link #forecastIndex}. */
   boolean isLive() {
     return isLive;

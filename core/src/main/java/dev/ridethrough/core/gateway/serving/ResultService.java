@@ -299,7 +299,8 @@ public final class ResultService implements Agent {
       JobResults job, JobResults.IndexForecast forecast) {
     double minPendingBytes =
         environment.memory().getCapacityBytes() * MIN_LIVE_PENDING_POOL_SHARE / jobs.size();
-    if (job.getPendingBytes() <= minPendingBytes) {
+    // Overlapping sliding windows are pending without any backlog.
+    if (job.getPendingBytes() <= minPendingBytes + job.computeOverlapBytes()) {
       return null;
     }
     boolean hasClosedBacklog = forecast.closedBytes() - job.getIndexBytes() > minPendingBytes;
