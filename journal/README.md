@@ -392,6 +392,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [After a restore, a sink writes older versions (open)](sink-versions-after-restore.md)
 - [A sink with many queries writes late](sink-with-many-queries.md)
 - [A sink on a TLS or HTTP port ended every gateway](sink-wrong-protocol.md)
+- [A live job with sliding windows got 429 beside another job's backlog](sliding-windows-count-as-backlog.md)
 - [A differing repeat waited over 40 s for its answer](slow-differing-repeat.md)
 - [Slow recoveries under a replay limit](slow-recovery-under-replay-limit.md)
 - [Slow revision rounds voided the limit of concurrent rounds](slow-revision-rounds-void-the-limit.md)
