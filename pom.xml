@@ -15,8 +15,11 @@
 
   <modules>
     <module>core</module>
+    <module>simulator</module>
     <module>sql-oracle</module>
     <module>sql</module>
+    <module>gateway</module>
+    <module>worker</module>
     <module>formats</module>
     <module>broker</module>
     <module>runtime</module>

@@ -20,5 +20,11 @@
       <artifactId>microraft</artifactId>
       <version>0.9</version>
     </dependency>
+    <dependency>
+      <groupId>dev.ridethrough</groupId>
+      <artifactId>ridethrough-simulator</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>ridethrough-core</artifactId>
-  <description>Data formats, operators and protocol state machines, without I/O, clocks or threads.</description>
+  <description>The plans, formats and cluster state that gateways and workers share.</description>
 
   <dependencies>
     <dependency>

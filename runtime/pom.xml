@@ -17,6 +17,16 @@
     </dependency>
     <dependency>
       <groupId>dev.ridethrough</groupId>
+      <artifactId>ridethrough-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ridethrough</groupId>
+      <artifactId>ridethrough-worker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ridethrough</groupId>
       <artifactId>ridethrough-sql</artifactId>
       <version>${project.version}</version>
     </dependency>

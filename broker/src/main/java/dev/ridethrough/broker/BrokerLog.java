@@ -8,6 +8,7 @@ import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
@@ -120,7 +121,7 @@ public final class BrokerLog implements Log, Agent {
 
   @Override
   public void getTopicBytes(String topic, Callback<Long> callback) {
-    if (BrokerMetadata.isInputTopic(topic)) {
+    if (Topics.isInputTopic(topic)) {
       blockClient.getTopicBytes(topic, callback);
     } else {
       orderedClient.getTopicBytes(topic, callback);
@@ -172,6 +173,6 @@ public final class BrokerLog implements Log, Agent {
   }
 
   private static boolean isInput(LogPartition partition) {
-    return BrokerMetadata.isInputTopic(partition.topic());
+    return Topics.isInputTopic(partition.topic());
   }
 }

@@ -1,6 +1,5 @@
 package dev.ridethrough.broker;
 
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.broker.store.BlockStore;
@@ -8,6 +7,7 @@ import dev.ridethrough.broker.store.StoreEnvironment;
 import dev.ridethrough.broker.store.StoreStatus;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
 import java.util.List;

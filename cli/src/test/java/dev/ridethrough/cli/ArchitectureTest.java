@@ -23,6 +23,10 @@ class ArchitectureTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("dev.ridethrough");
 
+  private static final String[] STATE_MACHINE_PACKAGES = {
+    "dev.ridethrough.core..", "dev.ridethrough.gateway..", "dev.ridethrough.worker.."
+  };
+
   private static final String NONDETERMINISTIC_CALLS =
       String.join(
           "|",
@@ -40,30 +44,39 @@ class ArchitectureTest {
             .consideringOnlyDependenciesInLayers()
             .withOptionalLayers(true);
     for (String module :
-        "core sql formats broker runtime migration client generator cli".split(" ")) {
+        "core gateway worker sql formats broker runtime migration client generator cli"
+            .split(" ")) {
       architecture.layer(module).definedBy("dev.ridethrough." + module + "..");
     }
     architecture.whereLayer("core").mayNotAccessAnyLayer();
     architecture.whereLayer("client").mayNotAccessAnyLayer();
     architecture.whereLayer("generator").mayOnlyAccessLayers("client");
+    architecture.whereLayer("gateway").mayOnlyAccessLayers("core");
+    architecture.whereLayer("worker").mayOnlyAccessLayers("core");
     architecture.whereLayer("sql").mayOnlyAccessLayers("core");
     architecture.whereLayer("formats").mayOnlyAccessLayers("core");
     architecture.whereLayer("broker").mayOnlyAccessLayers("core");
-    architecture.whereLayer("runtime").mayOnlyAccessLayers("core", "sql", "formats", "broker");
+    architecture
+        .whereLayer("runtime")
+        .mayOnlyAccessLayers("core", "gateway", "worker", "sql", "formats", "broker");
     architecture.whereLayer("migration").mayOnlyAccessLayers("core", "broker", "runtime");
     architecture.check(CLASSES);
   }
 
   @Test
   void corePackagesHaveNoCycles() {
-    slices().matching("dev.ridethrough.core.(**)").should().beFreeOfCycles().check(CLASSES);
+    slices()
+        .matching("dev.ridethrough.(core|gateway|worker).(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES);
   }
 
   @Test
-  void coreUsesNoIoOrThreads() {
+  void stateMachinesUseNoIoOrThreads() {
     noClasses()
         .that()
-        .resideInAPackage("dev.ridethrough.core..")
+        .resideInAnyPackage(STATE_MACHINE_PACKAGES)
         .should()
         .dependOnClassesThat(
             resideInAnyPackage(
@@ -81,10 +94,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreUsesNoClockOrUnseededRandomness() {
+  void stateMachinesUseNoClockOrUnseededRandomness() {
     noClasses()
         .that()
-        .resideInAPackage("dev.ridethrough.core..")
+        .resideInAnyPackage(STATE_MACHINE_PACKAGES)
         .should()
         .accessTargetWhere(
             DescribedPredicate.<JavaAccess<?>>describe(

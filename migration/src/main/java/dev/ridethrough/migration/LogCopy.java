@@ -1,6 +1,5 @@
 package dev.ridethrough.migration;
 
-import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
@@ -246,7 +245,7 @@ final class LogCopy {
   }
 
   private void createTopic(String name, int partitionCount) throws InterruptedException {
-    TopicSpec topic = new TopicSpec(name, partitionCount, !BrokerMetadata.isInputTopic(name));
+    TopicSpec topic = new TopicSpec(name, partitionCount, !Topics.isInputTopic(name));
     this.<Integer>callUntilSuccess(callback -> log.createTopics(List.of(topic), callback));
   }
 
@@ -353,6 +352,6 @@ final class LogCopy {
   }
 
   private static boolean isInput(LogPartition partition) {
-    return BrokerMetadata.isInputTopic(partition.topic());
+    return Topics.isInputTopic(partition.topic());
   }
 }

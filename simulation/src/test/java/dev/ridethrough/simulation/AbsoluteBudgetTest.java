@@ -3,9 +3,9 @@ package dev.ridethrough.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.ErrorBudget;
-import dev.ridethrough.core.worker.merge.OperatorPlan;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import dev.ridethrough.worker.merge.OperatorPlan;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.gateway.ingest.BatchRequest;
 import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.ridethrough.simulation;
 
-import static dev.ridethrough.simulation.environment.StoredPartition.LEADER_INDEX;
-import static dev.ridethrough.simulation.environment.StoredPartition.REPLICA_COUNT;
+import static dev.ridethrough.simulator.StoredPartition.LEADER_INDEX;
+import static dev.ridethrough.simulator.StoredPartition.REPLICA_COUNT;
 
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.simulation.InputFaultFixture.Mode;
-import dev.ridethrough.simulation.environment.RecordDefect;
+import dev.ridethrough.simulator.RecordDefect;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

@@ -3,11 +3,11 @@ package dev.ridethrough.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
-import dev.ridethrough.simulation.environment.Scheduler;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.simulator.Scheduler;
+import dev.ridethrough.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
 class LedgerMemoryTest {

@@ -1,13 +1,13 @@
 package dev.ridethrough.simulation;
 
-import static dev.ridethrough.simulation.environment.StoredPartition.REPLICA_COUNT;
+import static dev.ridethrough.simulator.StoredPartition.REPLICA_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.simulation.InputFaultFixture.Mode;
-import dev.ridethrough.simulation.environment.RecordDefect;
+import dev.ridethrough.simulator.RecordDefect;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,8 +2,8 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.simulation.environment.RecordDefect;
-import dev.ridethrough.simulation.environment.StoredPartition;
+import dev.ridethrough.simulator.RecordDefect;
+import dev.ridethrough.simulator.StoredPartition;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

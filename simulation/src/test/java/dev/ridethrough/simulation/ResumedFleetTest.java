@@ -3,12 +3,12 @@ package dev.ridethrough.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.NodeIdentity.Role;
-import dev.ridethrough.core.worker.WorkerNode;
-import dev.ridethrough.simulation.environment.Scheduler;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
-import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.simulator.Scheduler;
+import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.simulator.SimulatedProcess;
+import dev.ridethrough.worker.WorkerNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

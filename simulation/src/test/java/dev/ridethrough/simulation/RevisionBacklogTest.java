@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.ridethrough.core.log.Topics;
-import dev.ridethrough.simulation.environment.RecordDefect;
-import dev.ridethrough.simulation.environment.StoredPartition;
+import dev.ridethrough.simulator.RecordDefect;
+import dev.ridethrough.simulator.StoredPartition;
 import java.lang.management.ManagementFactory;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

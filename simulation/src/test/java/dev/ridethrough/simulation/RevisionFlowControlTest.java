@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.gateway.ingest.BatchRequest;
-import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
-import dev.ridethrough.simulation.environment.RecordDefect;
-import dev.ridethrough.simulation.environment.StoredPartition;
+import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.IngestReply;
+import dev.ridethrough.simulator.RecordDefect;
+import dev.ridethrough.simulator.StoredPartition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;

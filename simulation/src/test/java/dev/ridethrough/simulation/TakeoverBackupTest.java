@@ -3,13 +3,13 @@ package dev.ridethrough.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.node.Transport.Channel;
-import dev.ridethrough.core.worker.WorkerNode;
-import dev.ridethrough.core.worker.backup.BackupMessage;
-import dev.ridethrough.simulation.environment.Scheduler;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.simulator.Scheduler;
+import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.worker.WorkerNode;
+import dev.ridethrough.worker.backup.BackupMessage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -3,7 +3,7 @@ package dev.ridethrough.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.result.ResultStatus;
-import dev.ridethrough.simulation.environment.SimulatedBroker;
+import dev.ridethrough.simulator.SimulatedBroker;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

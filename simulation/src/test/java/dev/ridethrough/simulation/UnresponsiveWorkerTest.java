@@ -2,12 +2,12 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.serving.QueryHandle;
-import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.result.ResultStatus;
-import dev.ridethrough.core.worker.WorkerNode;
-import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.simulator.SimulatedProcess;
+import dev.ridethrough.worker.WorkerNode;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads and checks the kinds of value that the job file has. */
-final class Settings {
+public final class Settings {
   /** A unit of a quantity, as a multiple of the base unit. */
   private record Unit(String suffix, long factor) {}
 
@@ -96,7 +96,7 @@ final class Settings {
     return choices[names.indexOf(text)];
   }
 
-  static String formatChoice(Enum<?> choice) {
+  public static String formatChoice(Enum<?> choice) {
     return choice.name().toLowerCase(Locale.ROOT);
   }
 

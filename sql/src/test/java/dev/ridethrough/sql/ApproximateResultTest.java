@@ -7,6 +7,7 @@ import dev.ridethrough.core.result.ReducedTable;
 import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.sqloracle.JobFileTemplate;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ class ApproximateResultTest {
   }
 
   private static WindowResult buildResult(String budget, String sql, ReducedTable table) {
-    String jobFile = JobFiles.formatJobFile(sql) + "error_budget: " + budget;
+    String jobFile = JobFileTemplate.formatJobFile(sql) + "error_budget: " + budget;
     return new ResultBuilder(JobFiles.planFile(jobFile), 0)
         .buildResult(10_000, 10_500, false, List.of(table));
   }

@@ -14,6 +14,7 @@ import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.plan.RecoveryPlan.ControllerInput;
 import dev.ridethrough.core.plan.TextFormat;
+import dev.ridethrough.sqloracle.JobFileTemplate;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class JobFileTest {
   private static final String MINIMAL_FILE =
-      JobFiles.formatJobFile("SELECT COUNT(*) FROM $WINDOW GROUP BY window_end");
+      JobFileTemplate.formatJobFile("SELECT COUNT(*) FROM $WINDOW GROUP BY window_end");
 
   private static String addSourceSettings(String settings) {
     return MINIMAL_FILE.replace("queries:", settings.indent(2) + "queries:");
@@ -239,7 +240,7 @@ class JobFileTest {
   @Test
   void throwsOnlyJobFileExceptionOnMutatedFiles() {
     String file =
-        JobFiles.formatJobFile(
+        JobFileTemplate.formatJobFile(
             "SELECT tag, id, CAST(AVG(value) FILTER (WHERE tag IN ('a', 'b')) AS DECIMAL(9,2)) AS"
                 + " v, CASE WHEN COUNT(DISTINCT amount) > 1 THEN ROUND(SUM(value), 1) END\n"
                 + "FROM $WINDOW AS w WHERE NOT amount BETWEEN -1 AND 2 GROUP BY window_end, tag,"

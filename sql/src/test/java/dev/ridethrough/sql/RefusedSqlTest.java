@@ -1,7 +1,7 @@
 package dev.ridethrough.sql;
 
-import static dev.ridethrough.sql.JobFiles.FIRST_SQL_LINE;
 import static dev.ridethrough.sql.JobFiles.planQueries;
+import static dev.ridethrough.sqloracle.JobFileTemplate.FIRST_SQL_LINE;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;

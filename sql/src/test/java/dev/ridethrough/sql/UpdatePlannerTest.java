@@ -17,7 +17,7 @@ import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.QueryPlan;
-import dev.ridethrough.core.worker.merge.OperatorPlan;
+import dev.ridethrough.sqloracle.JobFileTemplate;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -33,14 +33,15 @@ class UpdatePlannerTest {
       "SELECT window_start, window_end, SUM(10 / amount) AS total FROM $WINDOW WHERE amount <> 0"
           + " GROUP BY window_start, window_end";
 
-  private String text = JobFiles.formatJobFile(SUMS, FILTERED);
+  private String text = JobFileTemplate.formatJobFile(SUMS, FILTERED);
   private JobPlan plan = JobFiles.planFile(text);
 
   @Test
   void keepsIndexesAndSharesOnlyAggregationsThatHaveEveryMeasure() {
     JobPlan submitted = plan;
 
-    applyUpdate(JobFiles.formatJobFile(SUMS, FILTERED, SUMS, SUMS.replace("SUM", "MAX")), 20_000);
+    applyUpdate(
+        JobFileTemplate.formatJobFile(SUMS, FILTERED, SUMS, SUMS.replace("SUM", "MAX")), 20_000);
 
     assertThat(plan.queries()).startsWith(submitted.queries().toArray(QueryPlan[]::new));
     assertThat(plan.aggregations())
@@ -48,9 +49,6 @@ class UpdatePlannerTest {
     assertThat(
             plan.queries().stream().map(query -> query.reductions().getFirst().aggregationIndex()))
         .containsExactly(0, 1, 0, 2);
-    assertThat(OperatorPlan.listOperators(plan))
-        .hasSize(4)
-        .startsWith(OperatorPlan.listOperators(submitted).toArray(OperatorPlan[]::new));
   }
 
   @Test
@@ -85,7 +83,7 @@ class UpdatePlannerTest {
   void leavesNoWindowBetweenRemovedQueryAndItsSuccessor() {
     String hopping =
         "TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '20' SECOND, INTERVAL '60' SECOND))";
-    applyUpdate(JobFiles.formatJobFile(SUMS, FILTERED, SUMS.replace("$WINDOW", hopping)), 0);
+    applyUpdate(JobFileTemplate.formatJobFile(SUMS, FILTERED, SUMS.replace("$WINDOW", hopping)), 0);
 
     List<JobChange> changes = applyUpdate(text.replace("q2:", "renamed:"), 130_000);
 
@@ -100,7 +98,8 @@ class UpdatePlannerTest {
   void usesSmallerPanesOnlyWhileAQueryNeedsThem() {
     String original = text;
     String shorter = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '4' SECOND))";
-    applyUpdate(JobFiles.formatJobFile(SUMS, FILTERED, SUMS.replace("$WINDOW", shorter)), 30_000);
+    applyUpdate(
+        JobFileTemplate.formatJobFile(SUMS, FILTERED, SUMS.replace("$WINDOW", shorter)), 30_000);
     applyUpdate(original, 42_000);
 
     assertThat(
@@ -125,7 +124,8 @@ class UpdatePlannerTest {
   @Test
   void computesOldExpressionsAndReadsAddedColumnOnlyFromTheBoundary() {
     applyUpdate(
-        JobFiles.formatJobFile(SUMS, FILTERED, SUMS.replace("amount", "tax * 9000000000000000000"))
+        JobFileTemplate.formatJobFile(
+                SUMS, FILTERED, SUMS.replace("amount", "tax * 9000000000000000000"))
             .replace("tag: VARCHAR", "tax: INT, tag: VARCHAR"),
         20_000);
     RowBatch rows =
@@ -197,7 +197,7 @@ class UpdatePlannerTest {
         SUMS.replace("$WINDOW", "TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '7' DAY))");
     long weekMillis = 7 * 86_400_000L;
     long shortEndMillis = plan.findLastActiveEnd(weekMillis);
-    applyUpdate(JobFiles.formatJobFile(SUMS, FILTERED, week), 20_000);
+    applyUpdate(JobFileTemplate.formatJobFile(SUMS, FILTERED, week), 20_000);
     assertThat(plan.findLastActiveEnd(30_000)).isLessThan(weekMillis);
     assertThat(plan.findLastActiveEnd(weekMillis)).isEqualTo(2 * weekMillis);
 

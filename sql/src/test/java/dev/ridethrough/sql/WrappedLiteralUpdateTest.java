@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.sqloracle.JobFileTemplate;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -15,8 +16,8 @@ class WrappedLiteralUpdateTest {
 
   @Test
   void replacesQueryWhoseStoredPlanHasAnUnfoldedLiteral() {
-    String storedFile = JobFiles.formatJobFile(QUERY.formatted("North\nYard"));
-    String correctedFile = JobFiles.formatJobFile(QUERY.formatted("North Yard"));
+    String storedFile = JobFileTemplate.formatJobFile(QUERY.formatted("North\nYard"));
+    String correctedFile = JobFileTemplate.formatJobFile(QUERY.formatted("North Yard"));
     // Commit 37541fa kept the literal's line break, as the literal block style does.
     JobPlan storedPlan = JobFiles.planFile(storedFile.replace("sql: >", "sql: |"));
 
@@ -33,7 +34,7 @@ class WrappedLiteralUpdateTest {
 
   @Test
   void refusesUnchangedFileWhoseStoredPlanHasAnUnfoldedLiteral() {
-    String file = JobFiles.formatJobFile(QUERY.formatted("North\nYard"));
+    String file = JobFileTemplate.formatJobFile(QUERY.formatted("North\nYard"));
     JobPlan storedPlan = JobFiles.planFile(file.replace("sql: >", "sql: |"));
 
     assertThatThrownBy(() -> UpdatePlanner.planUpdate(file, storedPlan, file, Set.of()))
@@ -43,7 +44,7 @@ class WrappedLiteralUpdateTest {
   @Test
   void keepsQueryWhoseFileAsksForTheLineBreak() {
     String file =
-        JobFiles.formatJobFile(QUERY.formatted("North\nYard")).replace("sql: >", "sql: |");
+        JobFileTemplate.formatJobFile(QUERY.formatted("North\nYard")).replace("sql: >", "sql: |");
 
     assertThat(UpdatePlanner.planUpdate(file, JobFiles.planFile(file), file, Set.of()).changes())
         .isEmpty();

@@ -2,10 +2,10 @@ package dev.ridethrough.benchmarks.operator;
 
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.core.state.operator.Completeness;
-import dev.ridethrough.core.state.operator.GainHistory;
-import dev.ridethrough.core.state.operator.ScaleHints;
-import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.worker.state.approximation.Completeness;
+import dev.ridethrough.worker.state.approximation.ScaleHints;
+import dev.ridethrough.worker.state.segment.OmittedKeyStatistics;
+import dev.ridethrough.worker.state.segment.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,7 +80,7 @@ final class AvailabilityBenchmark implements Callable<Integer> {
       GridwellInput input, PartitionedAggregation aggregation) {
 
     Map<HintSource, ScaleHints> hints = new HashMap<>();
-    Map<HintSource, GainHistory> gains = new HashMap<>();
+    Map<HintSource, OmittedKeyStatistics> gains = new HashMap<>();
     // The first window gives the hints, and the second the evidence for omitting light keys.
     runWindow(input, aggregation, 0, hints, gains);
     runWindow(input, aggregation, windowMillis, hints, gains);
@@ -92,7 +92,7 @@ final class AvailabilityBenchmark implements Callable<Integer> {
       PartitionedAggregation aggregation,
       long startMillis,
       Map<HintSource, ScaleHints> hints,
-      Map<HintSource, GainHistory> gains) {
+      Map<HintSource, OmittedKeyStatistics> gains) {
     Segment[] window = aggregation.createSegments();
     Map<Integer, Segment[]> suffixes = new TreeMap<>();
     List<Backup> backups = new ArrayList<>();
@@ -115,7 +115,9 @@ final class AvailabilityBenchmark implements Callable<Integer> {
                     1,
                     coveredMillis,
                     windowMillis,
-                    omitsLightKeys ? gains.computeIfAbsent(source, _ -> new GainHistory()) : null,
+                    omitsLightKeys
+                        ? gains.computeIfAbsent(source, _ -> new OmittedKeyStatistics())
+                        : null,
                     hints.get(source));
             backups.add(
                 new Backup(

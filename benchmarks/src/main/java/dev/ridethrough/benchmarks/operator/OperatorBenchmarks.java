@@ -6,5 +6,9 @@ import picocli.CommandLine.Command;
 @Command(
     name = "operators",
     description = "Measures the operators without a cluster.",
-    subcommands = {OperatorBenchmark.class, AvailabilityBenchmark.class, CheckpointBenchmark.class})
+    subcommands = {
+      OperatorBenchmark.class,
+      AvailabilityBenchmark.class,
+      OpenPaneBackupBenchmark.class
+    })
 public final class OperatorBenchmarks {}

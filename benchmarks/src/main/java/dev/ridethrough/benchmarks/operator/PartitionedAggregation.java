@@ -6,12 +6,12 @@ import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.result.ReducedTable;
 import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.core.state.operator.AggregationState;
-import dev.ridethrough.core.state.operator.Completeness;
-import dev.ridethrough.core.state.operator.GainHistory;
-import dev.ridethrough.core.state.operator.PartialMerger;
-import dev.ridethrough.core.state.operator.ScaleHints;
-import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.worker.state.approximation.Completeness;
+import dev.ridethrough.worker.state.approximation.ScaleHints;
+import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.partial.PartialMerger;
+import dev.ridethrough.worker.state.segment.OmittedKeyStatistics;
+import dev.ridethrough.worker.state.segment.Segment;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -127,7 +127,7 @@ final class PartitionedAggregation {
       double budgetShare,
       long coveredMillis,
       long windowMillis,
-      @Nullable GainHistory gains,
+      @Nullable OmittedKeyStatistics gains,
       @Nullable ScaleHints hints) {
     double relativeError = plan.queries().getFirst().errorBudget().relative().doubleValue();
     return new Completeness(

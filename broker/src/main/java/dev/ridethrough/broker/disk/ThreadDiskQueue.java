@@ -1,6 +1,8 @@
 package dev.ridethrough.broker.disk;
 
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Disk;
+import dev.ridethrough.core.node.DiskQueue;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;

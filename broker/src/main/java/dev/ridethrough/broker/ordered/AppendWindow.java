@@ -27,10 +27,10 @@ final class AppendWindow {
   }
 
   private final Clock clock;
-  private final ClusterView view;
+  private final MetadataCache view;
   private final Map<String, TopicQueue> queues = new LinkedHashMap<>();
 
-  AppendWindow(Clock clock, ClusterView view) {
+  AppendWindow(Clock clock, MetadataCache view) {
     this.clock = clock;
     this.view = view;
   }

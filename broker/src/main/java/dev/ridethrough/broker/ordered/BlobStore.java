@@ -1,8 +1,8 @@
 package dev.ridethrough.broker.ordered;
 
-import dev.ridethrough.broker.disk.Disk;
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Disk;
+import dev.ridethrough.core.node.DiskQueue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.ordered;
 
+import dev.ridethrough.core.log.Topics;
 import java.util.List;
 import java.util.Optional;
 
@@ -54,13 +55,8 @@ public record BrokerMetadata(long version, List<Broker> brokers, List<Topic> top
     }
 
     public boolean isInput() {
-      return isInputTopic(name);
+      return Topics.isInputTopic(name);
     }
-  }
-
-  /** Returns whether the block store, and not Raft, holds the topic of this name. */
-  public static boolean isInputTopic(String name) {
-    return name.endsWith(".input");
   }
 
   public Optional<Broker> findBroker(String id) {

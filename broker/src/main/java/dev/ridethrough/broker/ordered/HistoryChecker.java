@@ -13,11 +13,11 @@ final class HistoryChecker {
   private record Call(HistoryPosition position, Callback<Boolean> callback, long deadlineMillis) {}
 
   private final MessageLink link;
-  private final ClusterView view;
+  private final MetadataCache view;
   private final List<Call> calls = new ArrayList<>();
   private long retryMillis = Long.MIN_VALUE;
 
-  HistoryChecker(MessageLink link, ClusterView view) {
+  HistoryChecker(MessageLink link, MetadataCache view) {
     this.link = link;
     this.view = view;
   }

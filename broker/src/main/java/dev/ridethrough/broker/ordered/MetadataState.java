@@ -4,6 +4,7 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.core.log.Topics;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -83,7 +84,7 @@ final class MetadataState {
 
   private Outcome createTopics(List<Command.NewTopic> newTopics) {
     for (Command.NewTopic topic : newTopics) {
-      int maxCount = BrokerMetadata.isInputTopic(topic.name()) ? MAX_PARTITION_COUNT : 1;
+      int maxCount = Topics.isInputTopic(topic.name()) ? MAX_PARTITION_COUNT : 1;
       if (topic.partitionCount() < 1 || topic.partitionCount() > maxCount) {
         return Outcome.fromError(
             "topic %s has partitionCount=%d, expected 1 to %d",
@@ -93,7 +94,7 @@ final class MetadataState {
     long previousCount = metadata.topics().size();
     for (Command.NewTopic topic : newTopics) {
       if (metadata.findTopic(topic.name()).isEmpty()) {
-        int storeSetCount = BrokerMetadata.isInputTopic(topic.name()) ? topic.partitionCount() : 0;
+        int storeSetCount = Topics.isInputTopic(topic.name()) ? topic.partitionCount() : 0;
         List<Topic> topics = new ArrayList<>(metadata.topics());
         topics.add(
             new Topic(

@@ -34,7 +34,7 @@ public final class OrderedClient implements Agent {
   private final RandomGenerator random;
   private final ClusterBinding binding;
   private final MessageLink link;
-  private final ClusterView view;
+  private final MetadataCache view;
   private final RequestSender sender;
   private final PayloadUploader uploader;
   private final AppendWindow window;
@@ -61,7 +61,7 @@ public final class OrderedClient implements Agent {
     long clientId = random.nextLong(1, Long.MAX_VALUE);
     binding = new ClusterBinding(bootstrapAddresses.size(), clock, clusterIdSupplier);
     link = new MessageLink(transport, binding::createOrigin);
-    view = new ClusterView(bootstrapAddresses, clock, link, clientId);
+    view = new MetadataCache(bootstrapAddresses, clock, link, clientId);
     sender = new RequestSender(clientId, clock, link, view);
     uploader = new PayloadUploader(clientId, clock, link, view);
     historyChecker = new HistoryChecker(link, view);

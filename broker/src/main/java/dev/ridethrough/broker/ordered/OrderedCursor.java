@@ -37,7 +37,7 @@ final class OrderedCursor implements LogCursor {
   private final String topic;
   private final Clock clock;
   private final MessageLink link;
-  private final ClusterView view;
+  private final MetadataCache view;
   private final Queue<LogRecord> records = new ArrayDeque<>();
   private final Queue<String> offerAddresses = new ArrayDeque<>();
   private String sourceAddress = "";
@@ -55,7 +55,7 @@ final class OrderedCursor implements LogCursor {
   private boolean isClosed;
 
   OrderedCursor(
-      long cursorId, String topic, long offset, Clock clock, MessageLink link, ClusterView view) {
+      long cursorId, String topic, long offset, Clock clock, MessageLink link, MetadataCache view) {
     this.cursorId = cursorId;
     this.topic = topic;
     this.clock = clock;

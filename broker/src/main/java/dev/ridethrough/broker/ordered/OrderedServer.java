@@ -1,10 +1,10 @@
 package dev.ridethrough.broker.ordered;
 
-import dev.ridethrough.broker.disk.Disk;
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.broker.raft.RaftReplica;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.Disk;
+import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.Transport;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +83,7 @@ public final class OrderedServer implements Agent {
   private final FetchService fetches;
   private final StatusService statuses;
   private final RequestRouter router;
-  private final LeaderDuties duties;
+  private final LeaderMaintenance duties;
   private final ClientFilter clientFilter;
   private final BooleanSupplier mayHoldOnlyCopy;
   private final long processId;
@@ -122,7 +122,7 @@ public final class OrderedServer implements Agent {
     fetches = new FetchService(context, blobs, repair);
     statuses = new StatusService(context, this::collectLiveReports);
     router = new RequestRouter(context, () -> statuses.createStatus(0));
-    duties = new LeaderDuties(context, random, this::collectLiveReports);
+    duties = new LeaderMaintenance(context, random, this::collectLiveReports);
     clientFilter = new ClientFilter(context, statuses, this::handleMessage);
     link.setHandler(Transport.Channel.ORDERED, clientFilter, _ -> {});
     link.setHandler(Transport.Channel.ORDERED_BULK, clientFilter, _ -> {});

@@ -47,12 +47,12 @@ final class PayloadUploader {
   private final long clientId;
   private final Clock clock;
   private final MessageLink link;
-  private final ClusterView view;
+  private final MetadataCache view;
   private final SequencedMap<BlobId, Upload> uploads = new LinkedHashMap<>();
   private final Map<String, Voter> voters = new HashMap<>();
   private long nextNumber;
 
-  PayloadUploader(long clientId, Clock clock, MessageLink link, ClusterView view) {
+  PayloadUploader(long clientId, Clock clock, MessageLink link, MetadataCache view) {
     this.clientId = clientId;
     this.clock = clock;
     this.link = link;

@@ -34,7 +34,7 @@ final class RequestSender {
   private final long clientId;
   private final Clock clock;
   private final MessageLink link;
-  private final ClusterView view;
+  private final MetadataCache view;
   private final NavigableMap<Long, Call> calls = new TreeMap<>();
 
   /** The leader if it answers, or else the voter that answered first. Null selects all voters. */
@@ -43,7 +43,7 @@ final class RequestSender {
   private long nextSequence;
   private long checkMillis = Long.MAX_VALUE;
 
-  RequestSender(long clientId, Clock clock, MessageLink link, ClusterView view) {
+  RequestSender(long clientId, Clock clock, MessageLink link, MetadataCache view) {
     this.clientId = clientId;
     this.clock = clock;
     this.link = link;

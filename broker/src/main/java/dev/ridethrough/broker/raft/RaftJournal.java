@@ -1,8 +1,8 @@
 package dev.ridethrough.broker.raft;
 
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.DiskQueue;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;

@@ -1,7 +1,7 @@
 package dev.ridethrough.broker.raft;
 
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.DiskQueue;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;

@@ -1,9 +1,9 @@
 package dev.ridethrough.broker.raft;
 
-import dev.ridethrough.broker.disk.Disk;
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.Disk;
+import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.Transport;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;

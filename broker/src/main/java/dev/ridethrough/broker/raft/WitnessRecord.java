@@ -1,6 +1,6 @@
 package dev.ridethrough.broker.raft;
 
-import dev.ridethrough.broker.disk.Disk;
+import dev.ridethrough.core.node.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.broker.store.StoreMessage.Append;
 import dev.ridethrough.broker.store.StoreMessage.AppendReply;
 import dev.ridethrough.broker.store.StoreMessage.Fetch;
@@ -12,6 +11,7 @@ import dev.ridethrough.broker.store.StoreMessage.UsageReply;
 import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.node.Transport.Channel;
@@ -67,7 +67,7 @@ public final class BlockStore implements Agent {
   private final EntryIndex index;
   private final SegmentTable segments;
   private final SegmentWriter writer;
-  private final CheckpointWriter checkpoints;
+  private final RaftPositionMarkerWriter positionMarkers;
   private final Scrubber scrubber;
   private final SegmentCleaner cleaner;
   private final SubscriptionTable subscriptions;
@@ -102,7 +102,7 @@ public final class BlockStore implements Agent {
     writer =
         new SegmentWriter(
             config, queueFactory.apply("store-write"), segments, index, environment.memory());
-    checkpoints = new CheckpointWriter(segments, writer, coordinator);
+    positionMarkers = new RaftPositionMarkerWriter(segments, writer, coordinator);
     scrubber = new Scrubber(maintenanceQueue, segments, writer, index);
     cleaner = new SegmentCleaner(clock, maintenanceQueue, segments, writer, index);
     subscriptions =
@@ -142,7 +142,7 @@ public final class BlockStore implements Agent {
       catchUp.handleMetadataChange(nowMillis);
       nextTrimMillis = Long.MIN_VALUE;
     }
-    checkpoints.doWork(nowMillis);
+    positionMarkers.doWork(nowMillis);
     writer.doWork(nowMillis);
     subscriptions.doWork(nowMillis);
     outbox.flushMessages();

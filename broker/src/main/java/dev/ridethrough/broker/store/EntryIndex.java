@@ -119,7 +119,7 @@ final class EntryIndex {
   }
 
   /** Visits the whole index, so it is only for damaged segments. */
-  List<StoredEntry> listEntries(Segment segment) {
+  List<StoredEntry> listEntries(StoreSegment segment) {
     return partitions.values().stream()
         .flatMap(
             partition ->

@@ -1,8 +1,8 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.broker.disk.Disk;
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Disk;
+import dev.ridethrough.core.node.DiskQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /** Reads and verifies entries on one disk queue. Damaged entries leave the index. */
 final class EntryReader {
-  private record Outcome(Map<StoredEntry, Entry> entries, List<Segment> unreadableSegments) {}
+  private record Outcome(Map<StoredEntry, Entry> entries, List<StoreSegment> unreadableSegments) {}
 
   private final DiskQueue queue;
   private final EntryIndex index;
@@ -31,7 +31,7 @@ final class EntryReader {
   /** Passes the intact entries to {@code handler}, in the order of {@code locations}. */
   void readEntries(List<StoredEntry> locations, Consumer<Map<StoredEntry, Entry>> handler) {
     Outcome outcome = new Outcome(new HashMap<>(), new ArrayList<>());
-    Map<Segment, List<StoredEntry>> locationsBySegment = new LinkedHashMap<>();
+    Map<StoreSegment, List<StoredEntry>> locationsBySegment = new LinkedHashMap<>();
     for (StoredEntry location : locations) {
       Entry entry = location.findInMemory();
       if (entry == null) {
@@ -53,7 +53,7 @@ final class EntryReader {
   }
 
   private static Outcome readSegments(
-      Disk disk, Map<Segment, List<StoredEntry>> locationsBySegment, Outcome outcome) {
+      Disk disk, Map<StoreSegment, List<StoredEntry>> locationsBySegment, Outcome outcome) {
     locationsBySegment.forEach(
         (segment, locations) -> {
           try {

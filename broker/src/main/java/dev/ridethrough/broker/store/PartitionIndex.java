@@ -24,7 +24,7 @@ final class PartitionIndex {
 
   /** Consecutive sequences of one writer. A slot without a segment is empty. */
   private static final class Page {
-    final @Nullable Segment[] segments = new Segment[PAGE_SIZE];
+    final @Nullable StoreSegment[] segments = new StoreSegment[PAGE_SIZE];
     final long[] offsets = new long[PAGE_SIZE];
     final long[] timestamps = new long[PAGE_SIZE];
 
@@ -168,12 +168,13 @@ final class PartitionIndex {
    * Returns up to about {@code limitCount} entries before {@code timeMillis} that pass {@code
    * filter}.
    */
-  List<StoredEntry> listEntriesBefore(long timeMillis, Predicate<Segment> filter, int limitCount) {
+  List<StoredEntry> listEntriesBefore(
+      long timeMillis, Predicate<StoreSegment> filter, int limitCount) {
     List<StoredEntry> entries = new ArrayList<>();
     for (Map.Entry<PageKey, Page> keyedPage : pages.entrySet()) {
       Page page = keyedPage.getValue();
       for (int slot = 0; slot < PAGE_SIZE && page.minTimestampMillis < timeMillis; slot++) {
-        Segment segment = page.segments[slot];
+        StoreSegment segment = page.segments[slot];
         if (segment != null && page.timestamps[slot] < timeMillis && filter.test(segment)) {
           entries.add(Objects.requireNonNull(readSlot(keyedPage.getKey(), page, slot)));
         }
@@ -199,7 +200,7 @@ final class PartitionIndex {
   }
 
   private @Nullable StoredEntry readSlot(PageKey key, Page page, int slot) {
-    Segment segment = page.segments[slot];
+    StoreSegment segment = page.segments[slot];
     if (segment == null) {
       return null;
     }

@@ -1,11 +1,11 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.broker.store.PeerInventories.PeerInventory;
 import dev.ridethrough.broker.store.StoreMessage.Fetch;
 import dev.ridethrough.broker.store.StoreMessage.FetchReply;
 import dev.ridethrough.broker.store.StoreMessage.Gap;
 import dev.ridethrough.core.log.InputPosition;
+import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.Transport.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.DiskQueue;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +36,7 @@ final class Scrubber {
   }
 
   /** Keeps {@code segment} until a scan has returned its intact entries to the index. */
-  static void requestScan(Segment segment) {
+  static void requestScan(StoreSegment segment) {
     if (!segment.needsScan) {
       segment.needsScan = true;
       segment.scrubTimeMillis = Long.MIN_VALUE;
@@ -54,7 +54,7 @@ final class Scrubber {
       return;
     }
     nextScanMillis = nowMillis + IDLE_MILLIS;
-    for (Segment segment : segments.listSegments()) {
+    for (StoreSegment segment : segments.listSegments()) {
       if (segment.scrubTimeMillis == Long.MIN_VALUE && !segment.needsScan) {
         scheduleScan(segment, nowMillis);
       }
@@ -75,7 +75,7 @@ final class Scrubber {
 
   /** Returns false if none remains. */
   private boolean verifyNextSegment(long nowMillis) {
-    for (Segment segment : segments.listSegments()) {
+    for (StoreSegment segment : segments.listSegments()) {
       if (segment.needsVerification && segment.liveBytes > 0) {
         segment.needsVerification = false;
         scanSegment(segment, nowMillis);
@@ -86,13 +86,13 @@ final class Scrubber {
     return false;
   }
 
-  private static void scheduleScan(Segment segment, long nowMillis) {
+  private static void scheduleScan(StoreSegment segment, long nowMillis) {
     segment.scrubIntervalMillis =
         Math.clamp(2 * segment.scrubIntervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
     segment.scrubTimeMillis = nowMillis + segment.scrubIntervalMillis;
   }
 
-  private void scanSegment(Segment segment, long nowMillis) {
+  private void scanSegment(StoreSegment segment, long nowMillis) {
     scheduleScan(segment, nowMillis);
     nextScanMillis = Long.MAX_VALUE;
     int byteCount = segment.syncedBytes;
@@ -124,7 +124,7 @@ final class Scrubber {
   }
 
   private void removeOtherEntries(
-      Segment segment, int byteCount, List<SegmentFile.Row> intactRows) {
+      StoreSegment segment, int byteCount, List<SegmentFile.Row> intactRows) {
     Set<Integer> positions =
         intactRows.stream().map(SegmentFile.Row::position).collect(Collectors.toSet());
     index.removeCorruptEntries(

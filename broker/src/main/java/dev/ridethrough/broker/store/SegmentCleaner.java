@@ -1,8 +1,8 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.Log;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -61,9 +61,9 @@ final class SegmentCleaner {
     }
     stepStartMillis = nowMillis;
     nextStepMillis = nowMillis + IDLE_MILLIS;
-    Segment sparseSegment = null;
-    List<Segment> deadSegments = new ArrayList<>();
-    for (Segment segment : segments.listSegments()) {
+    StoreSegment sparseSegment = null;
+    List<StoreSegment> deadSegments = new ArrayList<>();
+    for (StoreSegment segment : segments.listSegments()) {
       if (segment.needsScan || segment.liveBytes > MIN_LIVE_SHARE * segment.syncedBytes) {
         segment.compactionTimeMillis = Long.MAX_VALUE;
       } else if (segment.isSealed && segment.liveBytes == 0) {
@@ -90,7 +90,7 @@ final class SegmentCleaner {
     }
   }
 
-  private void retireSegment(Segment segment) {
+  private void retireSegment(StoreSegment segment) {
     segments.removeSegment(segment);
     (segment.syncedBytes > 0 ? segments.getSpareFiles() : obsoleteFiles).add(segment.file);
   }
@@ -108,7 +108,7 @@ final class SegmentCleaner {
         writer.getUsableBytes() / 2 / Log.MAX_SEGMENT_BYTES);
   }
 
-  private void compactSegment(Segment segment) {
+  private void compactSegment(StoreSegment segment) {
     nextStepMillis = Long.MAX_VALUE;
     segment.compactionTimeMillis = Long.MAX_VALUE;
     queue.submitOperation(
@@ -116,7 +116,7 @@ final class SegmentCleaner {
         Callback.of(content -> moveEntries(segment, content), cause -> failStep(segment, cause)));
   }
 
-  private void moveEntries(Segment segment, SegmentFile.Content content) {
+  private void moveEntries(StoreSegment segment, SegmentFile.Content content) {
     List<StoredEntry> locations =
         content.rows().stream()
             .map(row -> new StoredEntry(row.header(), segment, row.position(), 0))
@@ -125,7 +125,7 @@ final class SegmentCleaner {
     reader.readEntries(locations, entries -> writer.moveEntries(entries, this::finishStep));
   }
 
-  private void failStep(Segment segment, Exception cause) {
+  private void failStep(StoreSegment segment, Exception cause) {
     LOGGER.warn("Cannot compact file={}: {}", segment.file.getName(), cause.toString());
     finishStep();
   }

@@ -1,7 +1,7 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.node.Disk;
 import dev.ridethrough.core.node.Log;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 record SegmentFile(long number, long marker, int version) {
   static final int MARKER_BYTES = Long.BYTES;
 
-  /** Version 1 has no {@link Checkpoint}s. */
+  /** Version 1 has no {@link RaftPositionMarker}s. */
   private static final int VERSION = 2;
 
   private static final Pattern NAME =
@@ -72,7 +72,7 @@ record SegmentFile(long number, long marker, int version) {
     return List.copyOf(files);
   }
 
-  boolean hasCheckpoints() {
+  boolean hasPositionMarkers() {
     return version > 1;
   }
 

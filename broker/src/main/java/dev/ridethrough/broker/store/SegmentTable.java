@@ -1,8 +1,8 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.broker.disk.Disk;
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Disk;
+import dev.ridethrough.core.node.DiskQueue;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -27,12 +27,12 @@ final class SegmentTable {
   private final DiskQueue queue;
   private final EntryIndex index;
   private final RandomGenerator random;
-  private final SequencedSet<Segment> segments = new LinkedHashSet<>();
+  private final SequencedSet<StoreSegment> segments = new LinkedHashSet<>();
   private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
   private final StoreCoordinator coordinator;
 
-  /** The checkpoint that was last found in the Raft log during the load. */
-  private @Nullable Checkpoint checkpoint;
+  /** The position marker that was last found in the Raft log during the load. */
+  private @Nullable RaftPositionMarker positionMarker;
 
   private long firstOwnNumber;
   private long nextNumber;
@@ -73,12 +73,12 @@ final class SegmentTable {
   }
 
   /** Returns the segments, oldest first. */
-  Collection<Segment> listSegments() {
+  Collection<StoreSegment> listSegments() {
     return segments;
   }
 
-  Segment createSegment() {
-    Segment segment = new Segment(new SegmentFile(nextNumber++, random.nextLong()));
+  StoreSegment createSegment() {
+    StoreSegment segment = new StoreSegment(new SegmentFile(nextNumber++, random.nextLong()));
     segments.add(segment);
     segment.reusedFile = spareFiles.poll();
     return segment;
@@ -98,7 +98,7 @@ final class SegmentTable {
     return spareFiles;
   }
 
-  void sealSegment(Segment segment, List<SegmentFile.Row> rows) {
+  void sealSegment(StoreSegment segment, List<SegmentFile.Row> rows) {
     segment.isSealed = true;
     SegmentFile unusedFile = segment.syncedBytes == 0 ? segment.reusedFile : null;
     if (unusedFile != null) {
@@ -127,7 +127,7 @@ final class SegmentTable {
             }));
   }
 
-  void removeSegment(Segment segment) {
+  void removeSegment(StoreSegment segment) {
     segments.remove(segment);
   }
 
@@ -136,7 +136,7 @@ final class SegmentTable {
    * could seal a pane that the ledger has open. Peers or gateways replace those that are valid.
    */
   static SegmentFile.Content removeUnconfirmedRows(
-      Disk disk, Segment segment, SegmentFile.Content content, int confirmedBytes)
+      Disk disk, StoreSegment segment, SegmentFile.Content content, int confirmedBytes)
       throws IOException {
     List<StoredEntry> locations =
         content.rows().stream()
@@ -157,12 +157,12 @@ final class SegmentTable {
   }
 
   /** Adds the entries of a sealed segment that the index lacks. */
-  void addContent(Segment segment, SegmentFile.Content content) {
+  void addContent(StoreSegment segment, SegmentFile.Content content) {
     segment.needsScan = false;
     segment.syncedBytes = content.byteCount();
     segment.damagedBytes = content.countDamagedBytes();
     content.rows().stream()
-        .filter(row -> Checkpoint.parseHeader(row.header()).isEmpty())
+        .filter(row -> RaftPositionMarker.parseHeader(row.header()).isEmpty())
         .forEach(row -> index.addEntry(new StoredEntry(row.header(), segment, row.position(), 0)));
   }
 
@@ -174,13 +174,13 @@ final class SegmentTable {
       isLoaded = true;
       return;
     }
-    Segment segment = new Segment(files.next());
+    StoreSegment segment = new StoreSegment(files.next());
     segment.isSealed = true;
     segment.needsScan = true;
     segment.needsVerification = true;
     segments.addFirst(segment);
     segment.confirmedBytes =
-        segment.file.hasCheckpoints() ? countCoveredBytes(segment) : Integer.MAX_VALUE;
+        segment.file.hasPositionMarkers() ? countCoveredBytes(segment) : Integer.MAX_VALUE;
     Callback<SegmentFile.Content> callback =
         Callback.of(
             content -> {
@@ -194,13 +194,13 @@ final class SegmentTable {
     queue.submitOperation(
         segment.file::loadContent,
         Callback.of(
-            content -> confirmContent(segment, content, listCheckpoints(content), callback),
+            content -> confirmContent(segment, content, listPositionMarkers(content), callback),
             callback::handleFailure));
   }
 
-  private static List<Checkpoint> listCheckpoints(SegmentFile.Content content) {
+  private static List<RaftPositionMarker> listPositionMarkers(SegmentFile.Content content) {
     return content.rows().stream()
-        .flatMap(row -> Checkpoint.parseHeader(row.header()).stream())
+        .flatMap(row -> RaftPositionMarker.parseHeader(row.header()).stream())
         .toList();
   }
 
@@ -208,9 +208,9 @@ final class SegmentTable {
    * Finds the last of {@code candidates} that the Raft log includes, unless a later one applies.
    */
   private void confirmContent(
-      Segment segment,
+      StoreSegment segment,
       SegmentFile.Content content,
-      List<Checkpoint> candidates,
+      List<RaftPositionMarker> candidates,
       Callback<SegmentFile.Content> callback) {
     int confirmedBytes = segment.confirmedBytes;
     if (confirmedBytes > 0 || candidates.isEmpty()) {
@@ -223,7 +223,7 @@ final class SegmentTable {
         Callback.of(
             isCommitted -> {
               if (isCommitted) {
-                checkpoint = candidates.getLast();
+                positionMarker = candidates.getLast();
                 segment.confirmedBytes = countCoveredBytes(segment);
               }
               confirmContent(
@@ -235,7 +235,7 @@ final class SegmentTable {
             _ -> confirmContent(segment, content, candidates, callback)));
   }
 
-  private int countCoveredBytes(Segment segment) {
-    return checkpoint == null ? 0 : checkpoint.countCoveredBytes(segment.file.number());
+  private int countCoveredBytes(StoreSegment segment) {
+    return positionMarker == null ? 0 : positionMarker.countCoveredBytes(segment.file.number());
   }
 }

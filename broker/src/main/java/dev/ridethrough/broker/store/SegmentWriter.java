@@ -1,8 +1,8 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.broker.disk.Disk;
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Disk;
+import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class SegmentWriter {
 
   /** The entries of one request. {@code handler} learns whether they have been synced. */
   private record Batch(
-      Segment segment,
+      StoreSegment segment,
       List<Entry> entries,
       List<StoredEntry> locations,
       long byteCount,
@@ -45,9 +45,9 @@ final class SegmentWriter {
   private final Deque<Batch> batches = new ArrayDeque<>();
 
   /** The synced entries of each segment that is not sealed. */
-  private final Map<Segment, List<SegmentFile.Row>> rowsBySegment = new LinkedHashMap<>();
+  private final Map<StoreSegment, List<SegmentFile.Row>> rowsBySegment = new LinkedHashMap<>();
 
-  private @Nullable Segment activeSegment;
+  private @Nullable StoreSegment activeSegment;
   private @Nullable StoredEntry lastEntry;
   private int activeBytes;
   private int activeEntryCount;
@@ -137,13 +137,13 @@ final class SegmentWriter {
     }
   }
 
-  /** Returns the location of the latest entry that is no checkpoint. */
+  /** Returns the location of the latest entry that is no position marker. */
   @Nullable StoredEntry findLastEntry() {
     return lastEntry;
   }
 
-  void appendCheckpoint(Checkpoint checkpoint, Consumer<Boolean> handler) {
-    Entry entry = checkpoint.toEntry();
+  void appendPositionMarker(RaftPositionMarker positionMarker, Consumer<Boolean> handler) {
+    Entry entry = positionMarker.toEntry();
     Batch batch = openBatch(List.of(entry), getManifestBytes(), handler);
     if (batch == null) {
       handler.accept(false);
@@ -174,7 +174,7 @@ final class SegmentWriter {
   }
 
   /** Makes the next append start a new segment, if {@code segment} is the active one. */
-  void closeSegment(Segment segment) {
+  void closeSegment(StoreSegment segment) {
     if (segment == activeSegment) {
       activeSegment = null;
       sealFinishedSegments();
@@ -246,7 +246,7 @@ final class SegmentWriter {
   }
 
   private void writeGroup() {
-    Segment segment = batches.getFirst().segment();
+    StoreSegment segment = batches.getFirst().segment();
     List<Batch> group = new ArrayList<>();
     List<Entry> entries = new ArrayList<>();
     for (Batch batch : batches) {
@@ -275,7 +275,7 @@ final class SegmentWriter {
     isWriting = false;
     hasFailed = false;
     for (Batch batch : group) {
-      Segment segment = batch.segment();
+      StoreSegment segment = batch.segment();
       List<SegmentFile.Row> rows = Objects.requireNonNull(rowsBySegment.get(segment));
       for (StoredEntry location : batch.locations()) {
         segment.unsyncedEntries.remove(location.position());
@@ -294,7 +294,7 @@ final class SegmentWriter {
    * Fails the later batches too, since they may have skipped an entry that the failed one held. The
    * segment is abandoned, because a second sync may succeed without writing anything.
    */
-  private void failBatches(Segment segment, Exception cause) {
+  private void failBatches(StoreSegment segment, Exception cause) {
     if (!hasFailed) {
       LOGGER.warn("Cannot write file={}: {}", segment.file.getName(), cause.toString());
     }
@@ -315,7 +315,7 @@ final class SegmentWriter {
   }
 
   private void sealFinishedSegments() {
-    for (Segment segment : List.copyOf(rowsBySegment.keySet())) {
+    for (StoreSegment segment : List.copyOf(rowsBySegment.keySet())) {
       if (segment != activeSegment
           && batches.stream().noneMatch(batch -> batch.segment() == segment)) {
         segments.sealSegment(segment, Objects.requireNonNull(rowsBySegment.remove(segment)));

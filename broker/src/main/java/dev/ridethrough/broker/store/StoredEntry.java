@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param delayMillis how long after its offset it arrived from its writer, or 0 if that is unknown
  *     or negligible
  */
-record StoredEntry(EntryHeader header, Segment segment, int position, int delayMillis) {
+record StoredEntry(EntryHeader header, StoreSegment segment, int position, int delayMillis) {
   /** Stands for any longer delay as well. */
   static final int MAX_DELAY_MILLIS = 0xFFFF;
 

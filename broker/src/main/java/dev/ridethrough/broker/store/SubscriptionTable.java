@@ -1,9 +1,9 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.broker.store.StoreMessage.Offer;
 import dev.ridethrough.broker.store.StoreMessage.Push;
 import dev.ridethrough.broker.store.StoreMessage.Subscribe;
+import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.Transport.Channel;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,6 +3,7 @@ package dev.ridethrough.broker.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.node.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

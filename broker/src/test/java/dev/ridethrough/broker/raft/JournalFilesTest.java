@@ -3,8 +3,8 @@ package dev.ridethrough.broker.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.broker.disk.FileDisk;
+import dev.ridethrough.core.node.Disk;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.broker.disk.FileDisk;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Disk;
 import dev.ridethrough.core.node.Log;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -105,7 +105,7 @@ final class SegmentFileTest {
   }
 
   private List<Entry> readEntries() throws IOException {
-    Segment segment = new Segment(file);
+    StoreSegment segment = new StoreSegment(file);
     List<StoredEntry> locations =
         file.loadContent(disk).rows().stream()
             .map(row -> new StoredEntry(row.header(), segment, row.position(), 0))

@@ -2,8 +2,8 @@ package dev.ridethrough.broker.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.broker.disk.FileDisk;
+import dev.ridethrough.core.node.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -4,14 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.gateway.serving.QueryHandle;
-import dev.ridethrough.core.gateway.serving.ResultRecordCodec;
-import dev.ridethrough.core.gateway.serving.ResultVersion;
-import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ResultVersion;
+import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Population;
 import dev.ridethrough.generator.RateProfile;

@@ -1,8 +1,8 @@
 package dev.ridethrough.cli.node;
 
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.worker.AggregationWarmUp;
-import dev.ridethrough.core.worker.WarmUp;
+import dev.ridethrough.worker.AggregationWarmUp;
+import dev.ridethrough.worker.WarmUp;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -3,8 +3,8 @@ package dev.ridethrough.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.worker.AggregationWarmUp;
-import dev.ridethrough.core.worker.WarmUp;
+import dev.ridethrough.worker.AggregationWarmUp;
+import dev.ridethrough.worker.WarmUp;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 

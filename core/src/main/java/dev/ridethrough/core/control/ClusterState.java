@@ -265,7 +265,7 @@ public final class ClusterState {
   }
 
   /** Returns the append time from the node's last join or departure to the latest record. */
-  long getTenureMillis(NodeState node) {
+  long getMembershipAgeMillis(NodeState node) {
     return schedule.getAppendTimeMillis() - node.sinceMillis();
   }
 

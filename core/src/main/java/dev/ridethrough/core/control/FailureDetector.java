@@ -224,7 +224,7 @@ final class FailureDetector implements Agent, Transport.Handler {
         new Watch(
             environment.identity(),
             target,
-            client.getState().getTenureMillis(target),
+            client.getState().getMembershipAgeMillis(target),
             runningMillis),
         new RetryingCall(environment.clock(), REPORT_RETRY_MILLIS));
   }

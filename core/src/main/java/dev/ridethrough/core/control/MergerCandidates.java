@@ -23,13 +23,13 @@ final class MergerCandidates {
   private static final Comparator<WorkerLoad> RING_ORDER =
       Comparator.comparingInt(worker -> Integer.reverse(worker.ringIndex) >>> 1);
 
-  private final LoadTable table;
+  private final WorkerLoadTable table;
   private final int[] mergerCountsByRack;
 
   /** Is filled at its first use, because most placement steps move no merger. */
   private final List<NavigableSet<WorkerLoad>> workersByRack = new ArrayList<>();
 
-  MergerCandidates(LoadTable table) {
+  MergerCandidates(WorkerLoadTable table) {
     this.table = table;
     mergerCountsByRack = new int[table.getRackCount()];
     table

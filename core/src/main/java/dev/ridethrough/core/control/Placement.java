@@ -32,7 +32,7 @@ record Placement(
 
   /** Places what has no worker, and starts the next moves towards an even load. */
   void rebalanceJob(JobState job) {
-    LoadTable table = createTable(job);
+    WorkerLoadTable table = createTable(job);
     if (schedule.isAwaitingWorkers()) {
       placeMergers(table, false);
       return;
@@ -131,7 +131,7 @@ record Placement(
     }
     if (job.hasMerger(departed)
         || lostPartitions.stream().anyMatch(index -> job.getAssignment(index).primary() == null)) {
-      LoadTable table = createTable(job);
+      WorkerLoadTable table = createTable(job);
       lostPartitions.forEach(partition -> placeOrphan(table, partition));
       placeMergers(table, false);
     }
@@ -156,7 +156,7 @@ record Placement(
             || timeMillis - node.sinceMillis() >= MIN_RESTORING_AGE_MILLIS);
   }
 
-  private void placeOrphan(LoadTable table, int partition) {
+  private void placeOrphan(WorkerLoadTable table, int partition) {
     if (table.getJob().getAssignment(partition).primary() == null
         && !schedule.isAwaitingWorkers()
         && !table.listEligibleWorkers().isEmpty()) {
@@ -166,7 +166,7 @@ record Placement(
   }
 
   /** Places the root first, so that it gets the least loaded worker. */
-  private void placeMergers(LoadTable table, boolean balances) {
+  private void placeMergers(WorkerLoadTable table, boolean balances) {
     JobState job = table.getJob();
     MergerCandidates candidates = new MergerCandidates(table);
     for (MergerId merger : job.getMergeTree().listMergers().reversed()) {
@@ -189,7 +189,7 @@ record Placement(
     }
   }
 
-  private LoadTable createTable(JobState job) {
-    return new LoadTable(job, jobs, membership, schedule);
+  private WorkerLoadTable createTable(JobState job) {
+    return new WorkerLoadTable(job, jobs, membership, schedule);
   }
 }

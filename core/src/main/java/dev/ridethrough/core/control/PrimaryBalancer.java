@@ -18,13 +18,13 @@ final class PrimaryBalancer {
   /** A worker below its quota, and the log partitions that it is replaying for planned moves. */
   private record Receiver(WorkerLoad worker, int quota, IntSet inboundLogPartitions) {}
 
-  private final LoadTable table;
+  private final WorkerLoadTable table;
   private final JobState job;
   private final long offset;
   private final boolean allowsPlannedMoves;
   private final TreeSet<Integer> surplus = new TreeSet<>();
 
-  PrimaryBalancer(LoadTable table, long offset, boolean allowsPlannedMoves) {
+  PrimaryBalancer(WorkerLoadTable table, long offset, boolean allowsPlannedMoves) {
     this.table = table;
     this.job = table.getJob();
     this.offset = offset;

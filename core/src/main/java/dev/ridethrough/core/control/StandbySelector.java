@@ -16,14 +16,14 @@ final class StandbySelector {
   /** The search ends after this many workers if one is suitable, however large the fleet is. */
   private static final int MIN_CANDIDATE_COUNT = 32;
 
-  private final LoadTable table;
+  private final WorkerLoadTable table;
   private final JobState job;
   private final int[] rackWorkerCounts;
   private final int[] rackPartitionCounts;
   private final List<WorkerLoad> loadedWorkers;
   private final Map<Integer, TakeoverQuota> quotasByRack = new HashMap<>();
 
-  StandbySelector(LoadTable table) {
+  StandbySelector(WorkerLoadTable table) {
     this.table = table;
     this.job = table.getJob();
     rackWorkerCounts = new int[table.getRackCount()];
@@ -71,7 +71,7 @@ final class StandbySelector {
       WorkerLoad primary = getPrimary(partition);
       WorkerLoad best = findBestStandby(partition);
       if (best != null
-          && justifiesMove(standby, best, primary)
+          && exceedsMoveThreshold(standby, best, primary)
           && best.takeoverCounts.get(primary.rackIndex) < getTakeoverQuota(primary).getQuota(best)
           && changeCounts.merge(primary.identity.id(), 1, Integer::sum)
               <= Math.ceilDiv(primary.partitions.size(), 8)) {
@@ -95,7 +95,8 @@ final class StandbySelector {
   }
 
   /** Equal workers can report loads a third apart, and a move discards the backups. */
-  private static boolean justifiesMove(WorkerLoad standby, WorkerLoad target, WorkerLoad primary) {
+  private static boolean exceedsMoveThreshold(
+      WorkerLoad standby, WorkerLoad target, WorkerLoad primary) {
     return standby.takeoverCounts.get(primary.rackIndex)
             > target.takeoverCounts.get(primary.rackIndex) + 1
         || 2L * standby.partitionLoadPpm * standby.getTotalPartitionCount()

@@ -22,6 +22,10 @@ public final class Topics {
     return matcher.matches() ? Optional.of(UUID.fromString(matcher.group(1))) : Optional.empty();
   }
 
+  public static boolean isInputTopic(String topic) {
+    return topic.endsWith(".input");
+  }
+
   public static LogPartition getInput(UUID jobId, int logPartition) {
     return new LogPartition(formatName(jobId, "input"), logPartition);
   }

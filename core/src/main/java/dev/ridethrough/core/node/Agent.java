@@ -1,5 +1,7 @@
 package dev.ridethrough.core.node;
 
+import java.util.function.Consumer;
+
 /** A state machine that one thread drives. All its callbacks run on that thread. */
 public interface Agent {
   /** The default for the longest interval between two calls of {@link #doWork} on an idle node. */
@@ -15,4 +17,7 @@ public interface Agent {
   default long getIdleIntervalMillis() {
     return IDLE_INTERVAL_MILLIS;
   }
+
+  /** Sets the receiver of each exception for which the agent suspends a job instead of failing. */
+  default void setJobFailureListener(Consumer<Throwable> listener) {}
 }

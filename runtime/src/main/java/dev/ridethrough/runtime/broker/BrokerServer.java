@@ -1,13 +1,13 @@
 package dev.ridethrough.runtime.broker;
 
 import dev.ridethrough.broker.StoreServer;
-import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.broker.disk.FileDisk;
 import dev.ridethrough.broker.disk.PrivateDirectories;
 import dev.ridethrough.broker.disk.ThreadDiskQueue;
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedServer;
 import dev.ridethrough.broker.store.BlockStore;
+import dev.ridethrough.core.node.Disk;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.runtime.config.BrokerPorts;

@@ -1,7 +1,7 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;

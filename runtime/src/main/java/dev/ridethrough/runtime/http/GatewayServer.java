@@ -1,8 +1,8 @@
 package dev.ridethrough.runtime.http;
 
 import dev.ridethrough.core.control.NodeState;
-import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.ingest.IngestRoutes;
 import dev.ridethrough.runtime.kafka.EndpointSettings;

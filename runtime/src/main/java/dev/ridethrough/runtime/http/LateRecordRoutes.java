@@ -2,11 +2,11 @@ package dev.ridethrough.runtime.http;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.gateway.ingest.LatePanes;
-import dev.ridethrough.core.gateway.ingest.RejectionTable;
-import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.batch.LatePanes;
+import dev.ridethrough.gateway.ledger.RejectionTable;
+import dev.ridethrough.gateway.serving.QueryHandle;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.HttpRules;
 import io.helidon.webserver.http.HttpService;

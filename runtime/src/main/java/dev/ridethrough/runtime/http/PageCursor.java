@@ -3,7 +3,7 @@ package dev.ridethrough.runtime.http;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
-import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.QueryHandle;
 import io.helidon.http.Status;
 import java.util.Base64;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.gateway.serving.ServingException;
+import dev.ridethrough.gateway.serving.ServingException;
 import io.helidon.http.DirectHandler;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.HttpException;

@@ -1,10 +1,6 @@
 package dev.ridethrough.runtime.http;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.ingest.LatePanes;
-import dev.ridethrough.core.gateway.serving.QueryHandle;
-import dev.ridethrough.core.gateway.serving.ResultService.QuerySummary;
-import dev.ridethrough.core.gateway.serving.ResultVersion;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Expression;
@@ -15,6 +11,10 @@ import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.time.ZoneSnapshot;
+import dev.ridethrough.gateway.batch.LatePanes;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ResultService.QuerySummary;
+import dev.ridethrough.gateway.serving.ResultVersion;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;

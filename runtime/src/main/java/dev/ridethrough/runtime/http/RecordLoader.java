@@ -1,7 +1,7 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.gateway.serving.ResultService;
-import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.ResultService;
+import dev.ridethrough.gateway.serving.ServedResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;

@@ -1,7 +1,7 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.gateway.serving.PayloadReader;
-import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.PayloadReader;
+import dev.ridethrough.gateway.serving.ServedResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;

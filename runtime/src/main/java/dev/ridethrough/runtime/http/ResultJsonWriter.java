@@ -1,12 +1,12 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.gateway.serving.PayloadReader;
-import dev.ridethrough.core.gateway.serving.ResultVersion;
-import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.result.codec.GroupHeader;
+import dev.ridethrough.gateway.serving.ResultVersion;
+import dev.ridethrough.gateway.serving.ServedResult;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -71,7 +71,7 @@ public final class ResultJsonWriter implements AutoCloseable {
   }
 
   /** Writes the text before a group's first row. */
-  public ResultJsonWriter writeGroupStart(PayloadReader.GroupHeader group) {
+  public ResultJsonWriter writeGroupStart(GroupHeader group) {
     generator.writeRaw("{\"key\":").writeStartObject();
     writeValues(output.keyColumns(), group.key());
     generator.writeEndObject().writeRaw(GROUP_INFIXES.get(group.status()));

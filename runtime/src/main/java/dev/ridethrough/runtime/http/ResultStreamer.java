@@ -1,10 +1,10 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.gateway.serving.PayloadReader;
-import dev.ridethrough.core.gateway.serving.ServedResult;
-import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.PooledCache;
+import dev.ridethrough.gateway.serving.PayloadReader;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.ServingException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

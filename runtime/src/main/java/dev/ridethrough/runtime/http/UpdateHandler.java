@@ -1,11 +1,11 @@
 package dev.ridethrough.runtime.http;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.sql.JobFileException;
 import dev.ridethrough.sql.UpdatePlanner;
 import io.helidon.http.Status;

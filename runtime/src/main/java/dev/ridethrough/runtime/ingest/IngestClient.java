@@ -1,16 +1,16 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.ingest.Admission;
-import dev.ridethrough.core.gateway.ingest.BatchExtent;
-import dev.ridethrough.core.gateway.ingest.BatchRequest;
-import dev.ridethrough.core.gateway.ingest.IngestRefusedException;
-import dev.ridethrough.core.gateway.ingest.IngestReply;
-import dev.ridethrough.core.gateway.ingest.IngestService;
-import dev.ridethrough.core.gateway.ingest.PreparedBatch;
-import dev.ridethrough.core.gateway.ingest.SourceAdvance;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.gateway.batch.Admission;
+import dev.ridethrough.gateway.batch.BatchExtent;
+import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
+import dev.ridethrough.gateway.batch.IngestReply;
+import dev.ridethrough.gateway.batch.PreparedBatch;
+import dev.ridethrough.gateway.batch.SourceAdvance;
+import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import io.helidon.http.Status;

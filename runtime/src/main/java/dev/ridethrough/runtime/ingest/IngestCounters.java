@@ -1,7 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.gateway.ingest.Admission;
-import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.gateway.batch.Admission;
+import dev.ridethrough.gateway.batch.IngestReply;
 import io.helidon.http.Status;
 import java.util.concurrent.atomic.LongAdder;
 

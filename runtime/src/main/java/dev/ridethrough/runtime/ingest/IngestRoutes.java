@@ -1,12 +1,12 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.ingest.IngestService;
-import dev.ridethrough.core.gateway.ingest.IngestStatus;
-import dev.ridethrough.core.gateway.ingest.RejectedPage;
-import dev.ridethrough.core.gateway.ingest.RejectedRecord;
-import dev.ridethrough.core.gateway.ingest.StoredLoad;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.gateway.batch.RejectedRecord;
+import dev.ridethrough.gateway.deduplication.StoredLoad;
+import dev.ridethrough.gateway.ingest.IngestService;
+import dev.ridethrough.gateway.ingest.IngestStatus;
+import dev.ridethrough.gateway.rejection.RejectedPage;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
@@ -47,7 +47,7 @@ public final class IngestRoutes implements HttpService {
   private final MemoryPool pool;
   private final IngestCounters counters = new IngestCounters();
   private final SourceSupervisor sources;
-  private final HoldRenewer holds;
+  private final ProducerLeaseRenewer holds;
   private final ScheduledExecutorService holdTimer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("hold-renewer").daemon().factory());
@@ -62,7 +62,7 @@ public final class IngestRoutes implements HttpService {
     client = new IngestClient(runtime, service);
     pool = runtime.getEnvironment().memory();
     holds =
-        new HoldRenewer(
+        new ProducerLeaseRenewer(
             Thread::startVirtualThread,
             () -> client.submitAction(IngestService::renewAllProducers));
     sources = new SourceSupervisor(client, counters, settings, pool);
@@ -87,7 +87,10 @@ public final class IngestRoutes implements HttpService {
     sources.startReaders();
     var _ =
         holdTimer.scheduleWithFixedDelay(
-            holds::checkRequests, 0, HoldRenewer.CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            holds::checkRequests,
+            0,
+            ProducerLeaseRenewer.CHECK_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.TimeParameters;
 import io.helidon.http.HeaderName;

@@ -7,17 +7,17 @@ import dev.ridethrough.core.block.AddedColumnReader;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
-import dev.ridethrough.core.gateway.ingest.Admission;
-import dev.ridethrough.core.gateway.ingest.BatchExtent;
-import dev.ridethrough.core.gateway.ingest.BatchRequest;
-import dev.ridethrough.core.gateway.ingest.IngestReply;
-import dev.ridethrough.core.gateway.ingest.PreparedBatch;
-import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.MalformedBatchException;
+import dev.ridethrough.gateway.batch.Admission;
+import dev.ridethrough.gateway.batch.BatchExtent;
+import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.IngestReply;
+import dev.ridethrough.gateway.batch.PreparedBatch;
+import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
@@ -82,7 +82,7 @@ final class RecordsHandler implements Handler {
   private final IngestClient client;
   private final Function<String, JobState> jobFinder;
   private final IngestCounters counters;
-  private final HoldRenewer holds;
+  private final ProducerLeaseRenewer holds;
   private final ArrivalOrder arrivalOrder = new ArrivalOrder();
 
   // Two budgets, so that bodies that wait to be parsed cannot take the memory that parsing needs.
@@ -93,7 +93,7 @@ final class RecordsHandler implements Handler {
       IngestClient client,
       Function<String, JobState> jobFinder,
       IngestCounters counters,
-      HoldRenewer holds,
+      ProducerLeaseRenewer holds,
       MemoryPool pool) {
     this.holds = holds;
     this.jobFinder = jobFinder;
@@ -109,7 +109,8 @@ final class RecordsHandler implements Handler {
     Target target = resolveTarget(request, producer);
     ArrivalOrder.Turn turn =
         arrivalOrder.takeTurn(target.jobId, producer == null && !target.isLive);
-    try (HoldRenewer.Hold hold = holds.trackRequest(() -> renewProducer(target, producer));
+    try (ProducerLeaseRenewer.Hold hold =
+            holds.trackRequest(() -> renewProducer(target, producer));
         MemoryBudget.Reservation bodyMemory = bodyBudget.createReservation();
         MemoryBudget.Reservation rowMemory = rowBudget.createReservation()) {
       PreparedRequest prepared =
@@ -149,7 +150,7 @@ final class RecordsHandler implements Handler {
       @Nullable ProducerHeaders producer,
       Target target,
       ArrivalOrder.Turn turn,
-      HoldRenewer.Hold hold,
+      ProducerLeaseRenewer.Hold hold,
       MemoryBudget.Reservation bodyMemory,
       MemoryBudget.Reservation rowMemory) {
     byte[] body = readBody(request, target, hold, bodyMemory);
@@ -219,7 +220,7 @@ final class RecordsHandler implements Handler {
   private byte[] readBody(
       ServerRequest request,
       Target target,
-      HoldRenewer.Hold hold,
+      ProducerLeaseRenewer.Hold hold,
       MemoryBudget.Reservation memory) {
     if (target.refusal.isPresent()) {
       throw new ProblemException(Status.TOO_MANY_REQUESTS_429, target.refusal.get());

@@ -63,7 +63,10 @@ final class SourceCommitter implements AutoCloseable {
     commit.whenComplete((_, _) -> listener.run());
   }
 
-  /** Returns once whether the commit has certainly advanced its checkpoints, when it has ended. */
+  /**
+   * Returns once whether the commit has certainly advanced its committed offsets, when it has
+   * ended.
+   */
   Optional<Boolean> takeOutcome() {
     CompletableFuture<Boolean> finished = commit;
     if (finished == null || !finished.isDone()) {

@@ -1,8 +1,8 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.block.RowSlice;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
-import dev.ridethrough.core.gateway.ingest.SourceOrigin;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset;
+import dev.ridethrough.gateway.source.SourceOrigin;
 import dev.ridethrough.runtime.kafka.MessageCursor;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +26,16 @@ final class SourceCopyCheck {
     this.watermarkMillis = watermarkMillis;
   }
 
-  /** Creates the check for the messages after {@code checkpoint}. */
-  static SourceCopyCheck fromCheckpoint(
-      SourceOrigin origin, SourceCheckpoint checkpoint, long delayMillis, long finalMillis) {
-    SourceCopyCheck check = new SourceCopyCheck(origin, checkpoint.reachedMillis() - delayMillis);
-    check.mayFollowLateRow = checkpoint.offset() > 0 && checkpoint.reachedMillis() < finalMillis;
+  /** Creates the check for the messages after {@code committedOffset}. */
+  static SourceCopyCheck fromCommittedOffset(
+      SourceOrigin origin,
+      CommittedSourceOffset committedOffset,
+      long delayMillis,
+      long finalMillis) {
+    SourceCopyCheck check =
+        new SourceCopyCheck(origin, committedOffset.reachedMillis() - delayMillis);
+    check.mayFollowLateRow =
+        committedOffset.offset() > 0 && committedOffset.reachedMillis() < finalMillis;
     return check;
   }
 

@@ -1,8 +1,8 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.gateway.ingest.SourceAdvance;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.Truncation;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset.Truncation;
+import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,10 +21,10 @@ final class SourceCursor {
   private final SourceGapCheck gapCheck = new SourceGapCheck();
   private final List<SourceBatch.Part> pendingParts = new ArrayList<>();
 
-  /** The ledger's checkpoint, and its successor if a commit is in flight. */
-  private SourceCheckpoint checkpoint;
+  /** The ledger's committed offset, and its successor if a commit is in flight. */
+  private CommittedSourceOffset committedOffset;
 
-  private @Nullable SourceCheckpoint committingCheckpoint;
+  private @Nullable CommittedSourceOffset pendingOffset;
   private SourcePosition position;
   private List<Truncation> truncations;
   private @Nullable String gap;
@@ -36,11 +36,11 @@ final class SourceCursor {
   /** When the last fetch was sent, if it has reached the partition's end. */
   private @Nullable Long caughtUpNanos;
 
-  SourceCursor(int partitionIndex, SourceCheckpoint checkpoint) {
+  SourceCursor(int partitionIndex, CommittedSourceOffset committedOffset) {
     this.partitionIndex = partitionIndex;
-    this.checkpoint = checkpoint;
-    position = new SourcePosition(checkpoint.offset(), checkpoint.leaderEpoch());
-    truncations = checkpoint.truncations();
+    this.committedOffset = committedOffset;
+    position = new SourcePosition(committedOffset.offset(), committedOffset.leaderEpoch());
+    truncations = committedOffset.truncations();
   }
 
   int getPartitionIndex() {
@@ -69,8 +69,8 @@ final class SourceCursor {
   }
 
   /** Returns false if another reader has committed messages of this partition. */
-  boolean continuesCheckpoint(SourceCheckpoint stored) {
-    return stored.equals(checkpoint) || stored.equals(committingCheckpoint);
+  boolean continuesCommittedOffset(CommittedSourceOffset stored) {
+    return stored.equals(committedOffset) || stored.equals(pendingOffset);
   }
 
   /** A partition without unread messages is fetched once in each aligned interval. */
@@ -144,20 +144,20 @@ final class SourceCursor {
 
   /** Requires that no commit is in flight. */
   boolean needsCommit() {
-    return position.offset() != checkpoint.offset() || !pendingParts.isEmpty() || gap != null;
+    return position.offset() != committedOffset.offset() || !pendingParts.isEmpty() || gap != null;
   }
 
   /** Moves the pending rows and the position into {@code batch}. */
   void startCommit(SourceBatch batch, long reachedMillis) {
-    committingCheckpoint =
-        new SourceCheckpoint(
+    pendingOffset =
+        new CommittedSourceOffset(
             batch.getVersion(),
             position.offset(),
             position.leaderEpoch(),
             reachedMillis,
             truncations);
     batch.addPartition(
-        new SourceAdvance.Step(partitionIndex, checkpoint.version(), committingCheckpoint),
+        new SourceAdvance.Step(partitionIndex, committedOffset.version(), pendingOffset),
         pendingParts,
         gap);
     pendingParts.clear();
@@ -165,11 +165,11 @@ final class SourceCursor {
   }
 
   boolean isCommitting() {
-    return committingCheckpoint != null;
+    return pendingOffset != null;
   }
 
   void finishCommit() {
-    checkpoint = Objects.requireNonNull(committingCheckpoint);
-    committingCheckpoint = null;
+    committedOffset = Objects.requireNonNull(pendingOffset);
+    pendingOffset = null;
   }
 }

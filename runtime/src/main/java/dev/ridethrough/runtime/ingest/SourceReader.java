@@ -1,11 +1,11 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.gateway.ingest.SourceOrigin;
-import dev.ridethrough.core.gateway.ingest.SourceProgress;
-import dev.ridethrough.core.gateway.ingest.SourceState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.KafkaStart;
+import dev.ridethrough.gateway.source.SourceOrigin;
+import dev.ridethrough.gateway.source.SourceProgress;
+import dev.ridethrough.gateway.source.SourceState;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;

@@ -2,17 +2,17 @@ package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.RowSlice;
-import dev.ridethrough.core.gateway.ingest.Format1Checkpoint;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
-import dev.ridethrough.core.gateway.ingest.SourceOrigin;
-import dev.ridethrough.core.gateway.ingest.SourceProgress;
-import dev.ridethrough.core.gateway.ingest.SourceRead;
-import dev.ridethrough.core.gateway.ingest.SourceReport;
-import dev.ridethrough.core.gateway.ingest.SourceWatermark;
-import dev.ridethrough.core.gateway.ingest.SourceWatermark.Observation;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.SchemaResolver;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset;
+import dev.ridethrough.gateway.entry.Format1SourceOffset;
+import dev.ridethrough.gateway.entry.SourceReport;
+import dev.ridethrough.gateway.source.SourceOrigin;
+import dev.ridethrough.gateway.source.SourceProgress;
+import dev.ridethrough.gateway.source.SourceRead;
+import dev.ridethrough.gateway.source.SourceWatermark;
+import dev.ridethrough.gateway.source.SourceWatermark.Observation;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.KafkaErrors;
@@ -86,13 +86,13 @@ final class SourceSession implements AutoCloseable {
   private final JobPlan plan;
   private final String topicName;
   private final String topicId;
-  private final @Nullable Format1Checkpoint format1Checkpoint;
+  private final @Nullable Format1SourceOffset format1SourceOffset;
   private final SourceWatermark watermark;
   private final SourceDecoder decoder;
   private final SourceFetchLimits limits = new SourceFetchLimits();
   private final Map<Integer, SourceCursor> cursors = new TreeMap<>();
 
-  /** The partitions that have been read up to the end of the format 1 checkpoint's range. */
+  /** The partitions that have been read up to the end of the format 1 committed offset's range. */
   private final Set<SourceCursor> finishedCursors = new HashSet<>();
 
   /** By partition index, for each cursor while {@link #copiedOrigin} is not null. */
@@ -113,7 +113,7 @@ final class SourceSession implements AutoCloseable {
     plan = progress.plan();
     topicName = Objects.requireNonNull(plan.source().kafka()).topic();
     topicId = progress.topicId();
-    format1Checkpoint = progress.format1Checkpoint();
+    format1SourceOffset = progress.format1SourceOffset();
     watermark = new SourceWatermark(plan);
     // A registry that is created again together with the topic reuses its IDs.
     decoder = new SourceDecoder(plan, resources.registries.get(), resources.reservations);
@@ -123,7 +123,7 @@ final class SourceSession implements AutoCloseable {
   boolean appliesTo(SourceProgress progress) {
     return progress.topicId().equals(topicId)
         && progress.plan().equals(plan)
-        && Objects.equals(progress.format1Checkpoint(), format1Checkpoint);
+        && Objects.equals(progress.format1SourceOffset(), format1SourceOffset);
   }
 
   /** Starts the fetches and the commit that are due, and returns the time until the next may be. */
@@ -198,7 +198,7 @@ final class SourceSession implements AutoCloseable {
     }
   }
 
-  /** After a failed commit, its partitions start again from the ledger's checkpoints. */
+  /** After a failed commit, its partitions start again from the ledger's committed offsets. */
   void finishCommit(boolean hasAdvanced) {
     for (SourceCursor cursor : List.copyOf(cursors.values())) {
       if (cursor.isCommitting() && hasAdvanced) {
@@ -239,27 +239,28 @@ final class SourceSession implements AutoCloseable {
 
   private void updateCursors(SourceProgress progress) {
     Set<Integer> indexes = new HashSet<>(progress.assignedIndexes());
-    if (format1Checkpoint != null) {
+    if (format1SourceOffset != null) {
       // Its batch spans all partitions, so the reader of the first repeats it.
-      int count = indexes.contains(0) ? format1Checkpoint.ranges().size() : 0;
+      int count = indexes.contains(0) ? format1SourceOffset.ranges().size() : 0;
       indexes = IntStream.range(0, count).boxed().collect(Collectors.toSet());
     }
     for (SourceCursor cursor : List.copyOf(cursors.values())) {
       int index = cursor.getPartitionIndex();
       if (!indexes.contains(index)
-          || !cursor.continuesCheckpoint(progress.partitions().get(index).checkpoint())) {
+          || !cursor.continuesCommittedOffset(progress.partitions().get(index).committedOffset())) {
         removeCursor(cursor);
       }
     }
     for (int index : indexes) {
       if (!cursors.containsKey(index)) {
-        SourceCheckpoint checkpoint = progress.partitions().get(index).checkpoint();
-        cursors.put(index, new SourceCursor(index, checkpoint));
+        CommittedSourceOffset committedOffset = progress.partitions().get(index).committedOffset();
+        cursors.put(index, new SourceCursor(index, committedOffset));
         if (copiedOrigin != null) {
           long delayMillis = plan.source().watermarkDelayMillis();
           copyChecks.put(
               index,
-              SourceCopyCheck.fromCheckpoint(copiedOrigin, checkpoint, delayMillis, finalMillis));
+              SourceCopyCheck.fromCommittedOffset(
+                  copiedOrigin, committedOffset, delayMillis, finalMillis));
         }
         watermark.addPartition(index, progress);
       }
@@ -291,7 +292,7 @@ final class SourceSession implements AutoCloseable {
 
   /** Leaves half of the memory to the batch that is read during the commit. */
   private boolean isBatchFull() {
-    return format1Checkpoint == null
+    return format1SourceOffset == null
         && (countPendingRows() >= MAX_BATCH_ROW_COUNT
             || pendingMemory.getSizeBytes() > pendingMemory.getLimitBytes() / 2);
   }
@@ -307,18 +308,18 @@ final class SourceSession implements AutoCloseable {
   }
 
   private void startCommit(@Nullable String clusterId) {
-    if (finishedCursors.size() < cursors.size() && format1Checkpoint != null) {
+    if (finishedCursors.size() < cursors.size() && format1SourceOffset != null) {
       return;
     }
     List<SourceCursor> changedCursors =
         cursors.values().stream()
-            .filter(cursor -> cursor.needsCommit() || format1Checkpoint != null)
+            .filter(cursor -> cursor.needsCommit() || format1SourceOffset != null)
             .toList();
     if (changedCursors.isEmpty()) {
       return;
     }
     Long batchId =
-        format1Checkpoint == null ? null : format1Checkpoint.computeBatchId(resources.jobId);
+        format1SourceOffset == null ? null : format1SourceOffset.computeBatchId(resources.jobId);
     SourceBatch batch = new SourceBatch(plan, topicId, clusterId, batchId);
     for (SourceCursor cursor : changedCursors) {
       cursor.startCommit(batch, watermark.startCommit(cursor.getPartitionIndex()));
@@ -334,7 +335,7 @@ final class SourceSession implements AutoCloseable {
       long intervalNanos) {
     long nowNanos = System.nanoTime();
     Set<Integer> pausedIndexes =
-        format1Checkpoint != null
+        format1SourceOffset != null
             ? Set.of()
             : Set.copyOf(
                 progress.isLogNearLimit() || progress.isResultIndexFull()
@@ -425,7 +426,9 @@ final class SourceSession implements AutoCloseable {
       boolean isAtEnd =
           nextOffset >= Math.min(data.lastStableOffset(), getEndOffset(data.partitionIndex()));
       cursor.addRead(output.part(), output.next(), isAtEnd || !hasRecords ? fetch.sendNanos : null);
-      if (isAtEnd && format1Checkpoint != null && hasReadRange(data.partitionIndex(), nextOffset)) {
+      if (isAtEnd
+          && format1SourceOffset != null
+          && hasReadRange(data.partitionIndex(), nextOffset)) {
         finishedCursors.add(cursor);
       }
       if (output.failure() != null) {
@@ -442,7 +445,8 @@ final class SourceSession implements AutoCloseable {
   /** Leaves the rows that are too far ahead of the other partitions to a later fetch. */
   private SourceDecoder.Output limitLead(SourceDecoder.Output output, Observation observation) {
     RowSlice rows = output.part().rows();
-    int endRow = format1Checkpoint == null ? watermark.findEndRow(rows, observation) : rows.toRow();
+    int endRow =
+        format1SourceOffset == null ? watermark.findEndRow(rows, observation) : rows.toRow();
     return endRow == rows.toRow() ? output : output.truncateRows(endRow, null);
   }
 
@@ -461,8 +465,9 @@ final class SourceSession implements AutoCloseable {
   }
 
   /**
-   * Returns whether no message of the format 1 checkpoint's range follows {@code nextOffset}. A new
-   * leader's fetch responses can show an old end, but it lists no offsets until that is current.
+   * Returns whether no message of the format 1 committed offset's range follows {@code nextOffset}.
+   * A new leader's fetch responses can show an old end, but it lists no offsets until that is
+   * current.
    */
   private boolean hasReadRange(int index, long nextOffset) {
     if (nextOffset >= getEndOffset(index)) {
@@ -477,10 +482,10 @@ final class SourceSession implements AutoCloseable {
 
   /** Returns the offset at which this session stops reading the partition. */
   private long getEndOffset(int index) {
-    return format1Checkpoint == null
+    return format1SourceOffset == null
         ? Long.MAX_VALUE
         : Math.max(
-            format1Checkpoint.ranges().get(index).endOffset(),
+            format1SourceOffset.ranges().get(index).endOffset(),
             getCursor(index).getPosition().offset());
   }
 

@@ -1,9 +1,9 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.ingest.IngestService;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
@@ -84,7 +84,7 @@ final class SourceSupervisor {
     }
   }
 
-  /** After a failure the next reader continues from the ledger's checkpoints. */
+  /** After a failure the next reader continues from the ledger's committed offsets. */
   private void runReaders(JobState job) {
     KafkaEndpoint endpoint = Objects.requireNonNull(job.getPlan().source().kafka());
     try {

@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.kafka;
 
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.Truncation;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset.Truncation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;

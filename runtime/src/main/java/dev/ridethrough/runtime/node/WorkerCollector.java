@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.node;
 
-import dev.ridethrough.core.worker.WorkerMetrics;
+import dev.ridethrough.worker.WorkerMetrics;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;

@@ -2,10 +2,10 @@ package dev.ridethrough.runtime.node;
 
 import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.AgentCaller;
 import dev.ridethrough.runtime.http.NodeRouting;
+import dev.ridethrough.worker.WorkerNode;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

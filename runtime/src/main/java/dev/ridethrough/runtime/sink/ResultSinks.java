@@ -2,13 +2,13 @@ package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.gateway.ingest.EndpointRole;
-import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.entry.EndpointRole;
+import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.http.AgentCaller;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.kafka.KafkaErrors;

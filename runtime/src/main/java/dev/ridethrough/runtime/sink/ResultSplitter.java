@@ -2,8 +2,8 @@ package dev.ridethrough.runtime.sink;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.ridethrough.core.gateway.serving.PayloadReader;
-import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.PayloadReader;
+import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.runtime.http.ResultJsonWriter;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

@@ -1,11 +1,11 @@
 package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.serving.QueryHandle;
-import dev.ridethrough.core.gateway.serving.ResultService;
-import dev.ridethrough.core.gateway.serving.StreamPosition;
-import dev.ridethrough.core.gateway.serving.Subscription;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ResultService;
+import dev.ridethrough.gateway.serving.StreamPosition;
+import dev.ridethrough.gateway.serving.Subscription;
 import dev.ridethrough.runtime.http.AgentCaller;
 import dev.ridethrough.runtime.http.RecordLoader;
 import dev.ridethrough.runtime.node.NodeRuntime;

@@ -2,10 +2,10 @@ package dev.ridethrough.runtime.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ridethrough.core.gateway.serving.QueryHandle;
-import dev.ridethrough.core.gateway.serving.ServedResult;
-import dev.ridethrough.core.gateway.serving.StreamPosition;
-import dev.ridethrough.core.gateway.serving.Subscription;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.StreamPosition;
+import dev.ridethrough.gateway.serving.Subscription;
 import dev.ridethrough.runtime.kafka.BoundedClients;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;

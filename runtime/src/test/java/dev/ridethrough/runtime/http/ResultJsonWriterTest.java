@@ -3,9 +3,9 @@ package dev.ridethrough.runtime.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.serving.ResultVersion;
-import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.gateway.serving.ResultVersion;
+import dev.ridethrough.gateway.serving.ServedResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

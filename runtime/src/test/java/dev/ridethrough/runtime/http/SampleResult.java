@@ -1,12 +1,12 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.gateway.serving.QueryHandle;
-import dev.ridethrough.core.gateway.serving.ResultRecordCodec;
-import dev.ridethrough.core.gateway.serving.ResultVersion;
-import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.result.codec.ResultRecordCodec;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ResultVersion;
+import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.math.BigDecimal;

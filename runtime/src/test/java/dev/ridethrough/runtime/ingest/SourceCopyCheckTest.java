@@ -3,9 +3,9 @@ package dev.ridethrough.runtime.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
-import dev.ridethrough.core.gateway.ingest.SourceOrigin;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset;
+import dev.ridethrough.gateway.source.SourceOrigin;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import dev.ridethrough.sql.ClusterSize;
@@ -110,10 +110,11 @@ class SourceCopyCheckTest {
 
   @ParameterizedTest
   @CsvSource({"0, -1, 1", "1, -1, 0", "1, 0, 1"})
-  void infersALateMessageFromTheCheckpointAfterATakeover(
+  void infersALateMessageFromTheCommittedOffsetAfterATakeover(
       long offset, long reachedMillis, int expectedCount) {
-    var checkpoint = new SourceCheckpoint(offset, offset, null, BASE_MILLIS + reachedMillis);
-    check = SourceCopyCheck.fromCheckpoint(ORIGIN, checkpoint, 100, FINAL_MILLIS);
+    var committedOffset =
+        new CommittedSourceOffset(offset, offset, null, BASE_MILLIS + reachedMillis);
+    check = SourceCopyCheck.fromCommittedOffset(ORIGIN, committedOffset, 100, FINAL_MILLIS);
     assertThat(countReadableRows(createMessage(199, 500))).isEqualTo(expectedCount);
   }
 

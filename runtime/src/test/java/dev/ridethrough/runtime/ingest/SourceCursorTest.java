@@ -2,8 +2,8 @@ package dev.ridethrough.runtime.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.Truncation;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset.Truncation;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,11 +13,11 @@ class SourceCursorTest {
       List.of(new Truncation(1, 300), new Truncation(2, 150));
 
   private final SourceCursor cursor =
-      new SourceCursor(0, new SourceCheckpoint(1, 200, 3, 0, EARLIER));
+      new SourceCursor(0, new CommittedSourceOffset(1, 200, 3, 0, EARLIER));
 
   @Test
   void reportsAGapBeforeTheFirstMessage() {
-    SourceCursor unread = new SourceCursor(0, new SourceCheckpoint(0, 0, null, 0));
+    SourceCursor unread = new SourceCursor(0, new CommittedSourceOffset(0, 0, null, 0));
     unread.skipLostOffsets("topic", new SourcePosition(200, null), 0);
     assertThat(unread).extracting("gap").asString().contains("lost offset=0", "at offset=200");
   }

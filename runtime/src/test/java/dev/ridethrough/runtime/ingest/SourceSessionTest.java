@@ -3,11 +3,11 @@ package dev.ridethrough.runtime.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.ingest.Format1Checkpoint;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
-import dev.ridethrough.core.gateway.ingest.SourceProgress;
-import dev.ridethrough.core.gateway.ingest.SourceReport;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset;
+import dev.ridethrough.gateway.entry.Format1SourceOffset;
+import dev.ridethrough.gateway.entry.SourceReport;
+import dev.ridethrough.gateway.source.SourceProgress;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import dev.ridethrough.sql.ClusterSize;
@@ -91,7 +91,8 @@ class SourceSessionTest {
   void repeatsAFormat1BatchOnlyOnceItHasReadTheWholeRange() {
     // The partition has lost the last message of the range.
     startSession(
-        new Format1Checkpoint(1, 0, "", null, List.of(new Format1Checkpoint.OffsetRange(0, 4))));
+        new Format1SourceOffset(
+            1, 0, "", null, List.of(new Format1SourceOffset.OffsetRange(0, 4))));
     for (boolean isEndStale : List.of(true, false)) {
       var response = fetchResponse();
       if (isEndStale) {
@@ -214,20 +215,20 @@ class SourceSessionTest {
     return responses.getFirst();
   }
 
-  private void startSession(Format1Checkpoint format1Checkpoint) {
-    startSession(format1Checkpoint, 1, false);
+  private void startSession(Format1SourceOffset format1SourceOffset) {
+    startSession(format1SourceOffset, 1, false);
   }
 
   private void startSession(
-      Format1Checkpoint format1Checkpoint, int partitionCount, boolean isLive) {
+      Format1SourceOffset format1SourceOffset, int partitionCount, boolean isLive) {
     progress =
         new SourceProgress(
             JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)),
             client.findTopic().id(),
             Collections.nCopies(
                 partitionCount,
-                new SourceProgress.Partition(new SourceCheckpoint(0, 0, null, 0), null, 0)),
-            format1Checkpoint,
+                new SourceProgress.Partition(new CommittedSourceOffset(0, 0, null, 0), null, 0)),
+            format1SourceOffset,
             List.of(0),
             isLive,
             false,

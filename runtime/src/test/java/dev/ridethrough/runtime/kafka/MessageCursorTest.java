@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.Truncation;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset.Truncation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,7 +4,7 @@ import static dev.ridethrough.runtime.http.JsonResponses.MAPPER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.runtime.http.SampleResult;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.ridethrough.runtime.sink;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.core.gateway.serving.Subscription;
+import dev.ridethrough.gateway.serving.Subscription;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.util.Collections;

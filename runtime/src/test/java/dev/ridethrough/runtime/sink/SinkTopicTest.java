@@ -2,8 +2,8 @@ package dev.ridethrough.runtime.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.serving.QueryHandle;
-import dev.ridethrough.core.gateway.serving.StreamPosition;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.StreamPosition;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,15 +2,15 @@ package dev.ridethrough.simulation.check;
 
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
-import dev.ridethrough.core.gateway.serving.Revision;
-import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.LatePosition;
-import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.gateway.serving.Revision;
+import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulation.workload.QuerySpec;
 import dev.ridethrough.simulation.workload.WindowShape;
+import dev.ridethrough.simulator.Scheduler;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;

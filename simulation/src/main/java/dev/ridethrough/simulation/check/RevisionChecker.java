@@ -2,10 +2,10 @@ package dev.ridethrough.simulation.check;
 
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
-import dev.ridethrough.core.gateway.serving.Revision;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.gateway.serving.Revision;
 import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulation.workload.Row;
 import java.util.List;

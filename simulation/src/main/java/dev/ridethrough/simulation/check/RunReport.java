@@ -1,6 +1,6 @@
 package dev.ridethrough.simulation.check;
 
-import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulator.Scheduler;
 import java.io.PrintWriter;
 import java.util.EnumMap;
 import java.util.Map;

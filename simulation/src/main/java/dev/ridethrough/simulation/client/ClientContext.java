@@ -1,14 +1,14 @@
 package dev.ridethrough.simulation.client;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.simulation.check.RunReport;
-import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.fault.Fleet;
 import dev.ridethrough.simulation.fault.Machine;
+import dev.ridethrough.simulator.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;

@@ -1,11 +1,11 @@
 package dev.ridethrough.simulation.client;
 
-import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.simulation.environment.Scheduler;
-import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.simulation.fault.Fleet;
 import dev.ridethrough.simulation.workload.Draws;
+import dev.ridethrough.simulator.Scheduler;
+import dev.ridethrough.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;

@@ -1,17 +1,17 @@
 package dev.ridethrough.simulation.client;
 
-import dev.ridethrough.core.gateway.ingest.IngestStatus;
-import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.gateway.ingest.IngestStatus;
+import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.simulation.check.CountedRows;
 import dev.ridethrough.simulation.check.DelayLimit;
 import dev.ridethrough.simulation.check.QueryHistory;
 import dev.ridethrough.simulation.check.QueryScope;
-import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulation.workload.JobVersion;
 import dev.ridethrough.simulation.workload.RowGenerator;
+import dev.ridethrough.simulator.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -2,11 +2,11 @@ package dev.ridethrough.simulation.client;
 
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
-import dev.ridethrough.core.gateway.serving.QueryHandle;
-import dev.ridethrough.core.gateway.serving.ResultPage;
-import dev.ridethrough.core.gateway.serving.ServedResult;
-import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ResultPage;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.simulation.check.QueryHistory;
 import dev.ridethrough.simulation.workload.WindowShape;
 import java.util.List;

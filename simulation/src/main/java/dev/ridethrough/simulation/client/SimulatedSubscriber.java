@@ -2,13 +2,13 @@ package dev.ridethrough.simulation.client;
 
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
-import dev.ridethrough.core.gateway.serving.QueryHandle;
-import dev.ridethrough.core.gateway.serving.ResultVersion;
-import dev.ridethrough.core.gateway.serving.ServedResult;
-import dev.ridethrough.core.gateway.serving.StreamPosition;
-import dev.ridethrough.core.gateway.serving.Subscription;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ResultVersion;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.StreamPosition;
+import dev.ridethrough.gateway.serving.Subscription;
 import dev.ridethrough.simulation.check.QueryHistory;
 import java.util.HashMap;
 import java.util.Map;

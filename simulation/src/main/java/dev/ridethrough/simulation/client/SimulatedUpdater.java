@@ -4,14 +4,14 @@ import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.simulation.check.RunReport;
 import dev.ridethrough.simulation.workload.Draws;
 import dev.ridethrough.simulation.workload.JobVersion;

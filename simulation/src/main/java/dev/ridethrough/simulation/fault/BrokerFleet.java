@@ -1,7 +1,8 @@
 package dev.ridethrough.simulation.fault;
 
-import dev.ridethrough.simulation.environment.SimulatedCluster;
-import dev.ridethrough.simulation.environment.SimulatedDisk;
+import dev.ridethrough.broker.BrokerLog;
+import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.simulator.SimulatedDisk;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -28,7 +29,7 @@ public final class BrokerFleet {
                     new BrokerMachine(
                         cluster, ids.get(index), "rack-" + index % RACK_COUNT, addresses))
             .toList();
-    cluster.setBrokerAddresses(addresses);
+    connectClients(cluster, addresses);
   }
 
   /** Returns whether the log survives the loss of a rack. */
@@ -67,5 +68,21 @@ public final class BrokerFleet {
   @Override
   public String toString() {
     return machines.toString();
+  }
+
+  /** Makes later processes use the brokers at {@code addresses} instead of the model of the log. */
+  static void connectClients(SimulatedCluster cluster, List<String> addresses) {
+    cluster.setLogClientFactory(
+        environment -> {
+          BrokerLog log =
+              new BrokerLog(
+                  addresses,
+                  environment.identity().rack(),
+                  environment.clock(),
+                  environment.random(),
+                  environment.transport(),
+                  environment.memory());
+          return new SimulatedCluster.LogClient(log, log::doWork);
+        });
   }
 }

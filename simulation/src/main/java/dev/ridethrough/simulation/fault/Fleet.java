@@ -1,10 +1,10 @@
 package dev.ridethrough.simulation.fault;
 
 import dev.ridethrough.core.control.ClusterState;
-import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.NodeIdentity.Role;
-import dev.ridethrough.core.worker.WorkerNode;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.worker.WorkerNode;
 import java.util.ArrayList;
 import java.util.List;
 

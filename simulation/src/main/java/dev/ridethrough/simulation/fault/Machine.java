@@ -4,8 +4,8 @@ import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
-import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.simulator.SimulatedProcess;
 import java.util.function.Function;
 import java.util.function.Supplier;
 

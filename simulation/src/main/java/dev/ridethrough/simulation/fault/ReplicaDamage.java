@@ -2,10 +2,10 @@ package dev.ridethrough.simulation.fault;
 
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Log.OffsetRange;
-import dev.ridethrough.simulation.environment.RecordDefect;
-import dev.ridethrough.simulation.environment.SimulatedBroker;
-import dev.ridethrough.simulation.environment.StoredPartition;
 import dev.ridethrough.simulation.workload.Draws;
+import dev.ridethrough.simulator.RecordDefect;
+import dev.ridethrough.simulator.SimulatedBroker;
+import dev.ridethrough.simulator.StoredPartition;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;

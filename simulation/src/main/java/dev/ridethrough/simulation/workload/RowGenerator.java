@@ -1,6 +1,6 @@
 package dev.ridethrough.simulation.workload;
 
-import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulator.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;

@@ -11,9 +11,9 @@ import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.simulation.environment.Scheduler;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
-import dev.ridethrough.simulation.environment.SimulatedDisk;
+import dev.ridethrough.simulator.Scheduler;
+import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.simulator.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -125,7 +125,7 @@ final class BrokerGrowthTest {
         IntStream.range(0, brokerCount)
             .mapToObj(index -> SimulatedCluster.formatAddress("broker-" + index))
             .toList();
-    cluster.setBrokerAddresses(addresses);
+    BrokerFleet.connectClients(cluster, addresses);
     for (int index = brokers.size(); index < brokerCount; index++) {
       brokers.add(new BrokerMachine(cluster, "broker-" + index, "rack-" + index % 3, addresses));
     }

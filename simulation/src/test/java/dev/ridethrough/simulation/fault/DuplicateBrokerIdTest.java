@@ -7,8 +7,8 @@ import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.simulation.environment.Scheduler;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulator.Scheduler;
+import dev.ridethrough.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +38,7 @@ final class DuplicateBrokerIdTest {
         IntStream.range(0, brokerIds.length)
             .mapToObj(index -> SimulatedCluster.formatAddress("host-" + index))
             .toList();
-    cluster.setBrokerAddresses(addresses);
+    BrokerFleet.connectClients(cluster, addresses);
     for (int index = 0; index < brokerIds.length; index++) {
       brokers.add(
           new BrokerMachine(

@@ -3,12 +3,12 @@ package dev.ridethrough.simulation.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
-import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.util.UUID;

@@ -1,25 +1,25 @@
 package dev.ridethrough.simulation.stored;
 
-import static dev.ridethrough.simulation.environment.StoredPartition.LEADER_INDEX;
-import static dev.ridethrough.simulation.environment.StoredPartition.REPLICA_COUNT;
 import static dev.ridethrough.simulation.stored.SampleCluster.START_MILLIS;
 import static dev.ridethrough.simulation.stored.SampleCluster.WINDOW_MILLIS;
+import static dev.ridethrough.simulator.StoredPartition.LEADER_INDEX;
+import static dev.ridethrough.simulator.StoredPartition.REPLICA_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.simulation.environment.LinkConditions;
-import dev.ridethrough.simulation.environment.RecordDefect;
-import dev.ridethrough.simulation.environment.Scheduler;
-import dev.ridethrough.simulation.environment.SimulatedBroker;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
-import dev.ridethrough.simulation.environment.SimulatedProcess;
-import dev.ridethrough.simulation.environment.StoredPartition;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.simulator.LinkConditions;
+import dev.ridethrough.simulator.RecordDefect;
+import dev.ridethrough.simulator.Scheduler;
+import dev.ridethrough.simulator.SimulatedBroker;
+import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.simulator.SimulatedProcess;
+import dev.ridethrough.simulator.StoredPartition;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.UUID;

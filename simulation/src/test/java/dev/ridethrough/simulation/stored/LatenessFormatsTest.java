@@ -2,14 +2,14 @@ package dev.ridethrough.simulation.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.serving.Revision;
-import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.worker.WorkerNode;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
-import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.gateway.serving.Revision;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import dev.ridethrough.worker.WorkerNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

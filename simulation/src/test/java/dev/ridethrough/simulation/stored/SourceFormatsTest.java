@@ -8,19 +8,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
-import dev.ridethrough.core.gateway.ingest.BatchRequest;
-import dev.ridethrough.core.gateway.ingest.IngestReply;
-import dev.ridethrough.core.gateway.ingest.RejectedPage;
-import dev.ridethrough.core.gateway.ingest.RejectionTable;
-import dev.ridethrough.core.gateway.ingest.SourceAdvance;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
-import dev.ridethrough.core.gateway.ingest.SourceIngest;
-import dev.ridethrough.core.gateway.ingest.SourceProgress;
-import dev.ridethrough.core.gateway.ingest.SourceReport;
-import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset;
+import dev.ridethrough.gateway.batch.IngestReply;
+import dev.ridethrough.gateway.batch.SourceAdvance;
+import dev.ridethrough.gateway.entry.SourceReport;
+import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
+import dev.ridethrough.gateway.ingest.SourceIngest;
+import dev.ridethrough.gateway.ledger.RejectionTable;
+import dev.ridethrough.gateway.rejection.RejectedPage;
+import dev.ridethrough.gateway.source.SourceProgress;
+import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.UpdatePlanner;
@@ -60,7 +60,8 @@ class SourceFormatsTest {
     assertThat(progress.topicId()).isEqualTo("second");
     assertThat(progress.plan().getVersion()).isOne();
     assertThat(progress.partitions()).hasSize(1);
-    assertThat(progress.partitions().getFirst().checkpoint()).isEqualTo(createCheckpoint(1));
+    assertThat(progress.partitions().getFirst().committedOffset())
+        .isEqualTo(createCommittedOffset(1));
     assertThat(progress.partitions().getFirst().report()).isEqualTo(createReport());
     assertThatThrownBy(() -> commitWindow(0))
         .hasRootCauseInstanceOf(SourceAdvance.ConflictException.class);
@@ -137,7 +138,7 @@ class SourceFormatsTest {
   /** Commits the message at offset {@code windowIndex}, and an invalid row. */
   private void commitWindow(int windowIndex) {
     JobState job = sample.findJob();
-    SourceCheckpoint next = createCheckpoint(windowIndex);
+    CommittedSourceOffset next = createCommittedOffset(windowIndex);
     RowBatch rows =
         RowBatch.fromRows(
             job.getPlan(),
@@ -159,8 +160,8 @@ class SourceFormatsTest {
         .toList();
   }
 
-  private static SourceCheckpoint createCheckpoint(int windowIndex) {
-    return new SourceCheckpoint(
+  private static CommittedSourceOffset createCommittedOffset(int windowIndex) {
+    return new CommittedSourceOffset(
         windowIndex + 1L, windowIndex + 1L, 7, START_MILLIS + windowIndex * WINDOW_MILLIS);
   }
 

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.ingest.IngestStatus;
-import dev.ridethrough.core.gateway.ingest.RejectedPage;
-import dev.ridethrough.core.gateway.ingest.RejectedRecord;
-import dev.ridethrough.core.gateway.serving.StreamPosition;
+import dev.ridethrough.gateway.batch.RejectedRecord;
+import dev.ridethrough.gateway.ingest.IngestStatus;
+import dev.ridethrough.gateway.rejection.RejectedPage;
+import dev.ridethrough.gateway.serving.StreamPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

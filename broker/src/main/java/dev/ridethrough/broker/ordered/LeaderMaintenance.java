@@ -1,0 +1,295 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
+import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.raft.Members;
+import dev.ridethrough.broker.raft.PeerReport;
+import dev.ridethrough.broker.raft.RaftReplica;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Proposes, on the leader, what follows from the brokers' reports and from the passage of time. */
+final class LeaderMaintenance {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderMaintenance.class);
+  private static final long INTERVAL_MILLIS = 100;
+  private static final long EPOCH_MILLIS = 30_000;
+
+  /** A broker from which no other has heard for this long is replaced. A reboot takes less. */
+  private static final long ABSENCE_TIMEOUT_MILLIS = 120_000;
+
+  private final ServerContext context;
+  private final RandomGenerator random;
+  private final Supplier<Map<String, BrokerReport>> liveReportSupplier;
+
+  /** How long each broker has been silent while there was a leader. Followers count it too. */
+  private final Map<String, Long> silenceMillis = new TreeMap<>();
+
+  private final Set<String> refusedAddresses = new HashSet<>();
+  private List<Long> acceptedProcessIds = List.of();
+  private long proposedEpoch;
+  private long silenceCheckMillis;
+  private int term;
+  private boolean isWarm;
+  private boolean isProposalPending;
+  private long runMillis;
+  private long epochEndMillis;
+
+  /** {@code liveReportSupplier} returns the reports by address, this broker's own included. */
+  LeaderMaintenance(
+      ServerContext context,
+      RandomGenerator random,
+      Supplier<Map<String, BrokerReport>> liveReportSupplier) {
+    this.context = context;
+    this.random = random;
+    this.liveReportSupplier = liveReportSupplier;
+  }
+
+  void handleOwnCommit() {
+    isProposalPending = false;
+  }
+
+  /** Returns the registered processes to which no vote is due to move. */
+  List<Long> listAcceptedProcessIds() {
+    return term == context.raft().getTerm() ? acceptedProcessIds : List.of();
+  }
+
+  List<BrokerReport.Silence> listSilences() {
+    return silenceMillis.entrySet().stream()
+        .map(entry -> new BrokerReport.Silence(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Returns the epoch after all entries of this leader's log. */
+  long getProposedEpoch() {
+    return Math.max(proposedEpoch, context.state().getEpoch());
+  }
+
+  void runDuties() {
+    RaftReplica raft = context.raft();
+    long nowMillis = raft.getPeers().getActiveMillis();
+    if (!isWarm && context.state().getClusterId() != 0) {
+      // A dry run links this code, which otherwise delays a new leader's first commit.
+      isWarm = true;
+      Map<String, BrokerReport> reports = liveReportSupplier.get();
+      VoterPlanner planner = createPlanner(reports);
+      planMetadataChanges(reports, planner);
+      planner.planStep();
+    }
+    if (nowMillis >= silenceCheckMillis + INTERVAL_MILLIS) {
+      measureSilence(raft.findLeaderAddress().isPresent() ? nowMillis - silenceCheckMillis : 0);
+      silenceCheckMillis = nowMillis;
+    }
+    if (nowMillis < runMillis || !raft.canPropose()) {
+      return;
+    }
+    runMillis = nowMillis + INTERVAL_MILLIS;
+    if (term != raft.getTerm()) {
+      term = raft.getTerm();
+      isProposalPending = false;
+      epochEndMillis = nowMillis + EPOCH_MILLIS;
+      proposedEpoch = 0;
+    }
+    Map<String, BrokerReport> reports = liveReportSupplier.get();
+    VoterPlanner planner = createPlanner(reports);
+    acceptProcesses(reports, planner);
+    if (isProposalPending || raft.isChangingMembers()) {
+      return;
+    }
+    List<Command> commands = planMetadataChanges(reports, planner);
+    if (context.state().getClusterId() == 0) {
+      commands.add(new Command.InitializeCluster(random.nextLong(1, Long.MAX_VALUE)));
+    }
+
+    Optional<VoterPlanner.Step> step = commands.isEmpty() ? planner.planStep() : Optional.empty();
+    if (step.isPresent()) {
+      changeMembers(step.get());
+      return;
+    }
+    if (nowMillis >= epochEndMillis) {
+      epochEndMillis = nowMillis + EPOCH_MILLIS;
+      proposedEpoch = context.state().getEpoch() + 1;
+      commands.add(new Command.AdvanceEpoch(proposedEpoch));
+    }
+    releaseChunks(reports, planner.members().voters(), commands);
+    if (!commands.isEmpty()) {
+      isProposalPending = true;
+      Request.Id id = new Request.Id(Request.LEADER_CLIENT_ID, 0);
+      raft.proposeEntry(
+          OrderedState.encodeEntry(
+              new OrderedState.Entry(
+                  0, commands.stream().map(command -> new Request(id, 0, command)).toList())));
+    }
+  }
+
+  private List<Command> planMetadataChanges(
+      Map<String, BrokerReport> reports, VoterPlanner planner) {
+    List<Command> commands = new ArrayList<>();
+    registerBrokers(reports, commands);
+    updateAbsentBrokers(reports, commands);
+    updateVoters(planner, commands);
+    return commands;
+  }
+
+  private void changeMembers(VoterPlanner.Step step) {
+    if (step.address().equals(context.address())) {
+      context.raft().resignLeadership();
+    } else {
+      context.raft().changeMembers(step.address(), step.mode());
+    }
+  }
+
+  private VoterPlanner createPlanner(Map<String, BrokerReport> reports) {
+    Members members = context.raft().getMembers();
+    Set<String> current = new HashSet<>(Set.of(context.address()));
+    for (String address : reports.keySet()) {
+      context
+          .raft()
+          .getPeers()
+          .findReport(address)
+          .filter(
+              report ->
+                  report.diskState() == PeerReport.DiskState.CURRENT
+                      && report.hasCommitted()
+                      && report.committedMembers().index() == members.index())
+          .ifPresent(_ -> current.add(address));
+    }
+    Set<String> complete = new HashSet<>(current);
+    complete.removeIf(
+        address -> Objects.requireNonNull(reports.get(address)).completeIndex() < members.index());
+    Set<String> writable = new HashSet<>(reports.keySet());
+    writable.removeIf(
+        address -> !Objects.requireNonNull(reports.get(address)).process().isJournalHealthy());
+    Set<String> redundant = new HashSet<>(reports.keySet());
+    redundant.removeIf(
+        address -> Objects.requireNonNull(reports.get(address)).process().mayHoldOnlyCopy());
+    return new VoterPlanner(
+        members,
+        context.state().getMetadata().brokers(),
+        context.state().listAbsentAddresses(),
+        reports.keySet(),
+        writable,
+        current,
+        complete,
+        redundant);
+  }
+
+  private void acceptProcesses(Map<String, BrokerReport> reports, VoterPlanner planner) {
+    List<Long> processIds = new ArrayList<>();
+    for (Broker broker : planner.brokers()) {
+      BrokerReport report = reports.get(broker.address());
+      if (report != null
+          && report.brokerId().equals(broker.id())
+          && !reusesRemovedId(broker, report)
+          && !planner.isVoteDue(broker.address())) {
+        processIds.add(report.process().id());
+      }
+    }
+    acceptedProcessIds = processIds;
+  }
+
+  /** A broker on a new disk has only the ID in common with the one that was removed. */
+  private boolean reusesRemovedId(Broker known, BrokerReport report) {
+    return known.state() == BrokerState.REMOVED
+        && report.process().hasNewDisk()
+        && !acceptedProcessIds.contains(report.process().id());
+  }
+
+  private void registerBrokers(Map<String, BrokerReport> reports, List<Command> commands) {
+    reports.forEach(
+        (address, report) -> {
+          Broker known = context.state().getMetadata().findBroker(report.brokerId()).orElse(null);
+          BrokerReport holder =
+              known == null || known.address().equals(address)
+                  ? null
+                  : reports.get(known.address());
+          if (holder != null && holder.brokerId().equals(report.brokerId())) {
+            if (refusedAddresses.add(address)) {
+              LOGGER.error(
+                  "Ignoring the broker at {}: another running broker has id={}",
+                  address,
+                  report.brokerId());
+            }
+          } else if (known == null
+              || !known.address().equals(address)
+              || !known.rack().equals(report.rack())) {
+            commands.add(new Command.RegisterBroker(report.brokerId(), address, report.rack()));
+          } else if (reusesRemovedId(known, report)) {
+            commands.add(new Command.SetBrokerState(known.id(), BrokerState.ACTIVE));
+          }
+        });
+  }
+
+  private void measureSilence(long elapsedMillis) {
+    Map<String, BrokerReport> reports = liveReportSupplier.get();
+    Set<String> live = new HashSet<>(reports.keySet());
+    reports.values().forEach(report -> live.addAll(report.liveAddresses()));
+    Set<String> silent = new TreeSet<>(context.raft().getMembers().voters());
+    context.state().getMetadata().brokers().forEach(broker -> silent.add(broker.address()));
+    silent.removeAll(live);
+    silenceMillis.keySet().retainAll(silent);
+    silent.forEach(address -> silenceMillis.merge(address, elapsedMillis, Long::sum));
+  }
+
+  /** Uses the other brokers' measurements too, since this one may have restarted. */
+  private void updateAbsentBrokers(Map<String, BrokerReport> reports, List<Command> commands) {
+    measureSilence(0);
+    List<String> previous = context.state().listAbsentAddresses();
+    Set<String> expired = new HashSet<>(previous);
+    reports.values().stream()
+        .flatMap(report -> report.process().silences().stream())
+        .filter(silence -> silence.durationMillis() >= ABSENCE_TIMEOUT_MILLIS)
+        .forEach(silence -> expired.add(silence.address()));
+    List<String> absent = silenceMillis.keySet().stream().filter(expired::contains).toList();
+    if (!absent.equals(previous)) {
+      LOGGER.warn("The brokers that have been silent for 2 minutes are now {}", absent);
+      commands.add(new Command.SetAbsentBrokers(absent));
+    }
+  }
+
+  /** A former voter still counts as one until the present voters have copied all its blobs. */
+  private static void updateVoters(VoterPlanner planner, List<Command> commands) {
+    List<String> voters = planner.members().voters();
+    boolean isCopied = planner.completeAddresses().containsAll(voters);
+    boolean isReplaced = isCopied && voters.size() == Members.MAX_VOTER_COUNT;
+    List<Broker> expected =
+        planner.brokers().stream()
+            .filter(
+                broker ->
+                    voters.contains(broker.address())
+                        || (broker.isVoter()
+                            && switch (broker.state()) {
+                              case ACTIVE -> !isCopied;
+                              case DRAINING -> !isReplaced;
+                              case REMOVED -> false;
+                            }))
+            .toList();
+    if (!expected.equals(planner.brokers().stream().filter(Broker::isVoter).toList())) {
+      commands.add(new Command.SetVoters(expected.stream().map(Broker::address).toList()));
+    }
+  }
+
+  private void releaseChunks(
+      Map<String, BrokerReport> reports, List<String> voters, List<Command> commands) {
+    for (BlobId chunk : context.state().getUnreleasedChunks().keySet()) {
+      long copyCount =
+          voters.stream()
+              .map(reports::get)
+              .filter(report -> report != null && report.syncedChunks().contains(chunk))
+              .count();
+      if (copyCount > voters.size() / 2) {
+        commands.add(new Command.ReleaseChunk(chunk));
+      }
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package dev.ridethrough.broker.ordered;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One wrong clock changes no append time while the third voter is down. */
+class AppendTimeTest extends OrderedScenario {
+  private void restartTwoVoters() {
+    startCluster(1, 3);
+    cluster.machines.forEach(machine -> machine.process.killProcess());
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
+  }
+
+  /** Two voters resume after a reboot only once the third has lost its vote. */
+  private void rebootTwoVoters() {
+    startCluster(1, 3);
+    cluster.cutPower(getMachine(2));
+    cluster.scheduler.runFor(130_000);
+    cluster.machines.subList(0, 2).forEach(cluster::cutPower);
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
+  }
+
+  private void checkAppendTime() {
+    appendRecord();
+    assertThat(cluster.scheduler.getEpochMillis() - writer.getAgent().lastTimestampMillis)
+        .isBetween(0L, 100L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true,3600000",
+    "true,-3600000",
+    "false,3600000",
+    "false,-3600000",
+    "true,5000",
+    "true,-15000",
+    "false,-15000"
+  })
+  void ignoresTheClockThatJumps(boolean isLeader, long skewMillis) {
+    restartTwoVoters();
+    int leaderIndex = cluster.machines.indexOf(cluster.getLeader());
+    getMachine(isLeader ? leaderIndex : 1 - leaderIndex)
+        .process
+        .getClock()
+        .setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(1_000);
+    checkAppendTime();
+    cluster.scheduler.runFor(130_000);
+    checkAppendTime();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,-30000", "0,30000", "1,-30000", "1,30000", "1,-15000"})
+  void restartedVoterLearnsWhichClockIsWrong(int wrongIndex, long skewMillis) {
+    startCluster(1, 3);
+    getMachine(wrongIndex).process.getClock().setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(1_000);
+    getMachine(2).process.killProcess();
+    for (int index = 0; index < 2; index++) {
+      getMachine(index).process.killProcess();
+      cluster.startBroker(getMachine(index));
+      getMachine(wrongIndex).process.getClock().setSkewMillis(skewMillis);
+      cluster.scheduler.runFor(1_000);
+      checkAppendTime();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void waitsForAThirdClockIfTwoHaveNeverAgreed(long skewMillis) {
+    startCluster(1, 3);
+    for (OrderedCluster.Machine machine : cluster.machines) {
+      machine.process.killProcess();
+      machine.memory.deleteFile("clock-1");
+    }
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
+    getMachine(0).process.getClock().setSkewMillis(skewMillis);
+    assertThat(tryAppend()).isFalse();
+    assertThat(getMachine(1).getStatus().isReady()).isFalse();
+    cluster.startBroker(getMachine(2));
+    cluster.scheduler.runFor(1_000);
+    checkAppendTime();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,3600000", "0,-3600000", "1,30000", "1,-30000"})
+  void appendsAfterBothLiveVotersRestartBesideAWrongClock(int wrongIndex, long skewMillis) {
+    restartTwoVoters();
+    getMachine(wrongIndex).process.getClock().setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(15_000);
+    checkAppendTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void restoresAgreedTimeThatWasLearnedFromAPeer(long skewMillis) {
+    startCluster(1, 3);
+    cluster.cutPower(getMachine(2));
+    cluster.scheduler.runFor(130_000);
+    cluster.cutPower(getMachine(0));
+    cluster.startBroker(getMachine(0));
+    getMachine(0).process.getClock().setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(15_000);
+    checkAppendTime();
+
+    cluster.machines.subList(0, 2).forEach(machine -> machine.process.killProcess());
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
+    getMachine(0).process.getClock().setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(15_000);
+    checkAppendTime();
+  }
+
+  /** A suspension stops both clocks of a machine, so its record confirms its wrong time. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void waitsIfTheRestoredTimesDisagree(int wrongIndex) throws IOException {
+    startCluster(1, 3);
+    cluster.machines.forEach(machine -> machine.process.killProcess());
+    ByteBuffer record = ByteBuffer.allocate(Long.BYTES);
+    getMachine(wrongIndex).memory.readBytes("clock-1", 0, record);
+    record.putLong(0, record.getLong(0) - 3_600_000);
+    getMachine(wrongIndex).memory.writeBytes("clock-1", 0, record.flip());
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
+    getMachine(wrongIndex).process.getClock().setSkewMillis(-3_600_000);
+    assertThat(tryAppend()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after a reboot, nothing tells which of the two clocks is right",
+      withExceptions = AssertionError.class)
+  void appendsAfterBothLiveVotersRebootBesideAWrongClock() {
+    rebootTwoVoters();
+    getMachine(0).process.getClock().setSkewMillis(3_600_000);
+    cluster.scheduler.runFor(15_000);
+    checkAppendTime();
+  }
+}

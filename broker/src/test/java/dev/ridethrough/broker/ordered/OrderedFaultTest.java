@@ -1,0 +1,181 @@
+package dev.ridethrough.broker.ordered;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.simulator.LinkConditions;
+import dev.ridethrough.simulator.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random faults under load. Any broker may crash, lose power, fill its disk or be cut off at any
+ * time. In each round one broker's disk is also damaged, and must be repaired before the next.
+ */
+class OrderedFaultTest {
+  private static final int ROUND_COUNT = 3;
+  private static final int FAULTS_PER_ROUND = 14;
+  private static final long REPAIR_MILLIS = 40_000;
+
+  private final TopicHistory ledger = new TopicHistory("ledger");
+  private final TopicHistory results = new TopicHistory("results");
+  private final List<SimulatedDisk> oldDisks = new ArrayList<>();
+  private OrderedCluster cluster;
+  private SplittableRandom random;
+  private OrderedClient administrator;
+  private OrderedCluster.Machine victim;
+
+  /** {@code -Dordered.seeds=N} runs more seeds, from {@code -Dordered.firstSeed} on. */
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("ordered.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("ordered.seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryAcknowledgedRecordInOrder(long seed) {
+    boolean changesMembers = seed % 2 == 1;
+    cluster = new OrderedCluster(seed, changesMembers ? 5 : 3);
+    random = cluster.scheduler.getRandom();
+    List<CheckingClient> ledgerClients = cluster.startClients(ledger);
+    List<CheckingClient> resultClients = cluster.startClients(results);
+    List<CheckingClient> clients =
+        Stream.concat(ledgerClients.stream(), resultClients.stream()).toList();
+    administrator = clients.getFirst().client;
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      victim = drawMachine();
+      oldDisks.clear();
+      ledgerClients.forEach(client -> client.startAppends(10, 600));
+      resultClients.forEach(client -> client.startAppends(400, 80_000));
+      for (int faultIndex = 0; faultIndex < FAULTS_PER_ROUND; faultIndex++) {
+        injectFault(changesMembers);
+        cluster.scheduler.runFor(random.nextInt(random.nextBoolean() ? 30 : 2_500));
+      }
+      cluster.scheduler.runFor(4_000);
+      cluster.waitUntilHealthy();
+      long endOffset = ledger.getEndOffset();
+      cluster.waitUntil("new appends", () -> ledger.getEndOffset() > endOffset + 100);
+      clients.forEach(CheckingClient::stopAppends);
+      cluster.scheduler.runFor(REPAIR_MILLIS);
+      assertThat(clients).allMatch(CheckingClient::isIdle);
+      cluster.readHistory(ledger);
+      cluster.readHistory(results);
+    }
+    if (!changesMembers) {
+      cluster.readFromEachVoter(ledger);
+      cluster.readFromEachVoter(results);
+    }
+  }
+
+  private OrderedCluster.Machine drawMachine() {
+    return cluster
+        .findLeader()
+        .filter(_ -> random.nextInt(3) == 0)
+        .orElse(cluster.machines.get(random.nextInt(cluster.machines.size())));
+  }
+
+  private void scheduleUndo(Runnable undo) {
+    cluster.scheduler.scheduleMillis(random.nextInt(random.nextBoolean() ? 200 : 4_000), undo);
+  }
+
+  private void injectFault(boolean changesMembers) {
+    OrderedCluster.Machine machine = drawMachine();
+    switch (random.nextInt(changesMembers ? 18 : 14)) {
+      case 0 -> {
+        machine.process.killProcess();
+        scheduleUndo(() -> cluster.startBroker(machine));
+      }
+      case 1 -> cyclePower(machine);
+      case 2 -> cluster.machines.forEach(this::cyclePower);
+      case 3 -> machine.process.pauseProcess(random.nextInt(2_000));
+      case 4 -> scheduleUndo(cluster.isolateBroker(machine));
+      case 5 -> {
+        String otherId = drawMachine().id;
+        scheduleUndo(
+            cluster
+                .simulation
+                .getNetwork()
+                .addPartition(
+                    (from, to) -> from.id().equals(machine.id) && to.id().equals(otherId)));
+      }
+      case 6 -> {
+        cluster.simulation.getNetwork().setConditions(new LinkConditions(0.1, 0.1, 0.1, 1_000));
+        scheduleUndo(() -> cluster.simulation.getNetwork().setConditions(LinkConditions.HEALTHY));
+      }
+      case 7, 8 -> degradeDisk(machine.disk);
+      case 9 -> trimTopic(random.nextBoolean() ? ledger : results);
+      case 10, 11, 12, 13 -> damageDisk();
+      default ->
+          administrator.setBrokerState(
+              machine.id,
+              random.nextBoolean() ? BrokerState.DRAINING : BrokerState.ACTIVE,
+              Callback.ignoreOutcome());
+    }
+  }
+
+  private void cyclePower(OrderedCluster.Machine machine) {
+    cluster.cutPower(machine);
+    scheduleUndo(() -> cluster.startBroker(machine));
+  }
+
+  private void trimTopic(TopicHistory history) {
+    history.requestedTrimOffset = history.getEndOffset() / 2;
+    administrator.trimBefore(history.topic, history.requestedTrimOffset, Callback.ignoreOutcome());
+  }
+
+  private void degradeDisk(SimulatedDisk disk) {
+    switch (random.nextInt(3)) {
+      case 0 -> disk.setCapacityBytes(0);
+      case 1 -> disk.setExtraLatencyMillis(random.nextInt(500));
+      default -> victim.disk.setErrorProbability(0.3);
+    }
+    SimulatedDisk victimDisk = victim.disk;
+    scheduleUndo(
+        () -> {
+          disk.setCapacityBytes(Long.MAX_VALUE / 2);
+          disk.setExtraLatencyMillis(0);
+          victimDisk.setErrorProbability(0);
+        });
+  }
+
+  private void damageDisk() {
+    SimulatedDisk disk = victim.disk;
+    oldDisks.add(disk.copyDisk());
+    switch (random.nextInt(6)) {
+      case 0 -> IntStream.range(0, 20).forEach(_ -> disk.flipBit());
+      case 1 -> {
+        disk.setLostWriteProbability(0.2);
+        scheduleUndo(() -> disk.setLostWriteProbability(0));
+      }
+      case 2 -> replaceDisk(new SimulatedDisk(cluster.scheduler));
+      case 3 -> replaceDisk(oldDisks.remove(random.nextInt(oldDisks.size())));
+      case 4 -> {
+        List<SimulatedDisk> slowDisks =
+            cluster.machines.stream()
+                .filter(machine -> machine != victim)
+                .map(machine -> machine.disk)
+                .toList();
+        slowDisks.forEach(slowDisk -> slowDisk.setExtraLatencyMillis(100));
+        cluster.scheduler.runFor(random.nextInt(1, 500));
+        replaceDisk(oldDisks.removeLast());
+        slowDisks.forEach(slowDisk -> slowDisk.setExtraLatencyMillis(0));
+      }
+      default -> {
+        cluster.scheduler.runFor(random.nextInt(1, 20));
+        replaceDisk(oldDisks.removeLast());
+      }
+    }
+  }
+
+  private void replaceDisk(SimulatedDisk disk) {
+    (random.nextBoolean() ? cluster.machines : List.of(victim)).forEach(this::cyclePower);
+    victim.disk = disk;
+  }
+}

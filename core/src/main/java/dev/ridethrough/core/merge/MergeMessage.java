@@ -1,0 +1,139 @@
+package dev.ridethrough.core.merge;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.control.MergerId;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A message on the merge channel. */
+public sealed interface MergeMessage {
+  int VERSION = 2;
+
+  UUID jobId();
+
+  /**
+   * Carries a batch to a merger.
+   *
+   * @param epoch the merger's assignment epoch as the sender knows it
+   * @param planVersion the version of the sender's plan, which the receiver waits for
+   */
+  record Delivery(
+      UUID jobId, long sequence, long epoch, int planVersion, MergerId target, PartialBatch batch)
+      implements MergeMessage {}
+
+  /**
+   * Answers a delivery. It holds only while the merger's assignment has that epoch.
+   *
+   * @param accepted false if the merger had no memory for the batch, which must be sent again
+   * @param incarnation changes when the worker has dropped its mergers by suspending the job
+   */
+  record Acknowledgement(UUID jobId, long sequence, long epoch, boolean accepted, long incarnation)
+      implements MergeMessage {}
+
+  /**
+   * Carries the root's scale hints down the tree.
+   *
+   * @param target the merger that forwards them, or null at a partition's worker
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Hints(UUID jobId, @Nullable MergerId target, int operatorIndex, byte[] hints)
+      implements MergeMessage {}
+
+  /** Carries {@code content} through a third node. */
+  record Relayed(UUID jobId, String originAddress, String targetAddress, MergeMessage content)
+      implements MergeMessage {}
+
+  /** Asks the receiver to append {@code record} to the job's results topic. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record AppendRequest(UUID jobId, long sequence, byte[] record) implements MergeMessage {}
+
+  /** Confirms that the record of a request is durable. A failed append has no response. */
+  record AppendResponse(UUID jobId, long sequence) implements MergeMessage {}
+
+  /** Opens a connection or keeps it open. Its reply does the same for acknowledgements. */
+  record KeepAlive(UUID jobId, boolean isReply) implements MergeMessage {}
+
+  static MergeMessage decodeMessage(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.checkVersion("merge message", VERSION);
+    UUID jobId = reader.readUuid();
+    int kind = reader.readByte();
+    return switch (kind) {
+      case 0 ->
+          new Delivery(
+              jobId,
+              reader.readLong(),
+              reader.readSignedVarLong(),
+              reader.readVarInt(),
+              readMergerId(reader),
+              PartialBatch.readFrom(reader));
+      case 1 ->
+          new Acknowledgement(
+              jobId,
+              reader.readLong(),
+              reader.readSignedVarLong(),
+              reader.readBoolean(),
+              reader.getRemainingBytes() > 0 ? reader.readLong() : 0);
+      case 2 ->
+          new Hints(
+              jobId,
+              reader.readBoolean() ? readMergerId(reader) : null,
+              reader.readVarInt(),
+              reader.readBytes());
+      case 3 ->
+          new Relayed(
+              jobId, reader.readString(), reader.readString(), decodeMessage(reader.readBytes()));
+      case 4 -> new AppendRequest(jobId, reader.readLong(), reader.readBytes());
+      case 5 -> new AppendResponse(jobId, reader.readLong());
+      case 6 -> new KeepAlive(jobId, reader.readBoolean());
+      default -> throw new FormatException("merge message has unknown kind=" + kind);
+    };
+  }
+
+  default byte[] encodeMessage() {
+    int capacity = this instanceof Delivery delivery ? delivery.batch().countBytes() + 256 : 64;
+    ByteWriter writer = new ByteWriter(capacity).writeByte(VERSION).writeUuid(jobId());
+    switch (this) {
+      case Delivery delivery -> {
+        writer.writeByte(0).writeLong(delivery.sequence()).writeSignedVarLong(delivery.epoch());
+        writeMergerId(writer.writeVarLong(delivery.planVersion()), delivery.target());
+        delivery.batch().writeTo(writer);
+      }
+      case Acknowledgement acknowledgement ->
+          writer
+              .writeByte(1)
+              .writeLong(acknowledgement.sequence())
+              .writeSignedVarLong(acknowledgement.epoch())
+              .writeBoolean(acknowledgement.accepted())
+              .writeLong(acknowledgement.incarnation());
+      case Hints hints -> {
+        writer.writeByte(2).writeBoolean(hints.target() != null);
+        if (hints.target() != null) {
+          writeMergerId(writer, hints.target());
+        }
+        writer.writeVarLong(hints.operatorIndex()).writeBytes(hints.hints());
+      }
+      case Relayed relayed ->
+          writer
+              .writeByte(3)
+              .writeString(relayed.originAddress())
+              .writeString(relayed.targetAddress())
+              .writeBytes(relayed.content().encodeMessage());
+      case AppendRequest request ->
+          writer.writeByte(4).writeLong(request.sequence()).writeBytes(request.record());
+      case AppendResponse response -> writer.writeByte(5).writeLong(response.sequence());
+      case KeepAlive keepAlive -> writer.writeByte(6).writeBoolean(keepAlive.isReply());
+    }
+    return writer.toByteArray();
+  }
+
+  private static MergerId readMergerId(ByteReader reader) {
+    return new MergerId(reader.readVarInt(), reader.readVarInt());
+  }
+
+  private static void writeMergerId(ByteWriter writer, MergerId merger) {
+    writer.writeVarLong(merger.level()).writeVarLong(merger.index());
+  }
+}

@@ -1,0 +1,80 @@
+package dev.ridethrough.core.result.codec;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A decoded record of a job's results topic. */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface ResultRecord {
+  /** Part {@code index} of a byte sequence that was split into {@code count} parts. */
+  record Fragment(int index, int count, byte[] bytes) {}
+
+  /**
+   * One fragment of a candidate. The index needs only the fields before {@code payload}.
+   *
+   * @param round see {@code Revision}
+   * @param isFinal whether the writer knows that no revision follows this one
+   * @param groupStatuses this fragment's slice of the groups' status ordinals, in key order; empty
+   *     unless {@code status} is APPROXIMATE
+   */
+  record Candidate(
+      long round,
+      boolean isFinal,
+      int queryIndex,
+      long windowEndMillis,
+      long candidateId,
+      long closedAtMillis,
+      ResultStatus status,
+      byte[] groupStatuses,
+      Fragment payload)
+      implements ResultRecord {}
+
+  /** For each query, the window ends that are empty or have an exact candidate earlier. */
+  record Progress(List<TimeRanges> finishedEnds) implements ResultRecord {}
+
+  /** For each query, the window ends that get no further version. Only with allowed lateness. */
+  record Finalization(List<TimeRanges> finalEnds) implements ResultRecord {}
+
+  /** One fragment of the index after every record before {@code nextOffset}. */
+  record Snapshot(long nextOffset, Fragment state) implements ResultRecord {}
+
+  /**
+   * Its offset tells the writer how far it must read to be current. It also expires the results
+   * that are past their retention by both the writer's clock and the broker's.
+   *
+   * @param sinkTimeMillis only versions that were published earlier expire, since the job's sink
+   *     has written those; {@code Long.MAX_VALUE} without a sink
+   */
+  record Barrier(long sinkTimeMillis, long writerTimeMillis, @Nullable Retention retention)
+      implements ResultRecord {}
+
+  /** What an updated job retains. That of the highest version in the topic applies. */
+  record Retention(int planVersion, long millis, List<Integer> discardedQueryIndexes) {
+    /** Reads the optional last field of a record. */
+    public static @Nullable Retention readFrom(ByteReader reader) {
+      return reader.getRemainingBytes() == 0
+          ? null
+          : new Retention(
+              reader.readVarInt(), reader.readVarLong(), reader.readList(reader::readVarInt));
+    }
+
+    public static Retention fromPlan(JobPlan plan) {
+      return new Retention(
+          plan.getVersion(), plan.resultRetentionMillis(), plan.listDiscardedQueryIndexes());
+    }
+
+    /** Writes nothing for the submitted version. */
+    public ByteWriter writeTo(ByteWriter writer) {
+      if (planVersion > 0) {
+        writer.writeVarLong(planVersion).writeVarLong(millis);
+        writer.writeList(discardedQueryIndexes, index -> writer.writeVarLong(index));
+      }
+      return writer;
+    }
+  }
+}

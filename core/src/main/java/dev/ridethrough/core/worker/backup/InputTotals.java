@@ -1,4 +1,0 @@
-package dev.ridethrough.core.worker.backup;
-
-/** The rows of its own partitions that a worker has read live, and their share of the log bytes. */
-public record InputTotals(long rowCount, long byteCount) {}

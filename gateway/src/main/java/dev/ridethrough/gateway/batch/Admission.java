@@ -1,0 +1,54 @@
+package dev.ridethrough.gateway.batch;
+
+import dev.ridethrough.core.block.LateRange;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The permission to store one attempt at a batch. Until the attempt is committed or expires, the
+ * gateway does not confirm a close of the admitted rows' panes. Immutable.
+ *
+ * @param plan the version with which the batch was parsed
+ * @param attemptId identifies the attempt within the job and gateway
+ * @param late null if the attempt stores no row of a closing or closed pane
+ * @param answer the ledger's answer to an earlier attempt; null if it has none
+ * @param rejectionLimit null if the rejected list takes all rejections of the batch
+ */
+public record Admission(
+    UUID jobId,
+    JobPlan plan,
+    long attemptId,
+    BatchRequest request,
+    long batchId,
+    BatchExtent extent,
+    AcceptedRange range,
+    @Nullable LateRange late,
+    @Nullable BatchResponse answer,
+    @Nullable RejectionRateLimit rejectionLimit) {
+  /**
+   * Returns whether {@code answer}, that of another attempt, may reject a row of the late blocks.
+   */
+  public boolean losesLateRows(@Nullable AcceptedRange answer) {
+    return late != null
+        && answer != null
+        && answer.fromMillis() > Math.max(range.fromMillis(), extent.minTimeMillis());
+  }
+
+  /** Returns a time after the rows that are neither future nor invalid under every plan. */
+  public long computeRowsEndMillis() {
+    boolean hasRows =
+        extent.minTimeMillis() <= extent.maxTimeMillis() || extent.maxTimeMillis() > 0;
+    return hasRows ? Math.min(extent.maxTimeMillis(), range.untilMillis()) + 1 : 0;
+  }
+
+  /** Returns whether the ledger has the batch already, so that nothing is stored again. */
+  public boolean isRepeat() {
+    return answer != null;
+  }
+
+  /** Returns whether this is a repeat whose answer is not known to have {@code validity}. */
+  public boolean needsRestoredResponse(RowValidity validity) {
+    return answer != null && request.producer() != null && !validity.equals(answer.validity());
+  }
+}

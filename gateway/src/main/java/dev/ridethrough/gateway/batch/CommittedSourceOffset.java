@@ -1,0 +1,72 @@
+package dev.ridethrough.gateway.batch;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed position of one partition of a Kafka source.
+ *
+ * @param version random for each commit, and 0 before the first
+ * @param offset every earlier message has been committed, and no other
+ * @param leaderEpoch of the message before {@code offset}, if known; reveals a truncation
+ * @param reachedMillis the event time that the committed messages have reached
+ * @param truncations where the reader had got to before each truncation of the partition
+ */
+public record CommittedSourceOffset(
+    long version,
+    long offset,
+    @Nullable Integer leaderEpoch,
+    long reachedMillis,
+    List<Truncation> truncations) {
+  private static final int HAS_EPOCH_FLAG = 1;
+
+  /** Since format version 3. */
+  private static final int HAS_TRUNCATIONS_FLAG = 2;
+
+  /**
+   * The messages before {@code offset} of {@code leaderEpoch} and earlier epochs have been read. An
+   * unclean leader election can bring them back.
+   */
+  public record Truncation(int leaderEpoch, long offset) {}
+
+  /** Creates the committed offset of a partition that has never been truncated. */
+  public CommittedSourceOffset(
+      long version, long offset, @Nullable Integer leaderEpoch, long reachedMillis) {
+    this(version, offset, leaderEpoch, reachedMillis, List.of());
+  }
+
+  public static CommittedSourceOffset createInitial(long offset) {
+    return new CommittedSourceOffset(0, offset, null, 0);
+  }
+
+  public static CommittedSourceOffset readFrom(ByteReader reader) {
+    long version = reader.readLong();
+    long offset = reader.readVarLong();
+    int flags = reader.readByte();
+    return new CommittedSourceOffset(
+        version,
+        offset,
+        (flags & HAS_EPOCH_FLAG) == 0 ? null : reader.readVarInt(),
+        reader.readVarLong(),
+        (flags & HAS_TRUNCATIONS_FLAG) == 0
+            ? List.of()
+            : reader.readList(() -> new Truncation(reader.readVarInt(), reader.readVarLong())));
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeLong(version).writeVarLong(offset);
+    writer.writeByte(
+        (leaderEpoch == null ? 0 : HAS_EPOCH_FLAG)
+            | (truncations.isEmpty() ? 0 : HAS_TRUNCATIONS_FLAG));
+    if (leaderEpoch != null) {
+      writer.writeVarLong(leaderEpoch);
+    }
+    writer.writeVarLong(reachedMillis);
+    if (!truncations.isEmpty()) {
+      writer.writeList(
+          truncations, each -> writer.writeVarLong(each.leaderEpoch).writeVarLong(each.offset));
+    }
+  }
+}

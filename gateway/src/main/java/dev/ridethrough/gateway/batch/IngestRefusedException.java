@@ -1,0 +1,27 @@
+package dev.ridethrough.gateway.batch;
+
+/** A request was refused, and nothing of it was stored. Any other failure leaves that unknown. */
+public final class IngestRefusedException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** Whether a retry can succeed. */
+  public enum Reason {
+    JOB_NOT_FOUND,
+    OVERLOADED,
+    /** The batch must be parsed again, with the new plan. */
+    JOB_UPDATED,
+    /** An earlier attempt has decided the batch, and its answer cannot be rebuilt. */
+    ANSWER_UNAVAILABLE
+  }
+
+  private final Reason reason;
+
+  public IngestRefusedException(Reason reason, String message) {
+    super(message, null, false, false);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+}

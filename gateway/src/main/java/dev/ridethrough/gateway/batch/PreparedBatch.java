@@ -1,0 +1,253 @@
+package dev.ridethrough.gateway.batch;
+
+import dev.ridethrough.core.block.BlockEncoder;
+import dev.ridethrough.core.block.EncodedBlock;
+import dev.ridethrough.core.block.LateRange;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.LateArrival;
+import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log records of an admitted attempt. Building them is the expensive part of ingest, and may
+ * happen on any thread.
+ *
+ * @param reply the answer if the ledger acknowledges the admitted range
+ * @param rejections the counts for {@code reply}; null if it rejects nothing
+ * @param latePanes a superset of the panes of the rows in late blocks
+ * @param validity that of {@code reply}
+ * @param rows kept only if another attempt can change which are late, future or invalid
+ */
+public record PreparedBatch(
+    Admission admission,
+    List<EncodedBlock> blocks,
+    TimeRanges latePanes,
+    List<byte[]> rejectedRecords,
+    @Nullable EventTimeSummary summary,
+    IngestReply reply,
+    RowValidity validity,
+    @Nullable BatchRejections rejections,
+    @Nullable RowBatch rows) {
+  /** With more ranges, a commit names only the span of its panes. */
+  private static final int MAX_PANE_RANGE_COUNT = 16;
+
+  /** {@code rowOrigins} names each row in the rejected list, or is null if its index does. */
+  public static PreparedBatch encodeBatch(
+      Admission admission, RowBatch rows, @Nullable IntFunction<String> rowOrigins) {
+    AcceptedRange range = admission.range();
+    BatchRequest request = admission.request();
+    List<EncodedBlock> blocks =
+        new BlockEncoder(admission.plan())
+            .encodeBlocks(
+                rows,
+                admission.batchId(),
+                range.untilMillis(),
+                paneStartMillis -> !admission.isRepeat() && paneStartMillis >= range.fromMillis(),
+                admission.late());
+    IngestReply reply = IngestReply.fromRange(rows, admission, range);
+
+    List<byte[]> rejectedRecords =
+        admission.isRepeat()
+            ? List.of()
+            : RejectedCodec.encodeRecords(
+                request.producer(),
+                rows,
+                reply.rejections(),
+                rowOrigins,
+                admission.rejectionLimit());
+    EventTimeSummary summary =
+        EventTimeSummary.fromRows(
+            rows, 0, rows.getRowCount(), range.untilMillis(), request.contentHash());
+    RowValidity validity = RowValidity.fromReply(reply);
+    RowBatch keptRows =
+        admission.extent().isWithin(range) && !admission.needsRestoredResponse(validity)
+            ? null
+            : rows;
+    return new PreparedBatch(
+        admission,
+        blocks,
+        findLatePanes(admission, rows),
+        rejectedRecords,
+        summary,
+        reply,
+        validity,
+        BatchRejections.fromReply(admission.plan(), reply, rows),
+        keptRows);
+  }
+
+  /** Returns the answer for the range that the ledger acknowledged. */
+  public IngestReply buildReply(AcceptedRange acceptedRange) {
+    return rows == null || acceptedRange.equals(admission.range())
+        ? reply
+        : IngestReply.fromRange(rows, admission, acceptedRange);
+  }
+
+  /**
+   * Returns the counts for the answer with {@code acceptedRange}, or null if it rejects nothing.
+   */
+  public @Nullable BatchRejections countRejections(AcceptedRange acceptedRange) {
+    return acceptedRange.equals(admission.range())
+        ? rejections
+        : BatchRejections.fromReply(admission.plan(), buildReply(acceptedRange), rows);
+  }
+
+  /** Returns whether {@link #buildReply} gives {@code answer}. */
+  public boolean canBuildReply(BatchResponse answer) {
+    return hasValidityOf(answer)
+        && (rows != null
+            || answer.range().equals(admission.range())
+            || (!admission.isRepeat() && admission.extent().isWithin(answer.range())));
+  }
+
+  /** Returns whether {@code answer} has other invalid or future rows than this attempt. */
+  public boolean isSupersededBy(BatchResponse answer) {
+    return !hasValidityOf(answer)
+        || answer.range().untilMillis() != admission.range().untilMillis();
+  }
+
+  private boolean hasValidityOf(BatchResponse answer) {
+    return answer.validity() == null || answer.validity().equals(validity);
+  }
+
+  /** A retry may accept the future rows of an attempt that is never committed. */
+  private boolean listsAfterCommit() {
+    BatchRequest request = admission.request();
+    return request.batchId() != null
+        && request.producer() != null
+        && admission.range().untilMillis() != Long.MAX_VALUE;
+  }
+
+  /** Both arguments are null unless the batch is from the source, and has rejections. */
+  public List<byte[]> encodeRejectionsBeforeCommit(
+      @Nullable ListingLabel label, @Nullable CommitPrecondition precondition) {
+    if (label != null && precondition != null) {
+      return rejectedRecords.stream()
+          .map(record -> RejectedCodec.addLabel(record, label, precondition))
+          .toList();
+    }
+    return listsAfterCommit() ? List.of() : rejectedRecords;
+  }
+
+  /**
+   * Returns the records that the rejected list still lacks for the answer with {@code
+   * acceptedRange}.
+   */
+  public List<byte[]> encodeUnlistedRejections(AcceptedRange acceptedRange) {
+    if (!listsAfterCommit() || rows == null) {
+      return List.of();
+    }
+    return !rejectedRecords.isEmpty() && acceptedRange.equals(admission.range())
+        ? rejectedRecords
+        : RejectedCodec.encodeRecords(
+            admission.request().producer(),
+            rows,
+            buildReply(acceptedRange).rejections(),
+            null,
+            admission.rejectionLimit());
+  }
+
+  /** Returns this repeat with the reply of its first attempt. */
+  public PreparedBatch replaceReply(IngestReply firstReply) {
+    RowValidity firstValidity = RowValidity.fromReply(firstReply);
+    return new PreparedBatch(
+        admission,
+        blocks,
+        latePanes,
+        rejectedRecords,
+        firstValidity.equals(validity) ? summary : null,
+        firstReply,
+        firstValidity,
+        BatchRejections.fromReply(admission.plan(), firstReply, rows),
+        null);
+  }
+
+  /** Returns the size of the log records. */
+  public long sumRecordBytes() {
+    return blocks.stream().mapToLong(block -> block.bytes().length).sum()
+        + rejectedRecords.stream().mapToLong(record -> record.length).sum();
+  }
+
+  /** Omits what is already in the log if another attempt has been committed with {@code answer}. */
+  public PreparedBatch omitStoredRecords(@Nullable BatchResponse answer) {
+    if (answer == null) {
+      return this;
+    }
+    // That attempt has stored the rows of the late blocks, possibly under other block IDs.
+    List<EncodedBlock> missingBlocks =
+        answer.range().equals(admission.range()) || isSupersededBy(answer)
+            ? List.of()
+            : blocks.stream().filter(block -> !block.isLate()).toList();
+    return new PreparedBatch(
+        admission,
+        missingBlocks,
+        TimeRanges.EMPTY,
+        List.of(),
+        summary,
+        reply,
+        validity,
+        rejections,
+        rows);
+  }
+
+  /** Returns a batch that stores this one's blocks again, under new labels. */
+  public PreparedBatch copyBlocks() {
+    return new PreparedBatch(
+        admission,
+        blocks.stream().map(EncodedBlock::copyBlock).toList(),
+        latePanes,
+        List.of(),
+        summary,
+        reply,
+        validity,
+        rejections,
+        rows);
+  }
+
+  /** Returns null if no block is late. */
+  public @Nullable LateArrival computeLateArrival() {
+    LateRange late = admission.late();
+    return late != null && latePanes.hasAny() ? new LateArrival(late.position(), latePanes) : null;
+  }
+
+  private static TimeRanges findLatePanes(Admission admission, RowBatch rows) {
+    LateRange late = admission.late();
+    if (late == null) {
+      return TimeRanges.EMPTY;
+    }
+    PaneLayout panes = admission.plan().createPaneLayout();
+    LongSet paneStarts = new LongOpenHashSet();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (late.containsTime(rows.getEventTimeMillis(row)) && !rows.isRejected(row)) {
+        paneStarts.add(panes.getPaneStart(rows.getEventTimeMillis(row)));
+      }
+    }
+    List<TimeRange> ranges =
+        paneStarts
+            .longStream()
+            .mapToObj(start -> new TimeRange(start, panes.getPaneEnd(start)))
+            .toList();
+    return TimeRanges.EMPTY.addRanges(new TimeRanges(ranges)).limitRangeCount(MAX_PANE_RANGE_COUNT);
+  }
+
+  public TimeRanges computeStoredPanes() {
+    PaneLayout panes = admission.plan().createPaneLayout();
+    List<TimeRange> ranges = new ArrayList<>();
+    for (EncodedBlock block : blocks) {
+      long startMillis = block.paneStartMillis();
+      if (!ranges.isEmpty()
+          && (ranges.getLast().endMillis() >= startMillis
+              || ranges.size() == MAX_PANE_RANGE_COUNT)) {
+        startMillis = ranges.removeLast().startMillis();
+      }
+      ranges.add(new TimeRange(startMillis, panes.getPaneEnd(block.paneStartMillis())));
+    }
+    return new TimeRanges(ranges);
+  }
+}

@@ -1,0 +1,236 @@
+package dev.ridethrough.gateway.commit;
+
+import dev.ridethrough.core.block.LateRange;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.gateway.batch.AcceptedRange;
+import dev.ridethrough.gateway.batch.Admission;
+import dev.ridethrough.gateway.batch.BatchExtent;
+import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.BatchResponse;
+import dev.ridethrough.gateway.batch.EventTimeSummary;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
+import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.RejectionRateLimit;
+import dev.ridethrough.gateway.entry.ConditionQueue;
+import dev.ridethrough.gateway.ledger.LedgerReader;
+import dev.ridethrough.gateway.ledger.LedgerState;
+import dev.ridethrough.gateway.ledger.LedgerWriter;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits attempts at batches, and tracks them until their commits are submitted. The gateway admits
+ * rows only while the ledger lists it as admitting, so every close waits for these attempts.
+ */
+public final class AdmissionTable {
+  /** After this long without a batch, the gateway stops taking part in closes. */
+  private static final long IDLE_TIMEOUT_MILLIS = 5_000;
+
+  /** The producer of an older attempt is being delayed by ingest, so its timeout restarts. */
+  private static final long SLOW_ATTEMPT_MILLIS = 1_000;
+
+  /** The longest time for which an attempt holds closes, in case its caller never returns. */
+  private static final long ATTEMPT_TIMEOUT_MILLIS = 60_000;
+
+  private static final int MAX_ATTEMPT_COUNT = 8_192;
+
+  /**
+   * {@code holdPosition} is at most the last millisecond of the first pane that the attempt stores,
+   * or the position of its late rows.
+   */
+  private record Attempt(BatchRequest request, LatePosition holdPosition, long startMillis) {}
+
+  private final NodeEnvironment environment;
+  private final JobState job;
+  private final LedgerReader reader;
+  private final LedgerWriter writer;
+  private final ConditionQueue conditions;
+  private final RejectionRateLimit rejectionLimit;
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private long nextAttemptId;
+  private int waitingCount;
+  private long idleTimeMillis = Long.MIN_VALUE;
+  private long requiredSequence = 1;
+
+  public AdmissionTable(
+      NodeEnvironment environment,
+      JobState job,
+      LedgerReader reader,
+      LedgerWriter writer,
+      ConditionQueue conditions) {
+    this.environment = environment;
+    this.job = job;
+    this.reader = reader;
+    this.writer = writer;
+    this.conditions = conditions;
+    rejectionLimit = new RejectionRateLimit(environment.clock());
+  }
+
+  public void admitBatch(
+      JobPlan plan, BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
+    if (waitingCount + attempts.size() >= MAX_ATTEMPT_COUNT) {
+      callback.handleFailure(
+          new IngestRefusedException(
+              IngestRefusedException.Reason.OVERLOADED,
+              "the gateway has %d requests of this job in flight".formatted(MAX_ATTEMPT_COUNT)));
+      return;
+    }
+    boolean hasRows = extent.minTimeMillis() <= extent.maxTimeMillis();
+    if (hasRows) {
+      idleTimeMillis = environment.clock().getMonotonicMillis() + IDLE_TIMEOUT_MILLIS;
+    }
+    waitingCount++;
+    // A row that may be future needs a barrier: for the current clock, and for an earlier answer.
+    long barrierSequence = writer.getNextSequence();
+    conditions.awaitCondition(
+        "the ledger, before anything was stored",
+        () ->
+            writer.getAppliedSequence() >= requiredSequence
+                && (!hasRows || isRegistered())
+                && (extent.maxTimeMillis() <= reader.getState().getTime().getNeverFutureMillis()
+                    || writer.getAppliedSequence() >= barrierSequence),
+        () -> {
+          waitingCount--;
+          callback.handleSuccess(createAdmission(plan, request, extent));
+        },
+        cause -> {
+          waitingCount--;
+          callback.handleFailure(cause);
+        });
+  }
+
+  void removeAttempt(long attemptId) {
+    attempts.remove(attemptId);
+  }
+
+  /**
+   * Admits nothing more until the state machine has reached an entry that is sent after this call.
+   */
+  public void requireBarrier() {
+    requiredSequence = writer.getNextSequence();
+  }
+
+  public int getAttemptCount() {
+    return attempts.size();
+  }
+
+  /** Returns whether a batch is waiting for an entry of this gateway. */
+  public boolean hasWaitingBatches() {
+    return waitingCount > 0;
+  }
+
+  public boolean isAdmitting() {
+    return waitingCount > 0
+        || !attempts.isEmpty()
+        || environment.clock().getMonotonicMillis() < idleTimeMillis;
+  }
+
+  /**
+   * Returns the window end or position before which no attempt, present or future, stores a row of
+   * an unanswered batch. So a slow gateway holds no close with attempts that have lost to their
+   * hedges.
+   */
+  public LatePosition computeDrainedPosition() {
+    LatePosition drainedPosition = reader.getState().getPosition();
+    for (Attempt attempt : attempts.values()) {
+      if (attempt.holdPosition.isBefore(drainedPosition) && findAnswer(attempt.request) == null) {
+        drainedPosition = attempt.holdPosition;
+      }
+    }
+    return drainedPosition.timeMillis() >= reader.getState().getClosingMillis()
+        ? drainedPosition
+        : LatePosition.fromTime(
+            reader.getState().getPlan().getLastWindowEnd(drainedPosition.timeMillis()));
+  }
+
+  public void checkSlowAttempts() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    Iterator<Attempt> oldestFirst = attempts.values().iterator();
+    while (oldestFirst.hasNext()) {
+      Attempt attempt = oldestFirst.next();
+      long ageMillis = nowMillis - attempt.startMillis;
+      if (ageMillis < SLOW_ATTEMPT_MILLIS) {
+        return;
+      }
+      ProducerHeaders producer = attempt.request.producer();
+      if (producer != null) {
+        writer.renewProducer(producer.id());
+      }
+      if (ageMillis >= ATTEMPT_TIMEOUT_MILLIS) {
+        oldestFirst.remove();
+      }
+    }
+  }
+
+  @Nullable BatchResponse findAnswer(BatchRequest request) {
+    Long batchId = request.batchId();
+    return batchId == null ? null : reader.getState().findAnswer(batchId);
+  }
+
+  private boolean isRegistered() {
+    return writer.hasSentAdmitting()
+        && reader.getState().getWriters().isAdmitting(writer.getWriterId());
+  }
+
+  private Admission createAdmission(JobPlan plan, BatchRequest request, BatchExtent extent) {
+    LedgerState state = reader.getState();
+    Long batchId = request.batchId();
+    BatchResponse answer = findAnswer(request);
+    long futureLimitMillis =
+        Math.max(
+            state.getTime().getFutureLimitMillis(),
+            environment.clock().getLatestEpochMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS);
+    long fromMillis = state.getAdmittedFromMillis();
+    AcceptedRange range =
+        answer != null
+            ? answer.range()
+            : new AcceptedRange(
+                extent.minTimeMillis() < fromMillis ? fromMillis : 0,
+                extent.maxTimeMillis() > futureLimitMillis ? futureLimitMillis : Long.MAX_VALUE);
+    long firstMillis = Math.max(range.fromMillis(), extent.minTimeMillis());
+    LateRange late = null;
+    LatePosition holdPosition = LatePosition.MAX;
+    if (answer == null && firstMillis <= extent.maxTimeMillis()) {
+      if (firstMillis < state.getClosingMillis()) {
+        late =
+            new LateRange(
+                fromMillis,
+                state.getClosingMillis(),
+                state.getClosingMillis(),
+                state.getPosition());
+      }
+      // Rows of an open pane hold its close, but none of the positions in it.
+      holdPosition =
+          late != null
+              ? late.position()
+              : new LatePosition(
+                  state
+                          .getPlan()
+                          .createPaneLayout()
+                          .getPaneEnd(Math.min(firstMillis, futureLimitMillis))
+                      - 1,
+                  Integer.MAX_VALUE);
+    }
+    long attemptId = nextAttemptId++;
+    long nowMillis = environment.clock().getMonotonicMillis();
+    attempts.put(attemptId, new Attempt(request, holdPosition, nowMillis));
+    return new Admission(
+        job.getId(),
+        plan,
+        attemptId,
+        request,
+        batchId != null ? batchId : environment.random().nextLong(),
+        extent,
+        range,
+        late,
+        answer,
+        // A Kafka producer gets no answer, so the list is the only record of its rejections.
+        request.sourceAdvance() == null ? rejectionLimit : null);
+  }
+}

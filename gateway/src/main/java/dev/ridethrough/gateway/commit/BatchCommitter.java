@@ -1,0 +1,344 @@
+package dev.ridethrough.gateway.commit;
+
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.gateway.batch.AcceptedRange;
+import dev.ridethrough.gateway.batch.Admission;
+import dev.ridethrough.gateway.batch.BatchResponse;
+import dev.ridethrough.gateway.batch.BlockLabeler;
+import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
+import dev.ridethrough.gateway.batch.IngestReply;
+import dev.ridethrough.gateway.batch.ListingLabel;
+import dev.ridethrough.gateway.batch.PreparedBatch;
+import dev.ridethrough.gateway.batch.SourceAdvance;
+import dev.ridethrough.gateway.batch.SourceRejections;
+import dev.ridethrough.gateway.entry.ConditionQueue;
+import dev.ridethrough.gateway.entry.LedgerCommand;
+import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
+import dev.ridethrough.gateway.ledger.CommandSubmitter;
+import dev.ridethrough.gateway.ledger.LedgerReader;
+import dev.ridethrough.gateway.ledger.LedgerWriter;
+import dev.ridethrough.gateway.rejection.RejectedLog;
+import dev.ridethrough.gateway.rejection.RejectionReporter;
+import dev.ridethrough.gateway.sealing.NoticeWriter;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes each admitted batch of one job through its appends and its commit to its answer. */
+public final class BatchCommitter {
+  /** Appends linger for this long after two requests have overlapped. */
+  private static final long BATCHING_MILLIS = 50;
+
+  /** How often a batch is stored, if trims keep passing its blocks before their commit. */
+  private static final int MAX_STORE_COUNT = 4;
+
+  private final NodeEnvironment environment;
+  private final LedgerReader reader;
+  private final LedgerWriter writer;
+  private final ConditionQueue conditions;
+  private final AdmissionTable admissions;
+  private final AppendGroup appendGroup;
+  private final NoticeWriter notices;
+  private final CapacityGuard capacity;
+  private final RejectedLog rejectedLog;
+  private final CommandSubmitter submitter;
+  private final AppendLimiter limiter;
+  private final BlockLabeler labeler;
+  private final OffsetPadder padder;
+  private final BatchResponseBuilder responseBuilder;
+  private final RejectionReporter rejectionReporter;
+  private long batchingEndMillis = Long.MIN_VALUE;
+  private @Nullable ListingLabel lastLabel;
+
+  public BatchCommitter(
+      NodeEnvironment environment,
+      LedgerReader reader,
+      LedgerWriter writer,
+      ConditionQueue conditions,
+      AdmissionTable admissions,
+      AppendGroup appendGroup,
+      NoticeWriter notices,
+      CapacityGuard capacity,
+      RejectedLog rejectedLog,
+      CommandSubmitter submitter) {
+    this.environment = environment;
+    this.reader = reader;
+    this.writer = writer;
+    this.conditions = conditions;
+    this.admissions = admissions;
+    this.appendGroup = appendGroup;
+    this.notices = notices;
+    this.capacity = capacity;
+    this.rejectedLog = rejectedLog;
+    this.submitter = submitter;
+    limiter =
+        new AppendLimiter(conditions, reader.getState().getPlan().layout().logPartitionCount());
+    labeler = new BlockLabeler(writer.getWriterId());
+    padder = new OffsetPadder(environment.log(), writer);
+    responseBuilder = new BatchResponseBuilder(reader, conditions);
+    rejectionReporter = new RejectionReporter(environment.clock(), reader, submitter);
+  }
+
+  /** Reports a function that builds the reply, which may run on any thread. */
+  public void commitBatch(PreparedBatch batch, Callback<Supplier<IngestReply>> callback) {
+    Admission admission = batch.admission();
+    if (admission.extent().minTimeMillis() <= admission.extent().maxTimeMillis()) {
+      appendGroup.markArrived();
+    }
+    if (admission.needsRestoredResponse(batch.validity())) {
+      new ResponseRestorer(
+              batch,
+              reader.getState().getUnclaimedFromMillis(),
+              reader.getState().getPlan().getVersion())
+          .restoreAnswer(
+              rejectedLog,
+              environment.tasks(),
+              Callback.of(
+                  restored -> awaitStorable(restored, callback),
+                  cause -> failAttempt(admission, cause, callback)));
+    } else {
+      awaitStorable(batch, callback);
+    }
+  }
+
+  private void awaitStorable(PreparedBatch batch, Callback<Supplier<IngestReply>> requestCallback) {
+    Callback<AcceptedRange> callback =
+        Callback.of(
+            range -> reportAnswer(batch, range, requestCallback), requestCallback::handleFailure);
+    conditions.awaitCondition(
+        "the appends of earlier batches, or the close of the late records' windows",
+        () -> isStorable(batch),
+        () -> storeMissingRecords(batch, callback),
+        cause -> failAttempt(batch.admission(), cause, callback));
+  }
+
+  /** Lists and counts the rejections first, unless the ledger shows that another attempt has. */
+  private void reportAnswer(
+      PreparedBatch batch, AcceptedRange range, Callback<Supplier<IngestReply>> callback) {
+    Admission admission = batch.admission();
+    if (admission.request().sourceAdvance() != null) {
+      // The commit has listed and counted them.
+      callback.handleSuccess(() -> batch.buildReply(range));
+      return;
+    }
+    boolean isListed = reader.getState().getRejections().isCounted(admission.request().batchId());
+    Callback<AcceptedRange> countCallback =
+        Callback.of(
+            _ -> callback.handleSuccess(() -> batch.buildReply(range)), callback::handleFailure);
+    new BatchAppender(
+            environment.log(),
+            admission.jobId(),
+            List.of(),
+            isListed ? List.of() : batch.encodeUnlistedRejections(range),
+            Log.AppendMode.IMMEDIATE,
+            _ -> rejectionReporter.countRejections(batch, range, countCallback),
+            callback::handleFailure)
+        .continueAppends();
+  }
+
+  private void failAttempt(Admission admission, Exception cause, Callback<?> callback) {
+    admissions.removeAttempt(admission.attemptId());
+    callback.handleFailure(cause);
+  }
+
+  private boolean isStorable(PreparedBatch batch) {
+    Admission admission = batch.admission();
+    // Until their panes are final, another attempt may acknowledge the rows that this one finds
+    // late.
+    if ((admission.request().batchId() != null || admission.request().sourceAdvance() != null)
+        && !batch.rejectedRecords().isEmpty()
+        && !admission
+            .extent()
+            .areLateRowsBefore(admission.range(), reader.getState().getFinalMillis())) {
+      return false;
+    }
+    // Until the earlier positions are sealed, another attempt may commit the rows of the late
+    // blocks, and a window whose revision 0 omits these rows may still be open.
+    if (admission.late() != null
+        && reader.getState().getSealedPosition().isBefore(admission.late().position())) {
+      return false;
+    }
+    return limiter.isBelowLimit()
+        || batch.omitStoredRecords(admissions.findAnswer(admission.request())).blocks().isEmpty();
+  }
+
+  private void storeMissingRecords(PreparedBatch batch, Callback<AcceptedRange> callback) {
+    Admission admission = batch.admission();
+    BatchResponse answer = admissions.findAnswer(admission.request());
+    // Its commit would add the rows of the omitted late blocks to the answer.
+    if (answer != null && admission.losesLateRows(answer.range())) {
+      admissions.removeAttempt(admission.attemptId());
+      callback.handleFailure(BatchResponseBuilder.createMissedCloseException());
+    } else {
+      storeBatch(batch.omitStoredRecords(answer), 1, callback);
+    }
+  }
+
+  private void storeBatch(PreparedBatch batch, int storeCount, Callback<AcceptedRange> callback) {
+    Admission admission = batch.admission();
+    SourceAdvance advance = admission.request().sourceAdvance();
+    // Rows that another reader has committed may be late by now, and must not be listed as such.
+    if (advance != null && !reader.getState().getWatermark().getSource().canAdvance(advance)) {
+      admissions.removeAttempt(admission.attemptId());
+      callback.handleFailure(new SourceAdvance.ConflictException());
+      return;
+    }
+    batch.blocks().forEach(block -> capacity.addAppendedBytes(block.bytes().length));
+    if (!batch.rejectedRecords().isEmpty()) {
+      rejectedLog.markGrown();
+    }
+    SourceRejections rejections = advance == null ? null : labelRejections(batch);
+    List<byte[]> rejectedRecords =
+        advance == null || rejections == null
+            ? batch.encodeRejectionsBeforeCommit(null, null)
+            : batch.encodeRejectionsBeforeCommit(
+                rejections.label(),
+                reader.getState().getWatermark().getSource().selectPrecondition(advance));
+    Log.AppendMode mode = selectAppendMode(batch);
+    long byteCount = batch.sumRecordBytes();
+    limiter.acquireBytes(byteCount);
+    // Only a repetition looks for restarted offsets, which spares the first attempt the cost.
+    Function<BlockRanges, List<LedgerCommand.ResetOffsets>> restartDetector =
+        storeCount == 1 ? _ -> List.of() : reader.getState().getManifests().createRestartDetector();
+    Consumer<BlockRanges> successHandler =
+        blocks -> {
+          limiter.releaseBytes(byteCount);
+          admissions.removeAttempt(admission.attemptId());
+          Commit commit = responseBuilder.createCommit(batch, blocks);
+          submitter.submitCommand(
+              advance == null
+                  ? commit
+                  : new LedgerCommand.CommitSource(
+                      advance.withRowsEnd(commit.rowsEndMillis()), commit, rejections),
+              submission -> {
+                if (advance != null && !submission.hasAdvancedSource()) {
+                  callback.handleFailure(new SourceAdvance.ConflictException());
+
+                } else if (submission.isOutdated()) {
+                  callback.handleFailure(
+                      new IngestRefusedException(
+                          IngestRefusedException.Reason.JOB_UPDATED,
+                          "the job was updated while the request was in flight; send it again"));
+                } else if (submission.hasMissedClose()
+                    && admissions.findAnswer(admission.request()) == null) {
+                  callback.handleFailure(BatchResponseBuilder.createMissedCloseException());
+
+                } else if (!submission.isTrimmed()) {
+                  notices.addCommit(blocks);
+                  responseBuilder.answerCommit(
+                      batch,
+                      commit,
+                      submission.getClosedMillis(),
+                      requireEvidence(admission, blocks, callback));
+                } else if (storeCount < MAX_STORE_COUNT) {
+                  repeatStore(batch, storeCount + 1, restartDetector.apply(blocks), callback);
+                } else {
+                  callback.handleFailure(
+                      new TimeoutException("the log was trimmed while the batch was being stored"));
+                }
+              },
+              callback::handleFailure);
+        };
+    Consumer<Exception> failureHandler =
+        cause -> {
+          limiter.releaseBytes(byteCount);
+          admissions.removeAttempt(admission.attemptId());
+          callback.handleFailure(cause);
+        };
+    Runnable append =
+        () -> appendBatch(batch, rejectedRecords, mode, successHandler, failureHandler);
+    if (byteCount == 0) {
+      append.run();
+    } else {
+      appendGroup.addAppend(byteCount, append);
+    }
+  }
+
+  /**
+   * Returns a callback that delays the answer until a second partition proves the commit, if the
+   * log needs that. A source's offsets are lost with its commit, so it reads the messages again.
+   */
+  private Callback<AcceptedRange> requireEvidence(
+      Admission admission, BlockRanges blocks, Callback<AcceptedRange> callback) {
+    if (!environment.log().mayTruncateSilently() || admission.request().sourceAdvance() != null) {
+      return callback;
+    }
+    return Callback.of(
+        range ->
+            notices.appendEvidence(
+                reader.getState().getManifests(),
+                admission,
+                blocks,
+                Callback.of(_ -> callback.handleSuccess(range), callback::handleFailure)),
+        callback::handleFailure);
+  }
+
+  private void repeatStore(
+      PreparedBatch batch,
+      int storeCount,
+      List<LedgerCommand.ResetOffsets> restarts,
+      Callback<AcceptedRange> callback) {
+    restarts.forEach(restart -> padder.startPadding(batch.admission().jobId(), restart));
+    conditions.awaitCondition(
+        "the log to reach its trim offset again",
+        padder::isIdle,
+        () -> storeBatch(batch.copyBlocks(), storeCount, callback),
+        callback::handleFailure);
+  }
+
+  /**
+   * Returns null if {@code batch} rejects nothing. A source's commit applies only with the admitted
+   * range, so the counts are known before it.
+   */
+  private @Nullable SourceRejections labelRejections(PreparedBatch batch) {
+    if (batch.rejections() == null) {
+      return null;
+    }
+    long activeMillis = reader.getState().getTime().getActiveMillis();
+    lastLabel =
+        lastLabel != null && reader.getState().getListings().containsCommit(lastLabel)
+            ? new ListingLabel(lastLabel.seriesId(), lastLabel.sequence() + 1, activeMillis)
+            : new ListingLabel(environment.random().nextLong(), 0, activeMillis);
+    return new SourceRejections(lastLabel, batch.rejections());
+  }
+
+  private void appendBatch(
+      PreparedBatch batch,
+      List<byte[]> rejectedRecords,
+      Log.AppendMode mode,
+      Consumer<BlockRanges> successHandler,
+      Consumer<Exception> failureHandler) {
+    notices.appendIfDue(reader.getState(), true);
+    List<BlockLabeler.LabeledBlock> labeledBlocks =
+        labeler.labelBlocks(
+            batch.admission().plan(),
+            batch.blocks(),
+            batch.admission().late(),
+            reader.getState().getClosedMillis());
+    new BatchAppender(
+            environment.log(),
+            batch.admission().jobId(),
+            labeledBlocks,
+            rejectedRecords,
+            mode,
+            successHandler,
+            failureHandler)
+        .continueAppends();
+  }
+
+  /** A client that sends one request at a time gains nothing from a linger, so it has none. */
+  private Log.AppendMode selectAppendMode(PreparedBatch batch) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (!batch.blocks().isEmpty()
+        && (admissions.getAttemptCount() > 1 || writer.hasUnappliedRows())) {
+      batchingEndMillis = nowMillis + BATCHING_MILLIS;
+    }
+    return nowMillis < batchingEndMillis ? Log.AppendMode.BATCHED : Log.AppendMode.IMMEDIATE;
+  }
+}

@@ -1,0 +1,136 @@
+package dev.ridethrough.gateway.commit;
+
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.AcceptedRange;
+import dev.ridethrough.gateway.batch.Admission;
+import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.BatchResponse;
+import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.batch.PreparedBatch;
+import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ResponseClaim;
+import dev.ridethrough.gateway.entry.ConditionQueue;
+import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
+import dev.ridethrough.gateway.ledger.LedgerReader;
+import dev.ridethrough.gateway.watermark.ProducerState;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a stored batch's commit, and decides from the ledger's state how the batch is answered.
+ */
+final class BatchResponseBuilder {
+  private final LedgerReader reader;
+  private final ConditionQueue conditions;
+
+  BatchResponseBuilder(LedgerReader reader, ConditionQueue conditions) {
+    this.reader = reader;
+    this.conditions = conditions;
+  }
+
+  /** The commit of an attempt that is known to be superseded repeats the answer, without blocks. */
+  Commit createCommit(PreparedBatch batch, BlockRanges blocks) {
+    BatchRequest request = batch.admission().request();
+    BatchResponse answer = findAnswer(request.batchId());
+    boolean isSuperseded = answer != null && batch.isSupersededBy(answer);
+
+    return new Commit(
+        request.batchId(),
+        isSuperseded ? Objects.requireNonNull(answer).range() : batch.admission().range(),
+        isSuperseded ? TimeRanges.EMPTY : batch.computeStoredPanes(),
+        isSuperseded ? null : batch.summary(),
+        request.producer(),
+        reusesSequence(request),
+        isSuperseded ? new BlockRanges() : blocks,
+        batch.admission().plan().getVersion(),
+        batch.admission().computeRowsEndMillis(),
+        isSuperseded ? null : batch.computeLateArrival(),
+        request.batchId() == null || request.producer() == null
+            ? null
+            : createClaim(batch, answer));
+  }
+
+  private ResponseClaim createClaim(PreparedBatch batch, @Nullable BatchResponse answer) {
+    return answer == null
+        ? new ResponseClaim(batch.validity(), reader.getState().getFirstCommits().getAddedCount())
+        : new ResponseClaim(Objects.requireNonNullElse(answer.validity(), batch.validity()), null);
+  }
+
+  private @Nullable BatchResponse findAnswer(@Nullable Long batchId) {
+    return batchId == null ? null : reader.getState().findAnswer(batchId);
+  }
+
+  /**
+   * The state machine cannot decide this, because gateways retain different parts of the batch
+   * table.
+   */
+  private boolean reusesSequence(BatchRequest request) {
+    ProducerHeaders headers = request.producer();
+    if (headers == null || headers.sequence() == null || request.batchId() == null) {
+      return false;
+    }
+    ProducerState producer = reader.getState().getProducers().findProducer(headers.id());
+    return producer != null
+        && headers.sequence() < producer.getRun().getNextSequence()
+        && findAnswer(request.batchId()) == null;
+  }
+
+  /** {@code closedMillis} is the closed time at the point where {@code commit} applied. */
+  void answerCommit(
+      PreparedBatch batch, Commit commit, long closedMillis, Callback<AcceptedRange> callback) {
+    Admission admission = batch.admission();
+    AcceptedRange range = commit.computeAcceptedRange(closedMillis);
+    Long batchId = commit.batchId();
+    if (batchId == null) {
+      answerRange(batch, commit, new BatchResponse(range, null), callback);
+      return;
+    }
+    BatchResponse committedResponse = findAnswer(batchId);
+    if (committedResponse == null) {
+      callback.handleFailure(
+          new TimeoutException(
+              "the ledger received the batch's commit too late to compare it with other attempts"));
+      return;
+    }
+    if (!admission.isRepeat()
+        && range.untilMillis() < reader.getState().getTime().getNeverFutureMillis()) {
+      // Other gateways admit those rows by now without looking for an earlier answer.
+      callback.handleFailure(
+          new TimeoutException(
+              "the clock passed the batch's future records while it was being stored"));
+      return;
+    }
+    // Until the late rows' panes are final, another attempt at the batch could still commit them.
+    Supplier<BatchResponse> answer =
+        () -> Objects.requireNonNullElse(findAnswer(batchId), committedResponse);
+    conditions.awaitCondition(
+        "the close of the late records' windows",
+        () ->
+            admission
+                .extent()
+                .areLateRowsBefore(answer.get().range(), reader.getState().getFinalMillis()),
+        () -> answerRange(batch, commit, answer.get(), callback),
+        callback::handleFailure);
+  }
+
+  static TimeoutException createMissedCloseException() {
+    return new TimeoutException("a window closed while the batch was being stored");
+  }
+
+  /** The ledger ignored an attempt that stored unacknowledged rows, so its answer is not kept. */
+  private static void answerRange(
+      PreparedBatch batch, Commit commit, BatchResponse answer, Callback<AcceptedRange> callback) {
+    AcceptedRange range = answer.range();
+    if (batch.admission().losesLateRows(range) || commit.storedBefore(range.fromMillis())) {
+      callback.handleFailure(createMissedCloseException());
+    } else if (!batch.canBuildReply(answer)) {
+      callback.handleFailure(
+          new IllegalStateException("a concurrent attempt at the batch rejected other records"));
+    } else {
+      callback.handleSuccess(range);
+    }
+  }
+}

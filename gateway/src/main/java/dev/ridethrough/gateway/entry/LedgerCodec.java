@@ -1,0 +1,281 @@
+package dev.ridethrough.gateway.entry;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.control.LateArrival;
+import dev.ridethrough.core.follower.SnapshotFragment;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.AcceptedRange;
+import dev.ridethrough.gateway.batch.BatchRejections;
+import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.batch.EventTimeSummary;
+import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ResponseClaim;
+import dev.ridethrough.gateway.batch.SourceAdvance;
+import dev.ridethrough.gateway.batch.SourceRejections;
+import dev.ridethrough.gateway.entry.LedgerCommand.AnnounceSequence;
+import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
+import dev.ridethrough.gateway.entry.LedgerCommand.CountRejections;
+import dev.ridethrough.gateway.entry.LedgerCommand.DeleteProducer;
+import dev.ridethrough.gateway.entry.LedgerCommand.ForceClose;
+import dev.ridethrough.gateway.entry.LedgerCommand.RemoveWriter;
+import dev.ridethrough.gateway.entry.LedgerCommand.RenewProducer;
+import dev.ridethrough.gateway.entry.LedgerCommand.ReportRefusal;
+import dev.ridethrough.gateway.entry.LedgerCommand.SetEndpointError;
+import dev.ridethrough.gateway.entry.LedgerCommand.UpdateSource;
+import dev.ridethrough.gateway.entry.LedgerRecord.Entry;
+import dev.ridethrough.gateway.entry.LedgerRecord.Snapshot;
+import java.util.List;
+import java.util.UUID;
+
+/** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
+public final class LedgerCodec {
+  public static final int VERSION = 5;
+  private static final int ENTRY_TAG = 1;
+  private static final int SNAPSHOT_TAG = 2;
+  private static final int COMMIT_TAG = 1;
+  private static final int RENEW_PRODUCER_TAG = 2;
+  private static final int DELETE_PRODUCER_TAG = 3;
+  private static final int FORCE_CLOSE_TAG = 4;
+  private static final int UPDATE_SOURCE_TAG = 5;
+  private static final int REMOVE_WRITER_TAG = 6;
+  private static final int SET_ENDPOINT_ERROR_TAG = 7;
+  private static final int ANNOUNCE_SEQUENCE_TAG = 8;
+  private static final int COUNT_REJECTIONS_TAG = 9;
+  private static final int REPORT_REFUSAL_TAG = 10;
+  private static final int RENEW_ALL_PRODUCERS_TAG = 11;
+  private static final int EXPIRE_PRODUCERS_TAG = 12;
+  private static final int RELEASE_PANES_TAG = 16;
+  private static final int ADOPT_BLOCKS_TAG = 17;
+  private static final int REPORT_OFFSETS_TAG = 18;
+  private static final int RESET_OFFSETS_TAG = 19;
+  private static final int CONFIRM_CLOCK_TAG = 22;
+  private static final int VERIFY_HISTORY_TAG = 23;
+  private static final int OPEN_SOURCE_TAG = 24;
+  private static final int COMMIT_SOURCE_TAG = 25;
+  private static final int REPORT_SOURCE_TAG = 26;
+
+  /** Has the fields of VERSIONED_COMMIT_TAG, and then a {@link LateArrival}. */
+  private static final int LATE_COMMIT_TAG = 32;
+
+  private static final int UPDATE_PLAN_TAG = 40;
+
+  /** Precedes the plan version and the end of the rows, and then the fields of COMMIT_TAG. */
+  private static final int VERSIONED_COMMIT_TAG = 41;
+
+  private LedgerCodec() {}
+
+  public static byte[] encodeRecord(LedgerRecord record) {
+    ByteWriter writer = new ByteWriter().writeByte(VERSION);
+    switch (record) {
+      case Entry entry -> {
+        writer.writeByte(ENTRY_TAG).writeLong(entry.writerId()).writeVarLong(entry.sequence());
+        writer.writeSignedVarLong(entry.writerClockMillis()).writeBoolean(entry.isAdmitting());
+        entry.drainedPosition().writeTo(writer);
+        writer.writeList(entry.commands(), command -> writeCommand(writer, command));
+      }
+      case Snapshot(SnapshotFragment fragment) -> {
+        writer.writeByte(SNAPSHOT_TAG).writeVarLong(fragment.baseOffset());
+        writer.writeLong(fragment.snapshotId()).writeVarLong(fragment.index());
+        writer.writeVarLong(fragment.count()).writeBytes(fragment.bytes());
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  public static LedgerRecord decodeRecord(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    int version = reader.readVersion("ledger record", VERSION);
+    int tag = reader.readByte();
+    return switch (tag) {
+      case ENTRY_TAG ->
+          new Entry(
+              version,
+              reader.readLong(),
+              reader.readVarLong(),
+              reader.readSignedVarLong(),
+              reader.readBoolean(),
+              LatePosition.readFrom(reader),
+              reader.readList(() -> readCommand(reader, version)));
+      case SNAPSHOT_TAG -> new Snapshot(readFragment(reader, version));
+      default -> throw new FormatException("ledger record has unknown tag=" + tag);
+    };
+  }
+
+  public static int measureCommandBytes(LedgerCommand command) {
+    ByteWriter writer = new ByteWriter();
+    writeCommand(writer, command);
+    return writer.getLength();
+  }
+
+  private static SnapshotFragment readFragment(ByteReader reader, int version) {
+    long baseOffset = reader.readVarLong();
+    if (version > 1) {
+      return new SnapshotFragment(
+          baseOffset,
+          reader.readLong(),
+          reader.readVarInt(),
+          reader.readVarInt(),
+          reader.readBytes());
+    }
+    // Version 1 stores the active time, and then the whole state without a version of its own.
+    reader.readVarLong();
+    byte[] state = reader.readBytes();
+    byte[] bytes =
+        new ByteWriter().writeByte(version).writeRawBytes(state, 0, state.length).toByteArray();
+    return new SnapshotFragment(baseOffset, 0, 0, 1, bytes);
+  }
+
+  private static void writeCommand(ByteWriter writer, LedgerCommand command) {
+    switch (command) {
+      case LedgerCommand.UpdatePlan(UUID jobId, JobUpdate update) ->
+          writer.writeByte(UPDATE_PLAN_TAG).writeUuid(jobId).writeBytes(update.encodeUpdate());
+      case Commit commit -> writeCommit(writer, commit);
+      case LedgerCommand.ReportOffsets report ->
+          writer
+              .writeByte(REPORT_OFFSETS_TAG)
+              .writeVarLong(report.startMillis())
+              .writeVarLong(report.endMillis())
+              .writeList(report.offsets(), writer::writeVarLong);
+      case LedgerCommand.ResetOffsets(int logPartition, long trimOffset) ->
+          writer.writeByte(RESET_OFFSETS_TAG).writeVarLong(logPartition).writeVarLong(trimOffset);
+      case LedgerCommand.ReleasePanes(long timeMillis) ->
+          writer.writeByte(RELEASE_PANES_TAG).writeVarLong(timeMillis);
+      case LedgerCommand.AdoptBlocks(BlockRanges blocks) ->
+          blocks.writeTo(writer.writeByte(ADOPT_BLOCKS_TAG));
+      case LedgerCommand.VerifyHistory(long closedMillis, BlockRanges blocks) ->
+          blocks.writeTo(writer.writeByte(VERIFY_HISTORY_TAG).writeVarLong(closedMillis));
+      case LedgerCommand.ConfirmClock() -> writer.writeByte(CONFIRM_CLOCK_TAG);
+      case LedgerCommand.RenewAllProducers() -> writer.writeByte(RENEW_ALL_PRODUCERS_TAG);
+      case LedgerCommand.ExpireProducers(long activeMillis) ->
+          writer.writeByte(EXPIRE_PRODUCERS_TAG).writeVarLong(activeMillis);
+      case RenewProducer(String id) -> writer.writeByte(RENEW_PRODUCER_TAG).writeString(id);
+      case AnnounceSequence(String id, long sequence) ->
+          writer.writeByte(ANNOUNCE_SEQUENCE_TAG).writeString(id).writeVarLong(sequence);
+      case CountRejections count ->
+          count
+              .rejections()
+              .writeTo(
+                  writer
+                      .writeByte(COUNT_REJECTIONS_TAG)
+                      .writeOptional(count.batchId(), writer::writeLong));
+      case ReportRefusal(String message) ->
+          writer.writeByte(REPORT_REFUSAL_TAG).writeString(message);
+      case DeleteProducer(String id) -> writer.writeByte(DELETE_PRODUCER_TAG).writeString(id);
+      case ForceClose(long timeMillis) ->
+          writer.writeByte(FORCE_CLOSE_TAG).writeSignedVarLong(timeMillis);
+      case RemoveWriter(long writerId) -> writer.writeByte(REMOVE_WRITER_TAG).writeLong(writerId);
+      case SetEndpointError error ->
+          writer
+              .writeByte(SET_ENDPOINT_ERROR_TAG)
+              .writeByte(error.role().ordinal())
+              .writeOptional(error.message(), writer::writeString);
+      case UpdateSource(Format1SourceOffset committedOffset) ->
+          committedOffset.writeTo(writer.writeByte(UPDATE_SOURCE_TAG));
+      case LedgerCommand.OpenSource(String topicId, List<Long> offsets) ->
+          writer
+              .writeByte(OPEN_SOURCE_TAG)
+              .writeString(topicId)
+              .writeList(offsets, writer::writeVarLong);
+      case LedgerCommand.CommitSource source -> {
+        source.advance().writeTo(writer.writeByte(COMMIT_SOURCE_TAG));
+        writeCommand(writer, source.commit());
+        writer.writeOptional(source.rejections(), rejections -> rejections.writeTo(writer));
+      }
+      case LedgerCommand.ReportSource(String topicId, List<SourceReport> reports) ->
+          writer
+              .writeByte(REPORT_SOURCE_TAG)
+              .writeString(topicId)
+              .writeList(reports, report -> report.writeTo(writer));
+    }
+  }
+
+  private static void writeCommit(ByteWriter writer, Commit commit) {
+    LateArrival lateArrival = commit.lateArrival();
+    if (lateArrival == null && commit.planVersion() == 0 && commit.rowsEndMillis() == 0) {
+      writer.writeByte(COMMIT_TAG);
+    } else {
+      writer.writeByte(lateArrival == null ? VERSIONED_COMMIT_TAG : LATE_COMMIT_TAG);
+      writer.writeVarLong(commit.planVersion()).writeVarLong(commit.rowsEndMillis());
+    }
+    writer.writeOptional(commit.batchId(), writer::writeLong);
+    commit.range().writeTo(writer);
+    commit.storedPanes().writeTo(writer);
+    writer.writeOptional(commit.summary(), summary -> summary.writeTo(writer));
+    writer.writeOptional(commit.producer(), producer -> producer.writeTo(writer));
+    commit.blocks().writeTo(writer.writeBoolean(commit.reusesSequence()));
+    if (lateArrival != null) {
+      lateArrival.writeTo(writer);
+    }
+    writer.writeOptional(commit.claim(), claim -> claim.writeTo(writer));
+  }
+
+  private static LedgerCommand readCommand(ByteReader reader, int version) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case COMMIT_TAG -> readCommit(reader, version, 0, 0, false);
+      case VERSIONED_COMMIT_TAG, LATE_COMMIT_TAG ->
+          readCommit(
+              reader, version, reader.readVarInt(), reader.readVarLong(), tag == LATE_COMMIT_TAG);
+      case UPDATE_PLAN_TAG ->
+          new LedgerCommand.UpdatePlan(
+              reader.readUuid(), JobUpdate.decodeUpdate(reader.readBytes()));
+
+      case REPORT_OFFSETS_TAG ->
+          new LedgerCommand.ReportOffsets(
+              reader.readVarLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
+      case RESET_OFFSETS_TAG ->
+          new LedgerCommand.ResetOffsets(reader.readVarInt(), reader.readVarLong());
+      case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
+      case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
+      case VERIFY_HISTORY_TAG ->
+          new LedgerCommand.VerifyHistory(reader.readVarLong(), BlockRanges.readFrom(reader));
+      case CONFIRM_CLOCK_TAG -> new LedgerCommand.ConfirmClock();
+      case RENEW_ALL_PRODUCERS_TAG -> new LedgerCommand.RenewAllProducers();
+      case EXPIRE_PRODUCERS_TAG -> new LedgerCommand.ExpireProducers(reader.readVarLong());
+      case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
+      case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());
+      case COUNT_REJECTIONS_TAG ->
+          new CountRejections(
+              reader.readOptional(reader::readLong), BatchRejections.readFrom(reader));
+      case REPORT_REFUSAL_TAG -> new ReportRefusal(reader.readString());
+      case DELETE_PRODUCER_TAG -> new DeleteProducer(reader.readString());
+      case FORCE_CLOSE_TAG -> new ForceClose(reader.readSignedVarLong());
+      case REMOVE_WRITER_TAG -> new RemoveWriter(reader.readLong());
+      case SET_ENDPOINT_ERROR_TAG ->
+          new SetEndpointError(
+              EndpointRole.values()[reader.readByte()], reader.readOptional(reader::readString));
+      case UPDATE_SOURCE_TAG -> new UpdateSource(Format1SourceOffset.readFrom(reader));
+      case OPEN_SOURCE_TAG ->
+          new LedgerCommand.OpenSource(reader.readString(), reader.readList(reader::readVarLong));
+      case COMMIT_SOURCE_TAG ->
+          new LedgerCommand.CommitSource(
+              SourceAdvance.readFrom(reader),
+              (Commit) readCommand(reader, version),
+              version >= 5 ? reader.readOptional(() -> SourceRejections.readFrom(reader)) : null);
+      case REPORT_SOURCE_TAG ->
+          new LedgerCommand.ReportSource(
+              reader.readString(), reader.readList(() -> SourceReport.readFrom(reader)));
+      default -> throw new FormatException("ledger command has unknown tag=" + tag);
+    };
+  }
+
+  private static Commit readCommit(
+      ByteReader reader, int version, int planVersion, long rowsEndMillis, boolean isLate) {
+    return new Commit(
+        reader.readOptional(reader::readLong),
+        AcceptedRange.readFrom(reader),
+        TimeRanges.readFrom(reader),
+        reader.readOptional(() -> EventTimeSummary.readFrom(reader)),
+        reader.readOptional(() -> ProducerHeaders.readFrom(reader)),
+        reader.readBoolean(),
+        version == 1 ? new BlockRanges() : BlockRanges.readFrom(reader),
+        planVersion,
+        rowsEndMillis,
+        isLate ? LateArrival.readFrom(reader) : null,
+        version >= 3 ? reader.readOptional(() -> ResponseClaim.readFrom(reader)) : null);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.ridethrough.gateway.ingest;
+
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.gateway.commit.AdmissionTable;
+import dev.ridethrough.gateway.entry.LedgerRecord;
+import dev.ridethrough.gateway.ledger.LateInputTable;
+import dev.ridethrough.gateway.ledger.LedgerState;
+import dev.ridethrough.gateway.ledger.LedgerWriter;
+
+/**
+ * Decides when a gateway writes a ledger entry. Where any gateway's entry would do, the author of
+ * the latest entry goes first, and the others follow only if it has not.
+ */
+final class EntrySchedule {
+  /** The interval of group commits while further requests are about to join them. */
+  private static final long COMMIT_INTERVAL_MILLIS = 50;
+
+  private static final long DRAIN_HEARTBEAT_INTERVAL_MILLIS = 200;
+
+  /** The interval of entries that only advance the active time or renew producers. */
+  private static final long TICK_INTERVAL_MILLIS = 500;
+
+  private static final long SHORT_TICK_INTERVAL_MILLIS = 100;
+
+  private static final long MIN_FOLLOWER_DELAY_MILLIS = 100;
+  private static final long CLOCK_CHECK_INTERVAL_MILLIS = 1_000;
+
+  private final Clock clock;
+  private final LedgerWriter writer;
+  private final AdmissionTable admissions;
+  private final long followerDelayMillis;
+  private long delayMillis;
+  private long applyTimeMillis;
+
+  EntrySchedule(NodeEnvironment environment, LedgerWriter writer, AdmissionTable admissions) {
+    this.clock = environment.clock();
+    this.writer = writer;
+    this.admissions = admissions;
+    this.followerDelayMillis =
+        MIN_FOLLOWER_DELAY_MILLIS + environment.random().nextLong(MIN_FOLLOWER_DELAY_MILLIS);
+  }
+
+  void handleEntry(LedgerRecord.Entry entry) {
+    delayMillis = entry.writerId() == writer.getWriterId() ? 0 : followerDelayMillis;
+    applyTimeMillis = clock.getMonotonicMillis();
+  }
+
+  /**
+   * While {@code isAnyGatewaySilent}, entries are frequent: only the link between the two may have
+   * failed, and the other gateway must not close without this one. A gateway that is not {@code
+   * isReachable} for producers does not advance their timeouts.
+   */
+  boolean isEntryDue(LedgerState state, boolean isAnyGatewaySilent, boolean isReachable) {
+    if (writer.hasUnappliedEntry()) {
+      return false;
+    }
+    long sinceSendMillis = clock.getMonotonicMillis() - writer.getSendTimeMillis();
+    return writer.getAppliedSequence() == 0
+        || isCommitDue(sinceSendMillis)
+        || isDrainReportDue(state, sinceSendMillis)
+        || isTickDue(state, isReachable)
+        || isCloseDue(state, writer.estimateClockMillis(), isAnyGatewaySilent ? 0 : delayMillis)
+        || isClockCheckDue(state, sinceSendMillis)
+        || (isAnyGatewaySilent
+            && admissions.isAdmitting()
+            && sinceSendMillis >= COMMIT_INTERVAL_MILLIS);
+  }
+
+  private boolean isCommitDue(long sinceSendMillis) {
+    if (writer.hasCommands() || admissions.hasWaitingBatches()) {
+      return admissions.getAttemptCount() == 0
+          || sinceSendMillis >= COMMIT_INTERVAL_MILLIS
+          || writer.hasSourceReport();
+    }
+    return writer.hasRenewals() && sinceSendMillis >= TICK_INTERVAL_MILLIS;
+  }
+
+  private boolean isDrainReportDue(LedgerState state, long sinceSendMillis) {
+    LatePosition reportedPosition = state.getWriters().getDrainedPosition(writer.getWriterId());
+    return reportedPosition.isBefore(state.getPosition())
+        && (sinceSendMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
+            || reportedPosition.isBefore(admissions.computeDrainedPosition()));
+  }
+
+  private boolean isTickDue(LedgerState state, boolean isReachable) {
+    long quietMillis = clock.getMonotonicMillis() - applyTimeMillis - delayMillis;
+    // A leader whose clock is ahead keeps a job from turning live, and only an entry retests that.
+    if (state.hasShortTimeout() || state.isLiveModeDue(clock.getEpochMillis())) {
+      return quietMillis >= SHORT_TICK_INTERVAL_MILLIS;
+    }
+    return state.getSealedPosition().isBefore(state.getPosition())
+        ? quietMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
+        : quietMillis >= TICK_INTERVAL_MILLIS && isReachable && state.hasRunningTimeout();
+  }
+
+  /** Only an own entry shows that a clock of the log that was behind has been corrected. */
+  private boolean isClockCheckDue(LedgerState state, long sinceSendMillis) {
+    return sinceSendMillis >= CLOCK_CHECK_INTERVAL_MILLIS
+        && isCloseDue(state, clock.getEpochMillis(), CLOCK_CHECK_INTERVAL_MILLIS);
+  }
+
+  private boolean isCloseDue(LedgerState state, long logClockMillis, long closeDelayMillis) {
+    long clockMillis = Math.min(logClockMillis, clock.getEpochMillis());
+    LateInputTable lateInput = state.findLateInput();
+    return state.computeClosingMillis(clockMillis - closeDelayMillis) > state.getClosingMillis()
+        || (lateInput != null
+            && lateInput.isPositionDue(
+                clockMillis - closeDelayMillis, logClockMillis - closeDelayMillis));
+  }
+}

@@ -1,0 +1,422 @@
+package dev.ridethrough.gateway.ingest;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.PeerMonitor;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.AcceptedRange;
+import dev.ridethrough.gateway.batch.Admission;
+import dev.ridethrough.gateway.batch.BatchExtent;
+import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
+import dev.ridethrough.gateway.batch.IngestReply;
+import dev.ridethrough.gateway.batch.PreparedBatch;
+import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.commit.ResultIndexLimit;
+import dev.ridethrough.gateway.commit.UnreleasedInput;
+import dev.ridethrough.gateway.deduplication.StoredLoad;
+import dev.ridethrough.gateway.entry.EndpointRole;
+import dev.ridethrough.gateway.entry.LedgerCommand;
+import dev.ridethrough.gateway.ledger.ClosedInput;
+import dev.ridethrough.gateway.ledger.LedgerState;
+import dev.ridethrough.gateway.ledger.RejectionTable;
+import dev.ridethrough.gateway.rejection.RejectedPage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ingest for all jobs of a gateway.
+ *
+ * <p>A batch takes three steps: {@link #admitBatch}, {@link PreparedBatch#encodeBatch} on any
+ * thread, and {@link #commitBatch}. A failure with {@link IngestRefusedException} means that
+ * nothing was stored; after any other failure each row is counted at most once. A refusal may be
+ * reported before the call returns.
+ */
+public final class IngestService implements Agent {
+  /** A gateway that was suspected falsely joins again within this time, and keeps its requests. */
+  private static final long REJOIN_GRACE_MILLIS = 1_000;
+
+  private static final long MEASUREMENT_INTERVAL_MILLIS = 1_000;
+
+  /** Readiness stops waiting for jobs that read nothing for this long, as with a deleted topic. */
+  private static final long CATCH_UP_STALL_TIMEOUT_MILLIS = 30_000;
+
+  private record Departure(NodeIdentity gateway, long confirmationMillis) {}
+
+  private final NodeEnvironment environment;
+  private final ControlClient controlClient;
+  private final PeerMonitor peers;
+  private final MemoryPool.Reservation ledgerMemory;
+  private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
+  private final Deque<Departure> departures = new ArrayDeque<>();
+  private List<NodeIdentity> memberGateways = List.of();
+  private long clusterVersion;
+  private long nextMeasurementMillis = Long.MIN_VALUE;
+  private long catchUpDeadlineMillis = Long.MAX_VALUE;
+  private boolean ready;
+  private BooleanSupplier isWarm = () -> true;
+
+  public IngestService(
+      NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers) {
+    this.peers = peers;
+    this.environment = environment;
+    this.controlClient = controlClient;
+    ledgerMemory = environment.memory().createReservation("ledgers");
+  }
+
+  @Override
+  public int doWork() {
+    updateJobs();
+    confirmDepartures();
+    List<NodeIdentity> gateways = new ArrayList<>(memberGateways);
+    departures.forEach(departure -> gateways.add(departure.gateway));
+    boolean isReachable = isWarm.getAsBoolean() && isReady();
+    int workCount = 0;
+    boolean hasCatchUpProgress = false;
+    for (JobIngest job : List.copyOf(jobs.values())) {
+      boolean wasCatchingUp = !job.isCaughtUp();
+      int jobWorkCount = job.doWork(gateways, isReachable);
+      hasCatchUpProgress |= wasCatchingUp && jobWorkCount > 0;
+      workCount += jobWorkCount;
+    }
+    if (hasCatchUpProgress) {
+      catchUpDeadlineMillis =
+          environment.clock().getMonotonicMillis() + CATCH_UP_STALL_TIMEOUT_MILLIS;
+    }
+    measureLedgersIfDue();
+    return workCount;
+  }
+
+  /** Every gateway needs the whole ledgers, so it is request bodies that then find no room. */
+  private void measureLedgersIfDue() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis >= nextMeasurementMillis) {
+      nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
+      ledgerMemory.forceResize(
+          jobs.values().stream()
+              .map(JobIngest::getState)
+              .mapToLong(
+                  state ->
+                      state.getBatches().estimateHeapBytes()
+                          + state.getManifests().estimateHeapBytes())
+              .sum());
+    }
+  }
+
+  /**
+   * Returns whether this gateway has applied every job's ledger up to its own start, or some
+   * ledgers while the others have stalled. The result stays true, because a submitted job would
+   * otherwise make all gateways unready at once.
+   */
+  public boolean isReady() {
+    if (!ready) {
+      updateJobs();
+      boolean isStalled = environment.clock().getMonotonicMillis() >= catchUpDeadlineMillis;
+      long caughtUpCount = jobs.values().stream().filter(JobIngest::isCaughtUp).count();
+      ready =
+          controlClient.isReady()
+              && (caughtUpCount == jobs.size() || (caughtUpCount > 0 && isStalled));
+    }
+    return ready;
+  }
+
+  /** Sets the other condition of readiness, before which a load balancer sends no requests. */
+  public void setWarmUpCheck(BooleanSupplier isWarm) {
+    this.isWarm = isWarm;
+  }
+
+  /** Finds a job by name. It is reported as missing only after a control barrier. */
+  public void resolveJob(String name, Callback<JobState> callback) {
+    JobState knownJob = controlClient.isReady() ? controlClient.getState().findJob(name) : null;
+    if (knownJob != null) {
+      callback.handleSuccess(knownJob);
+      return;
+    }
+    controlClient.awaitBarrier(
+        Callback.of(
+            _ -> {
+              JobState job = controlClient.getState().findJob(name);
+              if (job == null) {
+                callback.handleFailure(createNotFound(name));
+              } else {
+                callback.handleSuccess(job);
+              }
+            },
+            callback::handleFailure));
+  }
+
+  /**
+   * Registers a request whose headers have arrived, and returns why it must be answered with 429,
+   * if it must. The producer keeps its hold while it is refused.
+   */
+  public Optional<String> registerRequest(
+      UUID jobId, @Nullable ProducerHeaders producer, boolean hasRecords) {
+    return findJob(jobId).map(job -> job.registerRequest(producer, hasRecords));
+  }
+
+  /** Restarts the timeout of a producer whose request the caller refused for lack of capacity. */
+  public void renewProducer(UUID jobId, String producerId) {
+    findJob(jobId).ifPresent(job -> job.renewProducer(producerId));
+  }
+
+  /** Restarts the running timeouts in all jobs, because requests may be waiting unread. */
+  public void renewAllProducers() {
+    jobs.values().forEach(JobIngest::renewAllProducers);
+  }
+
+  /** Counts a sequence as answered, because its body was malformed. Best effort. */
+  public void skipSequence(UUID jobId, String producerId, long sequence) {
+    ProducerHeaders headers = new ProducerHeaders(producerId, sequence, null);
+    LedgerCommand command =
+        new LedgerCommand.Commit(
+            null,
+            AcceptedRange.ALL,
+            TimeRanges.EMPTY,
+            null,
+            headers,
+            false,
+            new BlockRanges(),
+            0,
+            0,
+            null,
+            null);
+    findJob(jobId).ifPresent(job -> job.applyCommand(command, Callback.ignoreOutcome()));
+  }
+
+  /** Fixes which rows of this attempt, which was parsed with {@code plan}, are late or future. */
+  public void admitBatch(
+      UUID jobId,
+      JobPlan plan,
+      BatchRequest request,
+      BatchExtent extent,
+      Callback<Admission> callback) {
+    callJob(jobId, callback, job -> job.admitBatch(plan, request, extent, callback));
+  }
+
+  /**
+   * Stores the batch. Once its commit is in the ledger, reports a function that builds the reply on
+   * any thread.
+   */
+  public void commitBatch(PreparedBatch batch, Callback<Supplier<IngestReply>> callback) {
+    callJob(batch.admission().jobId(), callback, job -> job.commitBatch(batch, callback));
+  }
+
+  /**
+   * Checks the capacity and runs all steps on this thread. {@code rows} has the current plan's
+   * columns.
+   */
+  public void ingestBatch(
+      UUID jobId, BatchRequest request, RowBatch rows, Callback<IngestReply> callback) {
+    Optional<String> refusal = registerRequest(jobId, request.producer(), rows.getRowCount() > 0);
+    if (refusal.isPresent()) {
+      callback.handleFailure(
+          new IngestRefusedException(IngestRefusedException.Reason.OVERLOADED, refusal.get()));
+      return;
+    }
+    Consumer<Admission> admissionHandler =
+        admission -> {
+          PreparedBatch batch = PreparedBatch.encodeBatch(admission, rows, null);
+          commitBatch(
+              batch,
+              Callback.of(reply -> callback.handleSuccess(reply.get()), callback::handleFailure));
+        };
+    BatchExtent extent = BatchExtent.fromRows(rows);
+    Callback<Admission> admissionCallback = Callback.of(admissionHandler, callback::handleFailure);
+    callJob(
+        jobId, callback, job -> job.admitBatch(getPlan(jobId), request, extent, admissionCallback));
+  }
+
+  /**
+   * Proposes {@code update}, and reports whether it applied, once the control topic has it or the
+   * update that came first. After a failure the update may still take effect.
+   */
+  public void updatePlan(UUID jobId, JobUpdate update, Callback<Boolean> callback) {
+    callJob(jobId, callback, job -> job.updatePlan(jobId, update, callback));
+  }
+
+  /** Closes the windows that end by {@code timeMillis} and by the clock, whoever holds them. */
+  public void closeWindows(UUID jobId, long timeMillis, Callback<IngestStatus> callback) {
+    LedgerCommand command = new LedgerCommand.ForceClose(timeMillis);
+    callJob(jobId, callback, job -> job.applyCommand(command, callback));
+  }
+
+  /** Ends a producer's hold. An unknown ID is not an error. */
+  public void deleteProducer(UUID jobId, String producerId, Callback<IngestStatus> callback) {
+    LedgerCommand command = new LedgerCommand.DeleteProducer(producerId);
+    callJob(jobId, callback, job -> job.applyCommand(command, callback));
+  }
+
+  /** Logs a changed error and shows it in every gateway's status; null clears it. Best effort. */
+  public void setEndpointError(UUID jobId, EndpointRole role, @Nullable String message) {
+    findJob(jobId).ifPresent(job -> job.setEndpointError(role, message));
+  }
+
+  public Optional<String> findEndpointError(UUID jobId, EndpointRole role) {
+    return findJob(jobId).map(job -> job.getState().findEndpointError(role));
+  }
+
+  /** Refuses a backfill's records with {@code message} until it is set to null. */
+  public void setResultRefusal(UUID jobId, @Nullable String message) {
+    findJob(jobId).ifPresent(job -> job.setResultRefusal(message));
+  }
+
+  /** Must be repeated a few times a second, since the limit's answer is cached until then. */
+  public void setIndexLimit(UUID jobId, ResultIndexLimit limit) {
+    findJob(jobId).ifPresent(job -> job.setIndexLimit(limit));
+  }
+
+  public void readRejectedPage(UUID jobId, long startOffset, Callback<RejectedPage> callback) {
+    callJob(jobId, callback, job -> job.readRejectedPage(startOffset, callback));
+  }
+
+  /** Reports counts that include every batch that any gateway has answered before this call. */
+  public void readRejections(UUID jobId, Callback<RejectionTable> callback) {
+    readLedger(jobId, LedgerState::getRejections, callback);
+  }
+
+  /** Reports every batch of the load that any gateway has answered before this call. */
+  public void readLoad(UUID jobId, String producerId, Callback<StoredLoad> callback) {
+    readLedger(jobId, state -> state.getLoads().getLoad(producerId), callback);
+  }
+
+  /** Returns the jobs that have a Kafka source. */
+  public List<JobState> listSourceJobs() {
+    updateJobs();
+    return controlClient.getState().listJobs().stream()
+        .filter(job -> controlClient.isReady() && job.getPlan().source().kafka() != null)
+        .toList();
+  }
+
+  /** Returns nothing until this gateway has caught up with the job's ledger. */
+  public Optional<SourceIngest> findSource(UUID jobId) {
+    return findJob(jobId).filter(JobIngest::isCaughtUp).map(JobIngest::getSource);
+  }
+
+  /** Returns nothing until this gateway has caught up with the job's ledger. */
+  public Optional<RejectionTable> findRejections(UUID jobId) {
+    return findJob(jobId).filter(JobIngest::isCaughtUp).map(job -> job.getState().getRejections());
+  }
+
+  public Optional<IngestStatus> findStatus(UUID jobId) {
+    return findJob(jobId).map(JobIngest::getStatus);
+  }
+
+  public Optional<UnreleasedInput> findUnreleasedInput(UUID jobId) {
+    return findJob(jobId).map(job -> UnreleasedInput.fromState(job.getState()));
+  }
+
+  public Optional<ClosedInput> findClosedInput(UUID jobId) {
+    return findJob(jobId).map(job -> job.getState().getClosedInput());
+  }
+
+  /** Must be called a few times a second while the job is live. */
+  public OpenInput observeOpenInput(UUID jobId) {
+    return findJob(jobId).map(JobIngest::observeOpenInput).orElse(OpenInput.NONE);
+  }
+
+  /** Returns whether the control topic has every update that this gateway's ledger state has. */
+  public boolean isPlanCurrent(UUID jobId) {
+    return findJob(jobId)
+        .filter(job -> job.getState().getPlan().getVersion() <= getPlan(jobId).getVersion())
+        .isPresent();
+  }
+
+  private JobPlan getPlan(UUID jobId) {
+    return Objects.requireNonNull(controlClient.getState().findJob(jobId)).getPlan();
+  }
+
+  private Optional<JobIngest> findJob(UUID jobId) {
+    updateJobs();
+    return Optional.ofNullable(jobs.get(jobId));
+  }
+
+  private <T> void readLedger(UUID jobId, Function<LedgerState, T> reader, Callback<T> callback) {
+    Callback<LedgerState> stateCallback =
+        Callback.of(state -> callback.handleSuccess(reader.apply(state)), callback::handleFailure);
+    callJob(jobId, callback, job -> job.readCurrentState(stateCallback));
+  }
+
+  private void callJob(UUID jobId, Callback<?> callback, Consumer<JobIngest> call) {
+    findJob(jobId)
+        .ifPresentOrElse(
+            call,
+            () ->
+                callback.handleFailure(
+                    controlClient.isReady()
+                        ? createDeletedException(jobId)
+                        : new IllegalStateException("the gateway is starting")));
+  }
+
+  private void updateJobs() {
+    ClusterState state = controlClient.getState();
+    if (!controlClient.isReady() || state.getVersion() == clusterVersion) {
+      return;
+    }
+    clusterVersion = state.getVersion();
+    updateGateways(state);
+    List<JobState> ownedJobs = state.listOwnedJobs(environment.identity());
+    for (JobState job : state.listJobs()) {
+      jobs.computeIfAbsent(job.getId(), _ -> new JobIngest(environment, controlClient, peers, job))
+          .setOwned(ownedJobs.contains(job));
+    }
+    for (UUID jobId : List.copyOf(jobs.keySet())) {
+      if (state.findJob(jobId) == null) {
+        Objects.requireNonNull(jobs.remove(jobId)).handleDeletion(createDeletedException(jobId));
+      }
+    }
+  }
+
+  private void confirmDepartures() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    while (!departures.isEmpty() && departures.getFirst().confirmationMillis <= nowMillis) {
+      NodeIdentity gateway = departures.removeFirst().gateway;
+      if (!memberGateways.contains(gateway)) {
+        jobs.values().forEach(job -> job.handleDeparture(gateway.incarnation()));
+      }
+    }
+  }
+
+  private void updateGateways(ClusterState state) {
+    for (NodeIdentity gateway : memberGateways) {
+      if (!state.isMember(gateway)) {
+        long nowMillis = environment.clock().getMonotonicMillis();
+        departures.addLast(new Departure(gateway, nowMillis + REJOIN_GRACE_MILLIS));
+      }
+    }
+    memberGateways = state.listMembers(NodeIdentity.Role.GATEWAY);
+  }
+
+  /**
+   * Is not JOB_NOT_FOUND: a gateway that was behind may have resolved a name that has been reused.
+   */
+  private static IllegalStateException createDeletedException(UUID jobId) {
+    return new IllegalStateException("jobId=%s was deleted during the request".formatted(jobId));
+  }
+
+  private static IngestRefusedException createNotFound(String job) {
+    return new IngestRefusedException(
+        IngestRefusedException.Reason.JOB_NOT_FOUND, "job=%s does not exist".formatted(job));
+  }
+}

@@ -1,0 +1,103 @@
+package dev.ridethrough.gateway.ingest;
+
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.gateway.entry.LedgerCommand;
+import dev.ridethrough.gateway.entry.LedgerRecord;
+import dev.ridethrough.gateway.ledger.LedgerState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a producer from timing out while its request may be in a gateway that cannot reach the
+ * ledger, and so cannot renew it. A timeout takes effect only once each gateway in use has created
+ * an entry after its deadline. If one does not, the timeouts restart, once for each silence. All
+ * times are active times.
+ */
+final class ProducerTimeoutGuard {
+  private static final long SILENCE_MILLIS = 1_500;
+
+  /** Added to the producer timeout, because a load balancer spreads rare requests over gateways. */
+  private static final long ACTIVITY_RETENTION_MILLIS = 60_000;
+
+  /**
+   * A writer reads each entry back before it creates the next, so its latest entry has the renewals
+   * that were queued by {@code previousEntryMillis}.
+   */
+  private record Activity(long entryMillis, long previousEntryMillis, long requestMillis) {}
+
+  /** The writers in use. */
+  private final Map<Long, Activity> activityByWriterId = new HashMap<>();
+
+  /** The earliest end of a running timeout at the latest check. */
+  private long deadlineMillis = Long.MAX_VALUE;
+
+  void recordEntry(LedgerRecord.Entry entry, long activeMillis) {
+    Activity previous = activityByWriterId.get(entry.writerId());
+    if (entry.isAdmitting()
+        || entry.commands().stream().anyMatch(LedgerCommand.Commit.class::isInstance)) {
+      activityByWriterId.put(
+          entry.writerId(),
+          new Activity(activeMillis, previous == null ? 0 : previous.entryMillis, activeMillis));
+    } else if (previous != null) {
+      activityByWriterId.put(
+          entry.writerId(),
+          new Activity(activeMillis, previous.entryMillis, previous.requestMillis));
+    }
+    if (isTimeoutDue(activeMillis)
+        && entry.commands().stream().anyMatch(LedgerCommand.RenewAllProducers.class::isInstance)) {
+      activityByWriterId.values().removeIf(activity -> isSilent(activity, activeMillis));
+    }
+  }
+
+  /** Returns the command that ends or restarts the timeouts that are due, or null to wait. */
+  @Nullable LedgerCommand checkGateways(LedgerState state, List<NodeIdentity> gateways) {
+    long activeMillis = state.getTime().getActiveMillis();
+    long timeoutMillis = state.getPlan().source().producerTimeoutMillis();
+    deadlineMillis =
+        state.getProducers().listProducers().stream()
+            .filter(producer -> !producer.isTimedOut())
+            .mapToLong(producer -> producer.getRenewalActiveMillis() + timeoutMillis)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    long expiryMillis = activeMillis - timeoutMillis - ACTIVITY_RETENTION_MILLIS;
+    activityByWriterId.values().removeIf(activity -> activity.requestMillis < expiryMillis);
+    if (!isTimeoutDue(activeMillis)) {
+      return null;
+    }
+    List<Activity> activities =
+        gateways.stream()
+            .map(gateway -> activityByWriterId.get(gateway.incarnation()))
+            .filter(Objects::nonNull)
+            .toList();
+    long confirmedMillis =
+        activities.stream().mapToLong(Activity::previousEntryMillis).min().orElse(activeMillis);
+    if (confirmedMillis >= deadlineMillis) {
+      return new LedgerCommand.ExpireProducers(confirmedMillis);
+    }
+    return activities.stream().anyMatch(activity -> isSilent(activity, activeMillis))
+        ? new LedgerCommand.RenewAllProducers()
+        : null;
+  }
+
+  /** Returns whether the writer was in use. */
+  boolean removeWriter(long writerId) {
+    return activityByWriterId.remove(writerId) != null;
+  }
+
+  boolean isTimeoutDue(long activeMillis) {
+    return deadlineMillis <= activeMillis;
+  }
+
+  boolean isHeartbeatDue(long writerId, long activeMillis) {
+    Activity activity = isTimeoutDue(activeMillis) ? activityByWriterId.get(writerId) : null;
+    return activity != null && activity.previousEntryMillis < deadlineMillis;
+  }
+
+  private boolean isSilent(Activity activity, long activeMillis) {
+    return activity.previousEntryMillis < deadlineMillis
+        && activeMillis - Math.max(deadlineMillis, activity.entryMillis) >= SILENCE_MILLIS;
+  }
+}

@@ -1,0 +1,237 @@
+package dev.ridethrough.gateway.ledger;
+
+import dev.ridethrough.core.follower.LogFollower;
+import dev.ridethrough.core.follower.LogFollower.RestorePoint;
+import dev.ridethrough.core.follower.SnapshotAssembler;
+import dev.ridethrough.core.follower.SnapshotFragment;
+import dev.ridethrough.core.follower.StateMachine;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.gateway.deduplication.BatchTable;
+import dev.ridethrough.gateway.entry.LedgerCodec;
+import dev.ridethrough.gateway.entry.LedgerRecord.Entry;
+import dev.ridethrough.gateway.entry.LedgerRecord.Snapshot;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies a job's ledger to a {@link LedgerState}, and decides when to snapshot it. The ledger is
+ * trimmed to a snapshot that is older than the batch table's retention, so the entries from there
+ * on rebuild every retained answer.
+ */
+public final class LedgerReader implements StateMachine<LedgerState> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LedgerReader.class);
+  private static final int MAX_RECORDS_PER_STEP = 64;
+  private static final int MAX_RECENT_RECORD_COUNT = 1_024;
+  private static final long SNAPSHOT_INTERVAL_MILLIS = 60_000;
+  private static final int SNAPSHOTS_PER_LATENESS = 8;
+  private static final long TRIM_AGE_MILLIS = BatchTable.RETENTION_MILLIS + 60_000;
+
+  /** Observes the changes of the state. */
+  public interface Listener {
+    /** Follows each entry that is not a duplicate; panes had closed up to the given time before. */
+    void handleEntry(
+        Entry entry,
+        long appendTimeMillis,
+        long previousClosedMillis,
+        LatePosition previousSealedPosition);
+
+    /** Reports that a snapshot has replaced records that were trimmed unread, or have diverged. */
+    void handleGap();
+  }
+
+  /**
+   * The base of a snapshot, the active time by which all its fragments were durable, and the final
+   * time until which the batch table needs earlier entries.
+   */
+  private record TrimPoint(long offset, long activeMillis, long requiredUntilMillis) {}
+
+  /** An applied record. {@code entryBytes} is null for a snapshot's fragment. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record RecentRecord(long offset, long timestampMillis, byte @Nullable [] entryBytes) {}
+
+  private final JobPlan plan;
+  private final Listener listener;
+  private final LogFollower<LedgerState> follower;
+  private final SnapshotAssembler assembler = new SnapshotAssembler(0);
+  private final Deque<TrimPoint> trimPoints = new ArrayDeque<>();
+
+  /** The latest records, with consecutive offsets. Empty unless {@code isComparingSnapshots}. */
+  private final Deque<RecentRecord> recentRecords = new ArrayDeque<>();
+
+  private boolean isComparingSnapshots;
+  private LedgerState state;
+  private long snapshotActiveMillis;
+  private long trimOffset;
+
+  public LedgerReader(NodeEnvironment environment, UUID jobId, JobPlan plan, Listener listener) {
+    this.plan = plan;
+    this.listener = listener;
+    state = new LedgerState(plan);
+    follower =
+        new LogFollower<>(environment, Topics.getLedger(jobId), RestorePoint.OLDEST_SNAPSHOT, this);
+  }
+
+  /** Returns the state after a prefix of the ledger. The object changes after a gap. */
+  public LedgerState getState() {
+    return state;
+  }
+
+  public long getNextOffset() {
+    return follower.getNextOffset();
+  }
+
+  public void setDelayTolerant(boolean isTolerant) {
+    follower.setDelayTolerant(isTolerant);
+  }
+
+  /**
+   * While set, a snapshot replaces a state that differs from it. After Kafka has lost a trim, the
+   * records before a snapshot's base may be a former leader's unreplicated ones. Must be cleared
+   * before this gateway writes an entry.
+   */
+  void setComparingSnapshots(boolean isComparing) {
+    isComparingSnapshots = isComparing;
+    recentRecords.clear();
+  }
+
+  public int applyRecords() {
+    return follower.applyRecords(MAX_RECORDS_PER_STEP);
+  }
+
+  /** Called by the gateway that wrote the latest entry, so that normally only one snapshots. */
+  public void writeSnapshotIfDue() {
+    long activeMillis = state.getTime().getActiveMillis();
+    if (activeMillis - snapshotActiveMillis < computeSnapshotIntervalMillis()
+        || follower.isWritingSnapshot()) {
+      return;
+    }
+    snapshotActiveMillis = activeMillis;
+    while (!trimPoints.isEmpty()
+        && activeMillis - trimPoints.getFirst().activeMillis >= TRIM_AGE_MILLIS
+        && trimPoints.getFirst().requiredUntilMillis <= state.getFinalMillis()) {
+      trimOffset = trimPoints.removeFirst().offset;
+    }
+    follower.writeSnapshot(trimOffset);
+  }
+
+  /** A long lateness makes each snapshot large, and the ledger keeps all of that period. */
+  private long computeSnapshotIntervalMillis() {
+    LatenessPlan lateness = plan.source().lateness();
+    return Math.max(
+        SNAPSHOT_INTERVAL_MILLIS,
+        lateness == null ? 0 : lateness.allowedMillis() / SNAPSHOTS_PER_LATENESS);
+  }
+
+  public void closeCursor() {
+    follower.close();
+  }
+
+  @Override
+  public void applyRecord(LogRecord record) {
+    switch (LedgerCodec.decodeRecord(record.value())) {
+      case Entry entry -> {
+        addRecentRecord(record, true);
+        long previousClosedMillis = state.getClosedMillis();
+        LatePosition previousSealedPosition = state.getSealedPosition();
+        long appendTimeMillis = state.getTime().selectAppendTime(entry, record.timestampMillis());
+        if (state.applyEntry(entry, appendTimeMillis)) {
+          listener.handleEntry(
+              entry, appendTimeMillis, previousClosedMillis, previousSealedPosition);
+        }
+      }
+      case Snapshot(SnapshotFragment fragment) -> {
+        addRecentRecord(record, false);
+        if (assembler.addFragment(fragment) instanceof SnapshotAssembler.Snapshot snapshot) {
+          restoreIfDiverged(snapshot);
+          snapshotActiveMillis = state.getTime().getActiveMillis();
+          trimPoints.addLast(
+              new TrimPoint(
+                  fragment.baseOffset(),
+                  snapshotActiveMillis,
+                  state.computeDeduplicationEnd(state.getClosedInput().populatedTimes())));
+        }
+      }
+    }
+  }
+
+  @Override
+  public Supplier<byte[]> captureSnapshot() {
+    byte[] bytes = state.encodeState();
+    return () -> bytes;
+  }
+
+  @Override
+  public LedgerState decodeSnapshot(byte[] bytes) {
+    return LedgerState.decodeState(plan, bytes);
+  }
+
+  @Override
+  public void restoreSnapshot(LedgerState snapshot) {
+    state = snapshot;
+    recentRecords.clear();
+    listener.handleGap();
+  }
+
+  @Override
+  public byte[] encodeFragment(SnapshotFragment fragment) {
+    return LedgerCodec.encodeRecord(new Snapshot(fragment));
+  }
+
+  @Override
+  public @Nullable SnapshotFragment decodeFragment(LogRecord record) {
+    return LedgerCodec.decodeRecord(record.value()) instanceof Snapshot snapshot
+        ? snapshot.fragment()
+        : null;
+  }
+
+  private void addRecentRecord(LogRecord record, boolean isEntry) {
+    if (!isComparingSnapshots) {
+      return;
+    }
+    if (recentRecords.size() == MAX_RECENT_RECORD_COUNT) {
+      recentRecords.removeFirst();
+    }
+    recentRecords.addLast(
+        new RecentRecord(
+            record.offset(), record.timestampMillis(), isEntry ? record.value() : null));
+  }
+
+  /** Skips a snapshot of an earlier format version, which holds less than the entries rebuild. */
+  private void restoreIfDiverged(SnapshotAssembler.Snapshot snapshot) {
+    if (recentRecords.isEmpty()
+        || snapshot.baseOffset() < recentRecords.getFirst().offset
+        || snapshot.baseOffset() > recentRecords.getLast().offset
+        || snapshot.bytes()[0] != LedgerCodec.VERSION) {
+      return;
+    }
+    LedgerState expected = decodeSnapshot(snapshot.bytes());
+    for (RecentRecord record : recentRecords) {
+      if (record.offset >= snapshot.baseOffset() && record.entryBytes != null) {
+        Entry entry = (Entry) LedgerCodec.decodeRecord(record.entryBytes);
+        expected.applyEntry(
+            entry, expected.getTime().selectAppendTime(entry, record.timestampMillis));
+      }
+    }
+    if (!Arrays.equals(expected.encodeState(), state.encodeState())) {
+      LOGGER.warn(
+          "job={} restores the ledger's snapshot at baseOffset={}, which differs from the result of"
+              + " the earlier entries",
+          plan.name(),
+          snapshot.baseOffset());
+      expected.adoptBatches(state);
+      state = expected;
+      listener.handleGap();
+    }
+  }
+}

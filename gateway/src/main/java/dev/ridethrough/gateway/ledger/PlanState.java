@@ -1,0 +1,98 @@
+package dev.ridethrough.gateway.ledger;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.gateway.entry.LedgerCommand;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The job's plan in the ledger. The ledger orders updates among each other and among commits, so it
+ * can start each update after every row that an earlier version has stored.
+ */
+public final class PlanState {
+  /** In a live job, the batches in flight during an update normally end within this margin. */
+  private static final long LIVE_MARGIN_MILLIS = 1_000;
+
+  private JobPlan plan;
+  private ControlRecord.@Nullable JobUpdated latestUpdate;
+
+  /** No update takes effect before this event time, or before the end of a pane with rows. */
+  private long rowsEndMillis;
+
+  PlanState(JobPlan submittedPlan) {
+    plan = submittedPlan;
+  }
+
+  void readFrom(ByteReader reader) {
+    rowsEndMillis = reader.readVarLong();
+    latestUpdate =
+        reader.readOptional(
+            () -> (ControlRecord.JobUpdated) ControlRecord.decodeRecord(reader.readBytes()));
+    plan = latestUpdate == null ? plan : latestUpdate.plan();
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer
+        .writeVarLong(rowsEndMillis)
+        .writeOptional(latestUpdate, update -> writer.writeBytes(update.encodeRecord()));
+  }
+
+  JobPlan getPlan() {
+    return plan;
+  }
+
+  /** Returns the record that publishes the current version, or null for the submitted one. */
+  public ControlRecord.@Nullable JobUpdated findLatestUpdate() {
+    return latestUpdate;
+  }
+
+  /**
+   * Returns whether an update has kept a command of the latest entry from having an effect: a
+   * commit with a row to which the update applies, or another update of the same version.
+   */
+  boolean isOutdated(LedgerCommand command) {
+    return switch (Objects.requireNonNullElse(command.findCommit(), command)) {
+      case LedgerCommand.Commit commit ->
+          plan.history().hasNewerEpoch(commit.planVersion(), commit.rowsEndMillis() - 1);
+      case LedgerCommand.UpdatePlan(_, JobUpdate update) ->
+          latestUpdate == null
+              || !latestUpdate.sourceText().equals(update.sourceText())
+              || !update.discardedQueryIndexes().stream().allMatch(plan::isDiscarded);
+      default -> false;
+    };
+  }
+
+  /** Before format version 3, an update also follows the rejected rows of every commit. */
+  void addCommit(LedgerCommand.Commit commit) {
+    rowsEndMillis = Math.max(rowsEndMillis, commit.rowsEndMillis());
+  }
+
+  /** Of several updates of one version, only the first applies. */
+  void applyUpdate(LedgerCommand.UpdatePlan command, LedgerState ledger, long clockMillis) {
+    JobUpdate update = command.update();
+    if (update.plan().getVersion() != plan.getVersion()) {
+      return;
+    }
+    long reachedMillis = Math.max(ledger.getPosition().timeMillis(), rowsEndMillis);
+    for (TimeRange panes : ledger.getClosedInput().populatedTimes().ranges()) {
+      reachedMillis = Math.max(reachedMillis, panes.endMillis());
+    }
+    if (ledger.getWatermark().isLive()) {
+      reachedMillis = Math.max(reachedMillis, clockMillis + LIVE_MARGIN_MILLIS);
+    }
+    JobUpdate.Position position =
+        new JobUpdate.Position(
+            reachedMillis == 0 ? 0 : plan.createPaneLayout().getPaneEnd(reachedMillis - 1),
+            ledger.getClosingMillis(),
+            ledger.getManifests().getReleasedMillis(),
+            ledger.getTime().getAppendTimeMillis());
+    rowsEndMillis = position.boundaryMillis();
+    plan = update.createPlan(plan, position);
+    latestUpdate = new ControlRecord.JobUpdated(command.jobId(), update.sourceText(), plan);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.ridethrough.gateway.sealing;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.gateway.entry.LedgerCommand;
+import dev.ridethrough.gateway.ledger.CommandSubmitter;
+import dev.ridethrough.gateway.ledger.ManifestTable;
+
+/**
+ * Releases, in the ledger, the panes before a job's oldest window without a durable final result,
+ * and trims the input as far as the ledger then permits. A live job is released gradually, because
+ * brokers that delete a whole window at once stall for seconds.
+ */
+final class InputTrimmer {
+  private static final long INTERVAL_MILLIS = 1_000;
+
+  /** The event time that one step releases in a live job, so that trimming outpaces the input. */
+  private static final long STEP_MILLIS = 2 * INTERVAL_MILLIS;
+
+  /** A stale broker may trim too little without an error, and a full log advances no floor. */
+  private static final long REPEAT_INTERVAL_MILLIS = 30_000;
+
+  private final NodeEnvironment environment;
+  private final JobState job;
+  private final CommandSubmitter commandSubmitter;
+  private long targetMillis;
+  private long trimmedMillis;
+  private long nextRepeatMillis = Long.MAX_VALUE;
+  private long nextReleaseMillis = Long.MIN_VALUE;
+
+  InputTrimmer(NodeEnvironment environment, JobState job, CommandSubmitter commandSubmitter) {
+    this.environment = environment;
+    this.job = job;
+    this.commandSubmitter = commandSubmitter;
+  }
+
+  void trimIfDue(ManifestTable manifests) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis >= nextReleaseMillis) {
+      nextReleaseMillis = nowMillis + INTERVAL_MILLIS;
+      // The target is one interval old, so the batches that were in flight have been committed.
+      long releaseMillis = job.getPlan().getPaneStart(targetMillis);
+      if (releaseMillis > manifests.getReleasedMillis()) {
+        commandSubmitter.submitCommand(
+            new LedgerCommand.ReleasePanes(releaseMillis), _ -> {}, _ -> {});
+      }
+      targetMillis = chooseTarget(Math.max(targetMillis, manifests.getReleasedMillis()));
+    }
+    if (manifests.getReleasedMillis() > trimmedMillis || nowMillis >= nextRepeatMillis) {
+      trimmedMillis = manifests.getReleasedMillis();
+      nextRepeatMillis = nowMillis + REPEAT_INTERVAL_MILLIS;
+      for (int index = 0; index < job.getPlan().layout().logPartitionCount(); index++) {
+        environment
+            .log()
+            .trimInput(
+                Topics.getInput(job.getId(), index),
+                manifests.getTrimPosition(index),
+                Callback.of(_ -> {}, _ -> nextRepeatMillis = nextReleaseMillis));
+      }
+    }
+  }
+
+  /** Stays at most the longest window behind the floor, as a job's earlier past may span years. */
+  private long chooseTarget(long previousMillis) {
+    long floorMillis = job.findInputFloorMillis();
+    long oldestMillis = floorMillis - job.getPlan().getLongestWindowMillis();
+    return job.isLive()
+        ? Math.min(floorMillis, Math.max(previousMillis, oldestMillis) + STEP_MILLIS)
+        : floorMillis;
+  }
+}

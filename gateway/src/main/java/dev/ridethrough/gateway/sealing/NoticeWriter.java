@@ -1,0 +1,175 @@
+package dev.ridethrough.gateway.sealing;
+
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.CommitNotice;
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.Series;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.gateway.batch.Admission;
+import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.ledger.LedgerState;
+import dev.ridethrough.gateway.ledger.ManifestTable;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/**
+ * Appends {@link CommitNotice}s for this gateway's commits. A lost periodic one only postpones
+ * aggregation.
+ */
+public final class NoticeWriter {
+  /** The interval of notices that share their disk sync with a batch. */
+  private static final long SHARED_INTERVAL_MILLIS = 100;
+
+  private static final long MAX_DELAY_MILLIS = 250;
+
+  /**
+   * Rows of a pane that ended this recently are announced at once, so that workers can close it
+   * early.
+   */
+  private static final long CLOSING_PANE_MILLIS = 1_000;
+
+  /** Bounds the size of a notice; the manifest lists the series that are left out. */
+  private static final int MAX_SERIES_COUNT = 4_096;
+
+  private final NodeEnvironment environment;
+  private final UUID jobId;
+  private final Map<Integer, Set<Series>> changedSeries = new TreeMap<>();
+  private long firstChangeMillis;
+  private boolean isUrgent;
+
+  public NoticeWriter(NodeEnvironment environment, UUID jobId) {
+    this.environment = environment;
+    this.jobId = jobId;
+  }
+
+  public void addCommit(BlockRanges blocks) {
+    blocks
+        .rangesBySeries()
+        .forEach(
+            (series, ranges) -> {
+              ranges.keySet().forEach(index -> addChange(index, series));
+              long ageMillis = environment.clock().getEpochMillis() - series.endMillis();
+              isUrgent |= ageMillis >= 0 && ageMillis < CLOSING_PANE_MILLIS;
+            });
+  }
+
+  /** {@code precedesBatch} tells that a batch's blocks are appended in the same step. */
+  public void appendIfDue(LedgerState state, boolean precedesBatch) {
+    long delayMillis = isUrgent ? 0 : precedesBatch ? SHARED_INTERVAL_MILLIS : MAX_DELAY_MILLIS;
+    if (!changedSeries.isEmpty()
+        && environment.clock().getMonotonicMillis() - firstChangeMillis >= delayMillis) {
+      changedSeries.forEach((logPartition, series) -> appendNotice(state, logPartition, series));
+      changedSeries.clear();
+      isUrgent = false;
+    }
+  }
+
+  /**
+   * Completes {@code callback} once durable notices list a committed block of each series of a
+   * batch, from which a {@code LedgerAudit} detects the loss of the commit. {@code blocks} are
+   * those of this attempt.
+   */
+  public void appendEvidence(
+      ManifestTable manifests, Admission admission, BlockRanges blocks, Callback<Long> callback) {
+    Map<Series, Integer> logPartitions = new TreeMap<>();
+    blocks
+        .rangesBySeries()
+        .forEach(
+            (series, ranges) -> {
+              if (manifests.containsBlocks(series, ranges)) {
+                logPartitions.put(series, ranges.firstKey());
+              }
+            });
+    Map<Integer, BlockSet> notices = new TreeMap<>();
+    if (admission.isRepeat() || logPartitions.isEmpty()) {
+      // Another attempt has committed rows, and its gateway may have failed before its notices.
+      manifests.collectBlocks(admission.extent(), notices);
+    } else {
+      logPartitions.forEach(
+          (series, index) ->
+              manifests.collectBlocks(
+                  series, index, notices.computeIfAbsent(index, _ -> new BlockSet())));
+    }
+    notices.values().removeIf(notice -> notice.sequencesBySeries().isEmpty());
+    AppendJoin join = new AppendJoin(callback);
+    notices.forEach(
+        (index, notice) ->
+            join.addAppends(appendBlockSet(index, notice, Log.AppendMode.IMMEDIATE, join)));
+    join.handleSuccess(0L);
+  }
+
+  /**
+   * Completes a callback once: at the first failure, or when its creator and all appends have
+   * succeeded.
+   */
+  private static final class AppendJoin implements Callback<Long> {
+    private final Callback<Long> callback;
+    private int pendingCount = 1;
+    private boolean hasFailed;
+
+    AppendJoin(Callback<Long> callback) {
+      this.callback = callback;
+    }
+
+    void addAppends(int appendCount) {
+      pendingCount += appendCount;
+    }
+
+    @Override
+    public void handleSuccess(Long offset) {
+      if (--pendingCount == 0) {
+        callback.handleSuccess(offset);
+      }
+    }
+
+    @Override
+    public void handleFailure(Exception cause) {
+      if (!hasFailed) {
+        hasFailed = true;
+        callback.handleFailure(cause);
+      }
+    }
+  }
+
+  private void addChange(int logPartition, Series series) {
+    if (changedSeries.isEmpty()) {
+      firstChangeMillis = environment.clock().getMonotonicMillis();
+    }
+    changedSeries.computeIfAbsent(logPartition, _ -> new TreeSet<>()).add(series);
+  }
+
+  private void appendNotice(LedgerState state, int logPartition, Set<Series> changed) {
+    BlockSet blocks = new BlockSet();
+    for (Series series : changed) {
+      if (series.endMillis() > state.getClosedMillis()
+          && blocks.sequencesBySeries().size() < MAX_SERIES_COUNT) {
+        state.getManifests().collectBlocks(series, logPartition, blocks);
+      }
+    }
+    if (!blocks.sequencesBySeries().isEmpty()) {
+      appendBlockSet(
+          logPartition,
+          blocks,
+          Log.AppendMode.BATCHED,
+          Callback.of(_ -> {}, _ -> changed.forEach(series -> addChange(logPartition, series))));
+    }
+  }
+
+  /** Returns the number of appends, each of which completes {@code callback}. */
+  private int appendBlockSet(
+      int logPartition, BlockSet blocks, Log.AppendMode mode, Callback<Long> callback) {
+    return FragmentAppender.appendRecord(
+        environment.log(),
+        Topics.getInput(jobId, logPartition),
+        blocks.sequencesBySeries().lastKey().endMillis() - 1,
+        InputRecordCodec.encodeNotice(new CommitNotice(blocks)),
+        mode,
+        callback);
+  }
+}

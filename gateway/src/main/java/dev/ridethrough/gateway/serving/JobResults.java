@@ -1,0 +1,368 @@
+package dev.ridethrough.gateway.serving;
+
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowEnds;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.commit.UnreleasedInput;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reads and stream polls from the index of one job. */
+final class JobResults {
+  private static final long MAX_PAGE_BYTES = 4 << 20;
+  private static final long MAX_BATCH_BYTES = 256 << 10;
+  private static final int MAX_BATCH_RESULTS = 256;
+  private static final long POLL_TIMEOUT_MILLIS = 2_000;
+
+  /** Longer than the election of a new log leader, which affects every gateway alike. */
+  private static final long MAX_STREAM_STALENESS_MILLIS = 8_000;
+
+  /** Barriers without a request expire old results, and show whether streams are current. */
+  private static final long IDLE_BARRIER_INTERVAL_MILLIS = 60_000;
+
+  private static final long STREAM_BARRIER_INTERVAL_MILLIS = 1_000;
+
+  /** A version, its offsets and its entries in two trees. */
+  private static final long WINDOW_INDEX_BYTES = 256;
+
+  private static final double INDEX_POOL_SHARE = 0.4;
+
+  /** {@code closedBytes} is the part for closed windows, which expire without further input. */
+  record IndexForecast(long totalBytes, long closedBytes) {}
+
+  private record Poll(
+      Subscription subscription, long deadlineMillis, Callback<Subscription.Batch> callback) {}
+
+  private final NodeEnvironment environment;
+
+  private final LogPartition partition;
+  private final FragmentStore fragmentStore;
+  private final ResultReader reader;
+  private final ReadBarrier barrier;
+  private final MemoryPool.Reservation indexMemory;
+  private final Map<Integer, StreamPosition> sinkPositionsByQueryIndex = new HashMap<>();
+  private final Queue<Poll> newPolls = new ArrayDeque<>();
+
+  /** Polls for which the index had nothing at {@code polledNextOffset}, by deadline. */
+  private final Queue<Poll> waitingPolls = new ArrayDeque<>();
+
+  private JobPlan plan;
+  private long polledNextOffset;
+  private long forecastBytes;
+  private boolean isLive;
+  private long streamedUntilMillis = Long.MIN_VALUE;
+
+  JobResults(NodeEnvironment environment, UUID jobId, JobPlan plan, FragmentStore fragmentStore) {
+    this.environment = environment;
+    this.plan = plan;
+    this.partition = Topics.getResults(jobId);
+    this.fragmentStore = fragmentStore;
+    this.reader = new ResultReader(environment, partition, plan, fragmentStore);
+    this.barrier =
+        new ReadBarrier(
+            environment,
+            partition,
+            plan,
+            () -> reader.getIndex().findDeliveredTimeMillis(sinkPositionsByQueryIndex));
+    this.indexMemory =
+        environment
+            .memory()
+            .createReservation("result index of job=" + plan.name(), INDEX_POOL_SHARE);
+  }
+
+  QueryIndex getQuery(int queryIndex) {
+    return reader.getIndex().getQuery(queryIndex);
+  }
+
+  int countWindows() {
+    return reader.getIndex().countWindows();
+  }
+
+  long getIndexBytes() {
+    return indexMemory.getSizeBytes();
+  }
+
+  long getInexactBytes() {
+    long windowCount = 0;
+    for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
+      windowCount += getQuery(queryIndex).getInexactWindowCount();
+    }
+    return windowCount * WINDOW_INDEX_BYTES;
+  }
+
+  /** Returns the index's expected growth, as of the latest {@link #forecastIndex}. */
+  long getPendingBytes() {
+    return Math.max(0, forecastBytes - getIndexBytes());
+  }
+
+  /** Returns the index size of the windows that share a slice, less one for each query. */
+  long computeOverlapBytes() {
+    return WINDOW_INDEX_BYTES
+        * plan.queries().stream().mapToLong(query -> query.window().getSliceCount() - 1).sum();
+  }
+
+  /** Returns whether the job was live at the latest {@link #forecastIndex}. */
+  boolean isLive() {
+    return isLive;
+  }
+
+  /** Returns the limit that applies once other owners have reserved {@code otherPendingBytes}. */
+  long getIndexLimitBytes(long otherPendingBytes) {
+    return Math.max(0, indexMemory.getLimitBytes() - (long) (otherPendingBytes * INDEX_POOL_SHARE));
+  }
+
+  /** Estimates the index's size once {@code input} has its results, from above. */
+  IndexForecast forecastIndex(boolean isLive, UnreleasedInput input) {
+    this.isLive = isLive;
+    long totalCount = 0;
+    long closedCount = 0;
+    for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
+      WindowSpec window = plan.queries().get(queryIndex).window();
+      QueryIndex query = getQuery(queryIndex);
+      TimeRanges ends =
+          WindowEnds.findOverlappingEnds(window, input.panes())
+              .subtractRanges(query.getFinishedEnds())
+              .intersectRanges(plan.getActiveEnds(queryIndex));
+      TimeRanges closedEnds = ends.intersectRanges(TimeRanges.of(0, input.closingMillis() + 1));
+      // The panes of a sparse batch are only known by their span.
+      long maxCount = input.blockCount() * window.getSliceCount();
+      long unfinishedCount = Math.min(maxCount, WindowEnds.countWindows(window, ends));
+      long exactCount = query.getWindowCount() - query.getInexactWindowCount();
+      totalCount += exactCount + Math.max(query.getInexactWindowCount(), unfinishedCount);
+      closedCount += exactCount + Math.min(maxCount, WindowEnds.countWindows(window, closedEnds));
+    }
+    forecastBytes = totalCount * WINDOW_INDEX_BYTES;
+    return new IndexForecast(forecastBytes, closedCount * WINDOW_INDEX_BYTES);
+  }
+
+  JobPlan getPlan() {
+    return plan;
+  }
+
+  void applyPlan(JobPlan updatedPlan) {
+    plan = updatedPlan;
+    barrier.applyPlan(plan);
+    reader.setRetentionMillis(plan.resultRetentionMillis());
+  }
+
+  void recordSinkPosition(Subscription subscription) {
+    sinkPositionsByQueryIndex.put(subscription.query().queryIndex(), subscription.position());
+  }
+
+  ReadBarrier getBarrier() {
+    return barrier;
+  }
+
+  void listResults(
+      QueryHandle query, long fromMillis, long toMillis, int limit, Callback<ResultPage> callback) {
+    NavigableMap<Long, ResultVersion> windows =
+        getQuery(query.queryIndex())
+            .selectWindows(query.getWindowEnd(fromMillis), query.getWindowEnd(toMillis));
+    List<ResultVersion> versions = takeVersions(windows.values(), _ -> true, limit, MAX_PAGE_BYTES);
+    Long nextEnd =
+        versions.isEmpty() ? null : windows.higherKey(versions.getLast().windowEndMillis());
+    Long nextFromMillis =
+        nextEnd == null ? null : Long.valueOf(query.getQuery().window().getStart(nextEnd));
+    loadResults(query, versions, results -> new ResultPage(results, nextFromMillis), callback);
+  }
+
+  void listLatestResults(QueryHandle query, int limit, Callback<List<ServedResult>> callback) {
+    Collection<ResultVersion> newestFirst =
+        getQuery(query.queryIndex()).selectWindows(0, Long.MAX_VALUE).descendingMap().values();
+    loadResults(
+        query,
+        takeVersions(newestFirst, _ -> true, limit, MAX_PAGE_BYTES),
+        List::reversed,
+        callback);
+  }
+
+  Subscription createSubscription(
+      QueryHandle query, @Nullable Long fromMillis, @Nullable StreamPosition lastPosition) {
+    long lastOffset = reader.getIndex().getNextOffset() - 1;
+    long timeMillis = reader.getIndex().getMaxAppendTimeMillis();
+    StreamPosition position;
+    if (lastPosition == null) {
+      position =
+          fromMillis == null
+              ? StreamPosition.ofLaterVersions(query.jobId(), lastOffset, timeMillis)
+              : new StreamPosition(query.jobId(), true, lastOffset, 0, timeMillis);
+    } else {
+      // Every window of a job has changed since an event of its deleted namesake.
+      position =
+          lastPosition.jobId().equals(query.jobId())
+              ? reader.getIndex().rewindPosition(query.queryIndex(), lastPosition)
+              : StreamPosition.ofFirstVersion(query.jobId());
+    }
+    return new Subscription(
+        query, fromMillis == null ? 0 : query.getWindowEnd(fromMillis), position);
+  }
+
+  void pollSubscription(Subscription subscription, Callback<Subscription.Batch> callback) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    streamedUntilMillis = nowMillis + IDLE_BARRIER_INTERVAL_MILLIS;
+    newPolls.add(new Poll(subscription, nowMillis + POLL_TIMEOUT_MILLIS, callback));
+  }
+
+  int doWork() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    int workCount = reader.doWork();
+    if (workCount > 0) {
+      indexMemory.forceResize(countWindows() * WINDOW_INDEX_BYTES);
+    }
+    long nextOffset = reader.getIndex().getNextOffset();
+    long barrierIntervalMillis =
+        nowMillis < streamedUntilMillis
+            ? STREAM_BARRIER_INTERVAL_MILLIS
+            : Math.min(IDLE_BARRIER_INTERVAL_MILLIS, plan.resultRetentionMillis());
+    workCount += barrier.doWork(nextOffset, barrierIntervalMillis);
+    if (barrier.getStalenessMillis() > MAX_STREAM_STALENESS_MILLIS) {
+      return workCount + failPolls(ReadBarrier.createStaleException());
+    }
+    if (polledNextOffset != nextOffset) {
+      polledNextOffset = nextOffset;
+      drainPolls(waitingPolls, this::servePoll);
+    }
+    workCount += drainPolls(newPolls, this::servePoll);
+    while (!waitingPolls.isEmpty() && waitingPolls.element().deadlineMillis() <= nowMillis) {
+      Poll poll = waitingPolls.remove();
+      Subscription subscription = poll.subscription();
+      StreamPosition position =
+          StreamPosition.ofLaterVersions(
+              subscription.query().jobId(),
+              nextOffset - 1,
+              reader.getIndex().getMaxAppendTimeMillis());
+      poll.callback()
+          .handleSuccess(new Subscription.Batch(List.of(), subscription.moveTo(position)));
+    }
+    return workCount;
+  }
+
+  void close() {
+    reader.close();
+    indexMemory.close();
+    ServingException cause = ServingException.ofUnknownJob(plan.name());
+    barrier.failWaiters(cause);
+    failPolls(cause);
+  }
+
+  private int failPolls(ServingException cause) {
+    Consumer<Poll> failPoll = poll -> poll.callback().handleFailure(cause);
+    return drainPolls(waitingPolls, failPoll) + drainPolls(newPolls, failPoll);
+  }
+
+  /** Removes the polls that are queued now; {@code handler} may queue more. */
+  private static int drainPolls(Queue<Poll> polls, Consumer<Poll> handler) {
+    int pollCount = polls.size();
+    for (int pollIndex = 0; pollIndex < pollCount; pollIndex++) {
+      handler.accept(polls.remove());
+    }
+    return pollCount;
+  }
+
+  private void servePoll(Poll poll) {
+    Subscription subscription = poll.subscription();
+    if (plan.isDiscarded(subscription.query().queryIndex())) {
+      String message = "query=%s was discarded".formatted(subscription.query().getQuery().name());
+      poll.callback().handleFailure(new ServingException(ServingException.Kind.NOT_FOUND, message));
+      return;
+    }
+    List<ResultVersion> versions = selectNextVersions(subscription);
+    if (versions.isEmpty()) {
+      waitingPolls.add(poll);
+      return;
+    }
+    Subscription next = subscription.moveTo(subscription.position().advanceTo(versions.getLast()));
+    loadResults(
+        subscription.query(),
+        versions,
+        results -> new Subscription.Batch(results, next),
+        poll.callback());
+  }
+
+  private List<ResultVersion> selectNextVersions(Subscription subscription) {
+    QueryIndex query = getQuery(subscription.query().queryIndex());
+    StreamPosition position = subscription.position();
+    long minEndMillis = subscription.minWindowEndMillis();
+    if (position.replaying()) {
+      long fromMillis = Math.max(minEndMillis, position.windowEndMillis() + 1);
+      List<ResultVersion> versions =
+          takeVersions(
+              query.selectWindows(fromMillis, Long.MAX_VALUE).values(),
+              version -> version.version() <= position.version(),
+              MAX_BATCH_RESULTS,
+              MAX_BATCH_BYTES);
+      if (!versions.isEmpty()) {
+        return versions;
+      }
+    }
+    long afterEndMillis = position.replaying() ? Long.MAX_VALUE : position.windowEndMillis();
+    return takeVersions(
+        query.selectChangesAfter(position.version(), afterEndMillis),
+        version -> version.windowEndMillis() >= minEndMillis,
+        MAX_BATCH_RESULTS,
+        MAX_BATCH_BYTES);
+  }
+
+  /** Returns the first matching versions, up to the one that reaches {@code maxBytes}. */
+  private static List<ResultVersion> takeVersions(
+      Collection<ResultVersion> versions,
+      Predicate<ResultVersion> filter,
+      int maxCount,
+      long maxBytes) {
+    List<ResultVersion> taken = new ArrayList<>();
+    long byteCount = 0;
+    for (ResultVersion version : versions) {
+      if (taken.size() == maxCount || byteCount >= maxBytes) {
+        break;
+      }
+      if (filter.test(version)) {
+        taken.add(version);
+        byteCount += version.byteCount();
+      }
+    }
+    return taken;
+  }
+
+  private static List<Long> listFirstOffsets(ResultVersion version) {
+    return version.selectOffsets(0, ResultService.MAX_FRAGMENTS_PER_READ);
+  }
+
+  /** Also caches the records, with one read of the log for all versions. */
+  private <T> void loadResults(
+      QueryHandle query,
+      List<ResultVersion> versions,
+      Function<List<ServedResult>, T> wrapper,
+      Callback<T> callback) {
+    fragmentStore.readRecords(
+        partition,
+        versions.stream().flatMap(version -> listFirstOffsets(version).stream()).toList(),
+        Callback.of(
+            records -> {
+              List<ServedResult> results = new ArrayList<>();
+              for (ResultVersion version : versions) {
+                List<byte[]> fragments =
+                    listFirstOffsets(version).stream().map(records::get).toList();
+                results.add(new ServedResult(query, version, fragments));
+              }
+              callback.handleSuccess(wrapper.apply(results));
+            },
+            callback::handleFailure));
+  }
+}

@@ -1,0 +1,236 @@
+package dev.ridethrough.gateway.serving;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryLifetime;
+import dev.ridethrough.core.result.codec.ResultRecord;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a job's results topic after a prefix of its records. It is a function of that prefix
+ * alone, so every gateway gives one version one content, and equal prefixes give equal snapshots.
+ */
+final class ResultIndex {
+  /** Bounds the time for which one barrier occupies the event loop. */
+  private static final int MAX_EXPIRED_COUNT_PER_BARRIER = 100_000;
+
+  /** Longer than the interval between an idle job's barriers. */
+  private static final long MIN_CLOCK_STEP_MILLIS = 120_000;
+
+  /** Version 2 adds open windows, and version 3 the fields on the log's clock. */
+  private static final int SNAPSHOT_VERSION = 3;
+
+  private final boolean allowsLateness;
+  private final List<QueryIndex> queries;
+  private ResultRecord.Retention retention;
+  private long nextOffset;
+
+  /** Never decreases, so that a broker whose clock is behind cannot shorten the retention. */
+  private long maxAppendTimeMillis;
+
+  /** Whether the latest barrier's append time was far behind its writer's clock. */
+  private boolean isLogClockBehind;
+
+  /** No result expires before this time. */
+  private long expiryStartMillis;
+
+  /** {@code plan} is the submitted version. Only the records tell the index of updates. */
+  ResultIndex(JobPlan plan) {
+    this(
+        plan,
+        Stream.generate(() -> new QueryIndex(plan.source().allowsLateness()))
+            .limit(plan.queries().size())
+            .toList());
+  }
+
+  private ResultIndex(JobPlan plan, List<QueryIndex> queries) {
+    allowsLateness = plan.source().allowsLateness();
+    this.retention = ResultRecord.Retention.fromPlan(plan);
+    this.queries = new ArrayList<>(queries);
+  }
+
+  static ResultIndex decodeSnapshot(JobPlan plan, byte[] snapshot) {
+    ByteReader reader = new ByteReader(snapshot);
+    int version = reader.readVersion("result snapshot", SNAPSHOT_VERSION);
+    ResultIndex resultIndex =
+        new ResultIndex(
+            plan,
+            reader.readList(() -> QueryIndex.readFrom(reader, plan.source().allowsLateness())));
+    resultIndex.nextOffset = reader.readVarLong();
+    resultIndex.maxAppendTimeMillis = reader.readVarLong();
+    if (version >= 3) {
+      resultIndex.isLogClockBehind = reader.readBoolean();
+      resultIndex.expiryStartMillis = reader.readVarLong();
+    }
+    resultIndex.applyRetention(ResultRecord.Retention.readFrom(reader));
+    return resultIndex;
+  }
+
+  /** Returns an encoder of the current state that may run later, on any thread. */
+  Supplier<byte[]> captureSnapshot() {
+    List<Consumer<ByteWriter>> queryWriters =
+        queries.stream().map(QueryIndex::captureState).toList();
+    long capturedOffset = nextOffset;
+    long capturedTimeMillis = maxAppendTimeMillis;
+    boolean wasLogClockBehind = isLogClockBehind;
+    long capturedExpiryStartMillis = expiryStartMillis;
+    ResultRecord.Retention capturedRetention = retention;
+    return () -> {
+      ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION);
+      writer.writeList(queryWriters, queryWriter -> queryWriter.accept(writer));
+      writer.writeVarLong(capturedOffset).writeVarLong(capturedTimeMillis);
+      writer.writeBoolean(wasLogClockBehind).writeVarLong(capturedExpiryStartMillis);
+      return capturedRetention.writeTo(writer).toByteArray();
+    };
+  }
+
+  int countWindows() {
+    return queries.stream().mapToInt(QueryIndex::getWindowCount).sum();
+  }
+
+  long getMaxAppendTimeMillis() {
+    return maxAppendTimeMillis;
+  }
+
+  /**
+   * Returns {@code position}, or, if the log was restored to an earlier state since then, the
+   * position after the last version that precedes the restore.
+   */
+  StreamPosition rewindPosition(int queryIndex, StreamPosition position) {
+    long version = Math.min(position.version(), nextOffset - 1);
+    for (ResultVersion earlier : getQuery(queryIndex).selectChangesDescending(version)) {
+      if (earlier.publishedAtMillis() <= position.maxPublishedAtMillis()) {
+        break;
+      }
+      version = earlier.version() - 1;
+    }
+    if (version == position.version()) {
+      return position;
+    }
+    UUID jobId = position.jobId();
+    if (version < 0) {
+      return StreamPosition.ofFirstVersion(jobId);
+    }
+    long timeMillis = position.maxPublishedAtMillis();
+    return position.replaying()
+        ? new StreamPosition(jobId, true, version, position.windowEndMillis(), timeMillis)
+        : StreamPosition.ofLaterVersions(jobId, version, timeMillis);
+  }
+
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns a temporary empty index for an added query that no record has named yet. */
+  QueryIndex getQuery(int queryIndex) {
+    return queryIndex < queries.size() ? queries.get(queryIndex) : new QueryIndex(allowsLateness);
+  }
+
+  /** Returns the offset before which a reader that has this state's snapshot needs no record. */
+  long findFirstRequiredOffset() {
+    return queries.stream()
+        .flatMapToLong(QueryIndex::streamRequiredOffsets)
+        .min()
+        .orElse(nextOffset);
+  }
+
+  /**
+   * Returns a time before which no version was published, or will be, that follows its query's
+   * position. Every version of a query without a position does.
+   */
+  long findDeliveredTimeMillis(Map<Integer, StreamPosition> positionsByQueryIndex) {
+    long timeMillis = maxAppendTimeMillis;
+    for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
+      StreamPosition position = positionsByQueryIndex.get(queryIndex);
+      QueryIndex query = queries.get(queryIndex);
+      Iterator<ResultVersion> versions =
+          (position == null
+                  ? query.selectChangesAfter(0, 0)
+                  : query.selectChangesAfter(position.version(), position.windowEndMillis()))
+              .iterator();
+      if (versions.hasNext()) {
+        timeMillis = Math.min(timeMillis, versions.next().publishedAtMillis());
+      }
+    }
+    return timeMillis;
+  }
+
+  /** Applies the record at {@link #getNextOffset}. */
+  void applyRecord(long appendTimeMillis, ResultRecord record) {
+    long offset = nextOffset++;
+    long stepMillis = appendTimeMillis - maxAppendTimeMillis;
+    if (isLogClockBehind && stepMillis > MIN_CLOCK_STEP_MILLIS) {
+      // The correction of a clock does not age the results that it has stamped.
+      expiryStartMillis = appendTimeMillis + Math.min(stepMillis, retention.millis());
+    }
+    maxAppendTimeMillis = Math.max(maxAppendTimeMillis, appendTimeMillis);
+    switch (record) {
+      case ResultRecord.Candidate candidate ->
+          openQuery(candidate.queryIndex()).applyCandidate(offset, maxAppendTimeMillis, candidate);
+      case ResultRecord.Progress(var finishedEnds) -> {
+        for (int queryIndex = 0; queryIndex < finishedEnds.size(); queryIndex++) {
+          openQuery(queryIndex)
+              .applyProgress(offset, maxAppendTimeMillis, finishedEnds.get(queryIndex));
+        }
+      }
+      case ResultRecord.Finalization(var finalEnds) -> {
+        for (int queryIndex = 0; queryIndex < finalEnds.size(); queryIndex++) {
+          openQuery(queryIndex)
+              .applyFinalization(offset, maxAppendTimeMillis, finalEnds.get(queryIndex));
+        }
+      }
+      case ResultRecord.Barrier(
+              long sinkTimeMillis,
+              long writerTimeMillis,
+              var writerRetention) -> {
+        applyRetention(writerRetention);
+        isLogClockBehind = writerTimeMillis - appendTimeMillis > MIN_CLOCK_STEP_MILLIS;
+        long cutoffMillis =
+            Math.min(
+                sinkTimeMillis, Math.min(appendTimeMillis, writerTimeMillis) - retention.millis());
+
+        if (appendTimeMillis >= expiryStartMillis) {
+          queries.forEach(
+              query -> query.expireVersions(cutoffMillis, MAX_EXPIRED_COUNT_PER_BARRIER));
+        }
+      }
+      case ResultRecord.Snapshot _ -> {}
+    }
+  }
+
+  private QueryIndex openQuery(int queryIndex) {
+    while (queries.size() <= queryIndex) {
+      queries.add(new QueryIndex(allowsLateness));
+    }
+    return queries.get(queryIndex);
+  }
+
+  private void applyRetention(ResultRecord.@Nullable Retention other) {
+    if (other != null && other.planVersion() > retention.planVersion()) {
+      retention = other;
+      other.discardedQueryIndexes().forEach(this::discardQuery);
+    }
+  }
+
+  /** Finishing all windows rejects the candidates that are still in flight. */
+  private void discardQuery(int queryIndex) {
+    openQuery(queryIndex);
+    QueryIndex emptyIndex = new QueryIndex(allowsLateness);
+    TimeRanges allEnds = TimeRanges.of(0, QueryLifetime.UNBOUNDED_MILLIS);
+    emptyIndex.applyProgress(0, 0, allEnds);
+    if (allowsLateness) {
+      emptyIndex.applyFinalization(0, 0, allEnds);
+    }
+    queries.set(queryIndex, emptyIndex);
+  }
+}

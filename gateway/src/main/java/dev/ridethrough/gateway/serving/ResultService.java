@@ -1,0 +1,421 @@
+package dev.ridethrough.gateway.serving;
+
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.commit.ResultIndexLimit;
+import dev.ridethrough.gateway.commit.UnreleasedInput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the results of every job on one gateway. Each read, and the start of each stream, first
+ * passes a {@link ReadBarrier}, so it returns no version older than one that any client has seen.
+ * Failures are {@link ServingException}s; that of a deleted job is reported before the call
+ * returns.
+ */
+public final class ResultService implements Agent {
+  /** The time in which a read must prove that the gateway has caught up with the log. */
+  public static final long BARRIER_TIMEOUT_MILLIS = ReadBarrier.TIMEOUT_MILLIS;
+
+  /** Of one version: at most 4 MiB. */
+  static final int MAX_FRAGMENTS_PER_READ = 8;
+
+  private static final int MAX_BACKFILL_WINDOW_COUNT = 500_000;
+
+  /** Below it, a short peak of other owners in the memory pool does not pause a live job. */
+  private static final double MIN_LIVE_INDEX_POOL_SHARE = 0.5;
+
+  /** A backfill keeps this share of its limit, because other jobs' forecasts may be too high. */
+  private static final double MIN_BACKFILL_INDEX_SHARE = 0.1;
+
+  /** Divided by the number of jobs, it is what a live job may always have in pending windows. */
+  private static final double MIN_LIVE_PENDING_POOL_SHARE = 0.1;
+
+  /** Backlogs pause once all indexes would take it, since many equal shares leave reads nothing. */
+  private static final double MAX_BACKLOG_POOL_SHARE = 0.75;
+
+  /** While the forecasts of all jobs exceed it, {@link #MIN_HOLDER_INDEX_SHARE} applies. */
+  private static final double MAX_FORECAST_POOL_SHARE = 0.8;
+
+  /** The holder is always served while closed windows take at most this share of the limit. */
+  private static final double MIN_HOLDER_INDEX_SHARE = 0.25;
+
+  /**
+   * Windows that only expect rows are published while inexact ones take this share of the limit.
+   */
+  private static final double EXPECTED_INDEX_SHARE = 0.25;
+
+  /**
+   * From this multiple of its limit on, an index gets no {@code unavailable} version at all. Open
+   * and closed windows may each take the limit.
+   */
+  private static final double MAX_OVERDUE_INDEX_FACTOR = 2;
+
+  private static final int MAX_LISTED_INEXACT_WINDOW_COUNT = 5;
+
+  /**
+   * One query's windows as this gateway knows them, without a barrier.
+   *
+   * @param latest the current version of the newest window, if there is one
+   */
+  public record QuerySummary(
+      String name,
+      int windowCount,
+      int inexactWindowCount,
+      List<Long> oldestInexactEndsMillis,
+      @Nullable ResultVersion latest) {}
+
+  private final NodeEnvironment environment;
+  private final FragmentStore fragmentStore;
+  private final SortedMap<UUID, JobResults> jobs = new TreeMap<>();
+  private final SortedMap<UUID, UnavailablePublisher> publishers = new TreeMap<>();
+  private final SortedMap<UUID, FinalizationPublisher> finalizers = new TreeMap<>();
+
+  public ResultService(NodeEnvironment environment) {
+    this.environment = environment;
+    this.fragmentStore = new FragmentStore(environment);
+  }
+
+  /** Starts to apply the job's results topic. {@code plan} is the submitted version. */
+  public void openJob(UUID jobId, JobPlan plan) {
+    JobResults job = new JobResults(environment, jobId, plan, fragmentStore);
+    jobs.put(jobId, job);
+    publishers.put(jobId, new UnavailablePublisher(environment, jobId, job));
+    finalizers.put(jobId, new FinalizationPublisher(environment, jobId, job));
+  }
+
+  /** Gives an open job its current plan. */
+  public void applyPlan(UUID jobId, JobPlan plan) {
+    Objects.requireNonNull(jobs.get(jobId)).applyPlan(plan);
+  }
+
+  /** Fails the job's pending reads, and ends its streams. */
+  public void closeJob(UUID jobId) {
+    publishers.remove(jobId);
+    finalizers.remove(jobId);
+    JobResults job = jobs.remove(jobId);
+    if (job != null) {
+      job.close();
+    }
+  }
+
+  /** Reports the offset of the job's last result record once this gateway has applied it. */
+  public void awaitBarrier(UUID jobId, Callback<Long> callback) {
+    callJob(jobId, callback, job -> job.getBarrier().awaitBarrier(callback));
+  }
+
+  /** Reports at most {@code limit} windows with {@code fromMillis <= start < toMillis}. */
+  public void listResults(
+      QueryHandle query, long fromMillis, long toMillis, int limit, Callback<ResultPage> callback) {
+    listResults(query, fromMillis, toMillis, limit, BARRIER_TIMEOUT_MILLIS, callback);
+  }
+
+  public void listResults(
+      QueryHandle query,
+      long fromMillis,
+      long toMillis,
+      int limit,
+      long barrierTimeoutMillis,
+      Callback<ResultPage> callback) {
+    callAfterBarrier(
+        query,
+        barrierTimeoutMillis,
+        callback,
+        job -> job.listResults(query, fromMillis, toMillis, limit, callback));
+  }
+
+  /** Reports at most {@code limit} of the newest windows, oldest first. */
+  public void listLatestResults(
+      QueryHandle query, int limit, Callback<List<ServedResult>> callback) {
+    listLatestResults(query, limit, BARRIER_TIMEOUT_MILLIS, callback);
+  }
+
+  public void listLatestResults(
+      QueryHandle query,
+      int limit,
+      long barrierTimeoutMillis,
+      Callback<List<ServedResult>> callback) {
+    callAfterBarrier(
+        query,
+        barrierTimeoutMillis,
+        callback,
+        job -> job.listLatestResults(query, limit, callback));
+  }
+
+  /**
+   * Starts a stream: after {@code lastPosition} if there is one, else with the current versions
+   * from {@code fromMillis} on, else with new versions.
+   *
+   * @param fromMillis windows that start earlier are never delivered
+   */
+  public void openSubscription(
+      QueryHandle query,
+      @Nullable Long fromMillis,
+      @Nullable StreamPosition lastPosition,
+      Callback<Subscription> callback) {
+    openSubscription(query, fromMillis, lastPosition, BARRIER_TIMEOUT_MILLIS, callback);
+  }
+
+  public void openSubscription(
+      QueryHandle query,
+      @Nullable Long fromMillis,
+      @Nullable StreamPosition lastPosition,
+      long barrierTimeoutMillis,
+      Callback<Subscription> callback) {
+    callAfterBarrier(
+        query,
+        barrierTimeoutMillis,
+        callback,
+        job -> callback.handleSuccess(job.createSubscription(query, fromMillis, lastPosition)));
+  }
+
+  /**
+   * Reports the next versions of a subscription that this gateway opened, or none after a timeout.
+   * Fails if the gateway has lost contact with the log, so that the subscriber moves to another.
+   */
+  public void pollSubscription(Subscription subscription, Callback<Subscription.Batch> callback) {
+    callJob(
+        subscription.query().jobId(),
+        callback,
+        job -> job.pollSubscription(subscription, callback));
+  }
+
+  /** Lets the versions up to the subscription's position expire: the sink has committed them. */
+  public void recordSinkPosition(Subscription subscription) {
+    JobResults job = jobs.get(subscription.query().jobId());
+    if (job != null) {
+      job.recordSinkPosition(subscription);
+    }
+  }
+
+  /** Reports the records of one or more consecutive fragments of a version, and caches them. */
+  public void readRecords(ServedResult result, int fromIndex, Callback<List<byte[]>> callback) {
+    UUID jobId = result.query().jobId();
+    List<Long> offsets = result.version().selectOffsets(fromIndex, MAX_FRAGMENTS_PER_READ);
+    Callback<Map<Long, byte[]>> readCallback =
+        Callback.of(
+            records -> callback.handleSuccess(offsets.stream().map(records::get).toList()),
+            callback::handleFailure);
+    callJob(
+        jobId,
+        callback,
+        _ -> fragmentStore.readRecords(Topics.getResults(jobId), offsets, readCallback));
+  }
+
+  /**
+   * Returns the records of at most {@code maxCount} fragments of a version, or null unless all are
+   * cached. Unlike the other methods, it may be called on any thread.
+   */
+  public @Nullable List<byte[]> findCachedRecords(
+      ServedResult result, int fromIndex, int maxCount) {
+    List<Long> offsets = result.version().selectOffsets(fromIndex, maxCount);
+    Map<Long, byte[]> records =
+        fragmentStore.findCachedRecords(Topics.getResults(result.query().jobId()), offsets);
+    return records == null ? null : offsets.stream().map(records::get).toList();
+  }
+
+  /**
+   * Publishes as unavailable the windows of a live job that have rows and no result in time. A full
+   * index gets none for windows that only expect rows, since those would take the room that expiry
+   * frees.
+   */
+  public void publishOverdueWindows(UUID jobId, ClosedWindows closedWindows) {
+    UnavailablePublisher publisher = publishers.get(jobId);
+    JobResults job = jobs.get(jobId);
+    if (publisher == null || job == null) {
+      return;
+    }
+    long limitBytes = computeIndexLimitBytes(job, true);
+    if (job.getIndexBytes() <= limitBytes
+        && job.getInexactBytes() <= limitBytes * EXPECTED_INDEX_SHARE) {
+      publisher.publishOverdueWindows(closedWindows);
+    } else if (job.getIndexBytes() <= limitBytes * MAX_OVERDUE_INDEX_FACTOR) {
+      publisher.publishOverdueWindows(closedWindows.omitExpectedWindows());
+    }
+  }
+
+  /** Marks as final the results of {@code finalEnds}, which has the window ends of each query. */
+  public void publishFinalWindows(UUID jobId, List<TimeRanges> finalEnds) {
+    FinalizationPublisher publisher = finalizers.get(jobId);
+    if (publisher != null) {
+      publisher.publishFinalWindows(finalEnds);
+    }
+  }
+
+  /** Returns why the job's input must pause: it is a backfill with too many retained results. */
+  public Optional<String> findInputRefusal(UUID jobId, boolean isLive) {
+    JobResults job = jobs.get(jobId);
+    if (job != null && !isLive && job.countWindows() >= MAX_BACKFILL_WINDOW_COUNT) {
+      return Optional.of(
+          ("the job retains %d or more result windows, which is the limit of a backfill; it"
+               + " continues as they expire, so use a shorter results.retention or longer windows")
+              .formatted(MAX_BACKFILL_WINDOW_COUNT));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns null unless the job's retained results and those of {@code input} fill the heap. Open
+   * windows cannot close or expire without their holder, so only closed windows count against it.
+   */
+  public ResultIndexLimit.@Nullable Refusal findIndexRefusal(
+      UUID jobId, boolean isLive, UnreleasedInput input) {
+    JobResults job = jobs.get(jobId);
+    if (job == null) {
+      return null;
+    }
+    JobResults.IndexForecast forecast = job.forecastIndex(isLive, input);
+    long minBytes = isLive ? 0 : (long) (job.getIndexLimitBytes(0) * MIN_BACKFILL_INDEX_SHARE);
+    long limitBytes = Math.max(minBytes, computeIndexLimitBytes(job, isLive));
+    ResultIndexLimit.Refusal backlogRefusal = isLive ? findBacklogRefusal(job, forecast) : null;
+    return forecast.totalBytes() <= limitBytes
+        ? backlogRefusal
+        : new ResultIndexLimit.Refusal(
+            "the job's retained and pending result windows fill the gateway's heap; it continues as"
+                + " they expire, so shorten results.retention, repair a failing sink, or raise the"
+                + " heap",
+            forecast.closedBytes() <= Math.max(minBytes, limitBytes * computeHolderShare())
+                && (backlogRefusal == null || backlogRefusal.exemptsHolder()));
+  }
+
+  /**
+   * Returns null unless a live job has many pending windows that do not fit beside those of other
+   * jobs. A backfill's forecast may stay too high for long, so it only counts against closed
+   * windows, which stop being pending without further input.
+   */
+  private ResultIndexLimit.@Nullable Refusal findBacklogRefusal(
+      JobResults job, JobResults.IndexForecast forecast) {
+    double minPendingBytes =
+        environment.memory().getCapacityBytes() * MIN_LIVE_PENDING_POOL_SHARE / jobs.size();
+    // Overlapping sliding windows are pending without any backlog.
+    if (job.getPendingBytes() <= minPendingBytes + job.computeOverlapBytes()) {
+      return null;
+    }
+    boolean hasClosedBacklog = forecast.closedBytes() - job.getIndexBytes() > minPendingBytes;
+    long otherPendingBytes =
+        jobs.values().stream()
+                .filter(each -> hasClosedBacklog || each.isLive())
+                .mapToLong(JobResults::getPendingBytes)
+                .sum()
+            - job.getPendingBytes();
+    return forecast.totalBytes()
+            <= Math.min(
+                computeLiveLimitBytes(job, otherPendingBytes),
+                computeBacklogLimitBytes(job, otherPendingBytes))
+        ? null
+        : new ResultIndexLimit.Refusal(
+            "the pending result windows of this job and others would fill the gateway's heap; it"
+                + " continues as they are published and expire, so shorten results.retention or"
+                + " raise the heap",
+            !hasClosedBacklog);
+  }
+
+  private double computeHolderShare() {
+    long forecastBytes =
+        jobs.values().stream().mapToLong(job -> job.getIndexBytes() + job.getPendingBytes()).sum();
+    return forecastBytes <= environment.memory().getCapacityBytes() * MAX_FORECAST_POOL_SHARE
+        ? 1
+        : MIN_HOLDER_INDEX_SHARE;
+  }
+
+  /** Counts the job's pending windows against other jobs. Must be repeated periodically. */
+  public void updateForecast(UUID jobId, boolean isLive, UnreleasedInput input) {
+    JobResults job = jobs.get(jobId);
+    if (job != null) {
+      job.forecastIndex(isLive, input);
+    }
+  }
+
+  /** A forecast may be too high, so those of other jobs do not lower a live job's limit. */
+  private long computeIndexLimitBytes(JobResults job, boolean isLive) {
+    if (!isLive) {
+      long pendingBytes = jobs.values().stream().mapToLong(JobResults::getPendingBytes).sum();
+      long otherPendingBytes = pendingBytes - job.getPendingBytes();
+      return Math.min(
+          job.getIndexLimitBytes(otherPendingBytes),
+          computeBacklogLimitBytes(job, otherPendingBytes));
+    }
+    return computeLiveLimitBytes(job, 0);
+  }
+
+  private long computeBacklogLimitBytes(JobResults job, long otherPendingBytes) {
+    long maxBytes = (long) (environment.memory().getCapacityBytes() * MAX_BACKLOG_POOL_SHARE);
+    return Math.max(0, maxBytes - sumOtherIndexBytes(job) - otherPendingBytes);
+  }
+
+  private long sumOtherIndexBytes(JobResults job) {
+    return jobs.values().stream().mapToLong(JobResults::getIndexBytes).sum() - job.getIndexBytes();
+  }
+
+  private long computeLiveLimitBytes(JobResults job, long otherPendingBytes) {
+    long otherIndexBytes = sumOtherIndexBytes(job);
+    long minBytes = (long) (environment.memory().getCapacityBytes() * MIN_LIVE_INDEX_POOL_SHARE);
+    return Math.max(
+        job.getIndexLimitBytes(otherPendingBytes), minBytes - otherIndexBytes - otherPendingBytes);
+  }
+
+  /** Returns the window ends whose results this gateway serves as final, with allowed lateness. */
+  public TimeRanges getFinalEnds(UUID jobId, int queryIndex) {
+    JobResults job = jobs.get(jobId);
+    return job == null || queryIndex >= job.getPlan().queries().size()
+        ? TimeRanges.EMPTY
+        : job.getQuery(queryIndex).getFinalEnds();
+  }
+
+  public List<QuerySummary> summarizeQueries(UUID jobId) {
+    JobResults job = jobs.get(jobId);
+    List<QuerySummary> summaries = new ArrayList<>();
+    for (int index = 0; job != null && index < job.getPlan().queries().size(); index++) {
+      QueryIndex query = job.getQuery(index);
+      Map.Entry<Long, ResultVersion> latest = query.selectWindows(0, Long.MAX_VALUE).lastEntry();
+      summaries.add(
+          new QuerySummary(
+              job.getPlan().queries().get(index).name(),
+              query.getWindowCount(),
+              query.getInexactWindowCount(),
+              query.listOldestInexactEnds(MAX_LISTED_INEXACT_WINDOW_COUNT),
+              latest == null ? null : latest.getValue()));
+    }
+    return summaries;
+  }
+
+  @Override
+  public int doWork() {
+    int workCount = 0;
+    for (JobResults job : List.copyOf(jobs.values())) {
+      workCount += job.doWork();
+    }
+    return workCount + fragmentStore.doWork();
+  }
+
+  private void callAfterBarrier(
+      QueryHandle query, long timeoutMillis, Callback<?> callback, Consumer<JobResults> call) {
+    Callback<Long> barrierCallback =
+        Callback.of(_ -> callJob(query.jobId(), callback, call), callback::handleFailure);
+    callJob(
+        query.jobId(),
+        callback,
+        job -> job.getBarrier().awaitBarrier(timeoutMillis, barrierCallback));
+  }
+
+  private void callJob(UUID jobId, Callback<?> callback, Consumer<JobResults> call) {
+    JobResults job = jobs.get(jobId);
+    if (job == null) {
+      callback.handleFailure(ServingException.ofUnknownJob(jobId.toString()));
+    } else {
+      call.accept(job);
+    }
+  }
+}

@@ -1,0 +1,285 @@
+package dev.ridethrough.gateway.source;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.gateway.batch.EventTimeSummary;
+import dev.ridethrough.gateway.batch.EventTimeTracker;
+import dev.ridethrough.gateway.entry.Format1SourceOffset;
+import dev.ridethrough.gateway.entry.SourceReport;
+import dev.ridethrough.gateway.entry.SourceReport.EventTimes;
+import dev.ridethrough.gateway.entry.SourceReport.IdleTime;
+import dev.ridethrough.gateway.entry.SourceReport.WritePattern;
+import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
+import dev.ridethrough.gateway.source.SourceWatermark.Observation;
+import org.jspecify.annotations.Nullable;
+
+/** The event time and the idle timeout of one partition of a Kafka source, in one reader. */
+final class SourcePartition {
+  /** The idle timeout in a live job, unless the partition is busy or its messages are delayed. */
+  private static final long REAL_TIME_IDLE_TIMEOUT_MILLIS = 1_000;
+
+  /** A shorter interval between two messages is not reported as silence. */
+  private static final long MIN_REPORTED_SILENCE_MILLIS = 2_000;
+
+  /** After a longer interval between two reads, the arrival times of its messages are unknown. */
+  private static final long OUTAGE_MILLIS = 10_000;
+
+  /** After a longer interval between two reads, producers may have messages to retry. */
+  private static final long MIN_INTERRUPTION_MILLIS = 2_000;
+
+  private final int index;
+  private final SourcePlan source;
+  private final long busyTimeoutMillis;
+  private final EventTimeTracker tracker = new EventTimeTracker();
+
+  private final FastClockFilter fastClocks;
+
+  /** Unaffected by when the messages are read. */
+  private final MessageRate eventTimeRate = new MessageRate();
+
+  /** Recognizes a fast replay of sparse event times. */
+  private final MessageRate arrivalRate = new MessageRate();
+
+  private final MessageSchedule schedule = new MessageSchedule();
+
+  /** The previous reader's report, which applies until the first read. */
+  private final @Nullable SourceReport inheritedReport;
+
+  /** Earlier offsets were written at unknown times, so {@link #arrivalRate} omits them. */
+  private long firstObservedOffset = Long.MAX_VALUE;
+
+  /** The tracker's time, as far as {@link #fastClocks} has let it pass. */
+  private long reachedMillis;
+
+  /** The time of the first read after a pause. It counts if no backlog follows that read. */
+  private long deferredMillis;
+
+  /** The time for which the partition still awaits its producers' retries. */
+  private long retryWaitMillis;
+
+  private @Nullable SourceRead lastRead;
+  private long readClockMillis;
+  private WritePattern pattern = WritePattern.NEVER;
+  private long delayedMillis;
+  private long silentMillis;
+  private @Nullable IdleTime idleTime;
+  private HoldReason holdReason = HoldReason.SILENT;
+  private long holdSinceMillis;
+
+  // The smallest times in open windows, of the rows that await a commit and of those in one.
+  private long pendingMillis = Long.MAX_VALUE;
+  private long committingMillis = Long.MAX_VALUE;
+
+  SourcePartition(int index, SourceProgress progress, long busyTimeoutMillis) {
+    this.index = index;
+    this.source = progress.plan().source();
+    this.busyTimeoutMillis = busyTimeoutMillis;
+    readClockMillis = progress.clockMillis();
+    holdSinceMillis = progress.clockMillis();
+    SourceProgress.Partition stored = progress.partitions().get(index);
+    reachedMillis = stored.committedOffset().reachedMillis();
+    tracker.resetReachedTime(reachedMillis);
+    fastClocks = new FastClockFilter(source.watermarkDelayMillis(), reachedMillis);
+    inheritedReport = stored.report();
+    if (inheritedReport != null) {
+      if (progress.isLive()) {
+        fastClocks.compareClocks(
+            inheritedReport.times().maxInlierTimeMillis(), inheritedReport.times().reachedMillis());
+      }
+      if (inheritedReport.cycle() != null) {
+        schedule.restoreCycle(inheritedReport.cycle());
+      }
+      pattern = inheritedReport.pattern();
+      delayedMillis = inheritedReport.times().delayedMillis();
+      silentMillis = inheritedReport.silentMillis();
+      holdReason = inheritedReport.holdReason();
+      holdSinceMillis = inheritedReport.holdSinceMillis();
+      for (SourceProgress.Partition other : progress.partitions()) {
+        awaitRetries(other.reportActiveMillis() - stored.reportActiveMillis());
+      }
+    } else if (progress.format1SourceOffset() instanceof Format1SourceOffset old
+        && index < old.ranges().size()
+        && old.ranges().get(index).endOffset() > 0) {
+      // Format version 1 stores no write patterns.
+      pattern = WritePattern.BUSY;
+    }
+    if (pattern == WritePattern.BUSY) {
+      eventTimeRate.markBusy(tracker.getReachedMillis());
+      arrivalRate.markBusy(readClockMillis - silentMillis);
+    }
+  }
+
+  @Nullable SourceReport createReport() {
+    return lastRead == null
+        ? inheritedReport
+        : new SourceReport(
+            index,
+            lastRead.nextOffset(),
+            lastRead.endOffset(),
+            new EventTimes(
+                reachedMillis,
+                // This tells the next reader of the fast clocks.
+                Math.max(tracker.getLeadingMillis(), fastClocks.getFastMillis()),
+                delayedMillis,
+                Math.min(pendingMillis, committingMillis)),
+            silentMillis,
+            pattern,
+            idleTime,
+            holdReason,
+            holdSinceMillis,
+            pattern == WritePattern.BUSY ? null : schedule.findCycle());
+  }
+
+  void addRead(RowBatch rows, SourceRead read, Observation observation) {
+    long clockMillis = observation.clockMillis();
+    long intervalMillis = clockMillis - readClockMillis;
+    readClockMillis = clockMillis;
+    lastRead = read;
+    retryWaitMillis -= SourceTopicTime.limitObservedInterval(intervalMillis);
+    awaitRetries(intervalMillis);
+    firstObservedOffset =
+        Math.min(
+            intervalMillis > OUTAGE_MILLIS ? Long.MAX_VALUE : firstObservedOffset,
+            read.endOffset());
+    long untilMillis = clockMillis + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+    EventTimeSummary summary =
+        EventTimeSummary.fromRows(
+            rows, read.fromRow(), read.toRow(), untilMillis, read.nextOffset());
+    boolean isCaughtUp = summary == null && read.countUnreadOffsets() == 0;
+    long previousMillis = tracker.getReachedMillis();
+    if (summary != null) {
+      silentMillis = 0;
+      scanRows(rows, read, observation, untilMillis);
+      tracker.addSummary(summary, clockMillis);
+      pattern = selectPattern();
+      deferredMillis = 0;
+      if (observation.isLive()) {
+        fastClocks.compareClocks(summary.maxInlierTimeMillis(), clockMillis);
+        if (fastClocks.followsPause(clockMillis)) {
+          // These messages may come from an unknown clock that is fast by up to the pause.
+          deferredMillis = tracker.getReachedMillis();
+          tracker.resetReachedTime(previousMillis);
+        }
+      }
+    } else if (isCaughtUp) {
+      silentMillis += SourceTopicTime.limitObservedInterval(intervalMillis);
+      if (silentMillis >= SourceTopicTime.PARTITION_SKEW_MILLIS) {
+        tracker.resetReachedTime(Math.max(previousMillis, deferredMillis));
+      }
+    }
+    fastClocks.addRead(rows, read, observation, previousMillis, tracker.getReachedMillis());
+    reachedMillis =
+        Math.max(reachedMillis, fastClocks.limitTime(tracker.getReachedMillis(), observation));
+    boolean isIdle =
+        isCaughtUp
+            && silentMillis >= getTimeoutMillis(observation.isLive())
+            && !isMessageExpected(observation);
+    idleTime = isIdle ? observation.idleTime() : null;
+    HoldReason reason = selectHoldReason(read);
+    boolean isCurrent = clockMillis - reachedMillis <= SourceState.MIN_REPORTED_LAG_MILLIS;
+    if (reason != holdReason || (reason == HoldReason.BEHIND && isCurrent)) {
+      holdReason = reason;
+      holdSinceMillis = reason == HoldReason.SILENT ? clockMillis - silentMillis : clockMillis;
+    }
+  }
+
+  /** Starts the commit of all rows so far, and returns the event time that they have reached. */
+  long startCommit() {
+    committingMillis = pendingMillis;
+    pendingMillis = Long.MAX_VALUE;
+    return reachedMillis;
+  }
+
+  void finishCommit() {
+    committingMillis = Long.MAX_VALUE;
+  }
+
+  /** Makes an idle partition of a backfill wait for one more timeout of a rare partition. */
+  void restartTimeoutIfIdle() {
+    if (silentMillis >= getTimeoutMillis(false)) {
+      silentMillis = 0;
+      idleTime = null;
+      pattern = pattern == WritePattern.BUSY ? WritePattern.RARE : pattern;
+    }
+  }
+
+  /** A producer's exponential backoff can last about as long as the outage that it follows. */
+  private void awaitRetries(long unreadMillis) {
+    if (unreadMillis > MIN_INTERRUPTION_MILLIS) {
+      retryWaitMillis =
+          Math.max(retryWaitMillis, Math.min(unreadMillis, source.producerTimeoutMillis()));
+    }
+  }
+
+  /** Returns whether there is evidence that a message for an open window is delayed. */
+  private boolean isMessageExpected(Observation observation) {
+    if (!observation.isLive()
+        || pattern == WritePattern.NEVER
+        || silentMillis >= busyTimeoutMillis) {
+      return false;
+    }
+    long nextMillis = schedule.predictNextMillis();
+    return retryWaitMillis > 0
+        || (nextMillis >= observation.closingMillis()
+            && nextMillis <= observation.idleTime().timeMillis());
+  }
+
+  private long getTimeoutMillis(boolean isLive) {
+    if (pattern == WritePattern.BUSY) {
+      return busyTimeoutMillis;
+    }
+    boolean isRealTime = isLive && pattern != WritePattern.RARE_DELAYED;
+    return Math.min(
+        busyTimeoutMillis,
+        isRealTime ? REAL_TIME_IDLE_TIMEOUT_MILLIS : source.producerTimeoutMillis());
+  }
+
+  private WritePattern selectPattern() {
+    if (eventTimeRate.isBusy() || arrivalRate.isBusy()) {
+      return WritePattern.BUSY;
+    }
+    long lagLimitMillis = source.watermarkDelayMillis() + REAL_TIME_IDLE_TIMEOUT_MILLIS;
+    return tracker.arrivedWithin(lagLimitMillis) ? WritePattern.RARE : WritePattern.RARE_DELAYED;
+  }
+
+  private void scanRows(RowBatch rows, SourceRead read, Observation observation, long untilMillis) {
+    long closingMillis = observation.closingMillis();
+    long delayedEndMillis =
+        observation.clockMillis()
+            - Math.max(source.watermarkDelayMillis(), SourceTopicTime.PARTITION_SKEW_MILLIS);
+    // Earlier messages start no schedule, but they continue a known one.
+    boolean isObserved =
+        observation.isLive()
+            && (read.nextOffset() > firstObservedOffset || schedule.findCycle() != null);
+    int validRowCount = 0;
+    for (int row = read.fromRow(); row < read.toRow(); row++) {
+      long timeMillis = rows.getEventTimeMillis(row);
+      if (!rows.isRejected(row) && timeMillis <= untilMillis) {
+        eventTimeRate.addMessages(timeMillis, 1);
+        validRowCount++;
+        if (isObserved) {
+          schedule.addMessage(timeMillis);
+        }
+        if (timeMillis < pendingMillis && timeMillis >= closingMillis) {
+          pendingMillis = timeMillis;
+        }
+        if (timeMillis < delayedEndMillis && timeMillis > delayedMillis) {
+          delayedMillis = timeMillis;
+        }
+      }
+    }
+    long observedCount = Math.min(validRowCount, read.nextOffset() - firstObservedOffset);
+    if (observedCount > 0) {
+      arrivalRate.addMessages(observation.clockMillis(), observedCount);
+    }
+  }
+
+  private HoldReason selectHoldReason(SourceRead read) {
+    if (read.countUnreadOffsets() > 0) {
+      return read.isAtOpenTransaction() ? HoldReason.OPEN_TRANSACTION : HoldReason.BACKLOG;
+    }
+    return pattern != WritePattern.NEVER && silentMillis < MIN_REPORTED_SILENCE_MILLIS
+        ? HoldReason.BEHIND
+        : HoldReason.SILENT;
+  }
+}

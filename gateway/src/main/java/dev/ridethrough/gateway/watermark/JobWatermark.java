@@ -1,0 +1,253 @@
+package dev.ridethrough.gateway.watermark;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.EventTimeSummary;
+import dev.ridethrough.gateway.batch.EventTimeTracker;
+import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.entry.LedgerTime;
+import dev.ridethrough.gateway.entry.SourceStatus;
+import dev.ridethrough.gateway.source.SourceState;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The rules that give a job's watermark from its records, its producers and the clock. */
+public final class JobWatermark {
+  /** How close to the clock the watermark of a job with a long delay must come, beyond it. */
+  private static final long LIVE_MARGIN_MILLIS = 30_000;
+
+  /** A result counts as due this much earlier, so that a hold has ended by its window's close. */
+  private static final long DUE_MARGIN_MILLIS = 500;
+
+  private final Supplier<JobPlan> planSupplier;
+  private final LedgerTime time;
+  private final ProducerTable producers;
+  private final long delayMillis;
+  private final EventTimeProgress progress;
+  private final SourceState source;
+  private long recordActiveMillis;
+  private long forcedMillis;
+  private boolean isLive;
+
+  public JobWatermark(Supplier<JobPlan> planSupplier, LedgerTime time, ProducerTable producers) {
+    this.planSupplier = planSupplier;
+    this.time = time;
+    this.producers = producers;
+    this.progress = new EventTimeProgress(time);
+    this.delayMillis = planSupplier.get().source().watermarkDelayMillis();
+    this.source = new SourceState(delayMillis);
+  }
+
+  public void readFrom(ByteReader reader, int formatVersion) {
+    progress.readFrom(reader, formatVersion);
+    source.readFrom(reader, formatVersion);
+    recordActiveMillis = reader.readVarLong();
+    forcedMillis = reader.readVarLong();
+    isLive = reader.readBoolean();
+  }
+
+  public void writeTo(ByteWriter writer) {
+    progress.writeTo(writer);
+    source.writeTo(writer);
+    writer.writeVarLong(recordActiveMillis).writeVarLong(forcedMillis).writeBoolean(isLive);
+  }
+
+  public boolean isLive() {
+    return isLive;
+  }
+
+  public SourceState getSource() {
+    return source;
+  }
+
+  public void addSummary(EventTimeSummary summary, @Nullable ProducerHeaders producer) {
+    progress.addSummary(summary, producer);
+    recordActiveMillis = time.getActiveMillis();
+  }
+
+  /** Replaces {@link #addSummary} from format version 3 on, except for a Kafka source. */
+  public void addBatch(
+      EventTimeSummary summary, TimeRanges newPanes, @Nullable ProducerHeaders producer) {
+    progress.addBatch(summary, newPanes, producer);
+    recordActiveMillis = time.getActiveMillis();
+  }
+
+  /** Returns whether a backfill would reach {@code timeMillis} only by an unconfirmed jump. */
+  boolean isUnconfirmed(long timeMillis) {
+    return isAwaitingConfirmation()
+        && timeMillis - progress.getConfirmedMillis() > EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+  }
+
+  /** Returns whether the job is a backfill, and the first of {@code panes} is long overdue. */
+  boolean hasBackfillPane(TimeRanges panes) {
+    long endMillis =
+        planSupplier.get().createPaneLayout().getPaneEnd(panes.ranges().getFirst().startMillis());
+    return !isLive
+        && endMillis + delayMillis
+            < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+  }
+
+  /** Confirms the jump that is due, also in the producers' watermarks. */
+  public void confirmJumps() {
+    progress.updateConfirmedTime();
+    for (ProducerState producer : producers.listProducers()) {
+      producer.acceptConfirmedJump(planSupplier.get().source(), time, this);
+    }
+  }
+
+  public void forceWatermark(long timeMillis) {
+    forcedMillis = Math.max(forcedMillis, timeMillis);
+  }
+
+  /** Applies the transitions that the passage of time causes in a backfill. */
+  public void updateMode(long clockMillis) {
+    if (isAwaitingCorroboration()
+        && time.getActiveMillis() - recordActiveMillis
+            >= planSupplier.get().source().producerTimeoutMillis()) {
+      progress.getTracker().acceptLeadingTime();
+    }
+    progress.updateConfirmedTime();
+    isLive |= isNearTime(time.getAppendTimeMillis(), clockMillis);
+  }
+
+  /** Returns whether a backfill would turn live if the leader's clock were {@code clockMillis}. */
+  public boolean isLiveModeDue(long clockMillis) {
+    return !isLive && isNearTime(clockMillis, clockMillis);
+  }
+
+  private boolean isNearTime(long timeMillis, long clockMillis) {
+    long liveLagMillis =
+        Math.max(EventTimeSummary.CLOCK_TOLERANCE_MILLIS, delayMillis + LIVE_MARGIN_MILLIS);
+    long unclampedMillis = Math.min(computeProgress(clockMillis), getHoldMillis());
+    return Math.max(forcedMillis, unclampedMillis) >= timeMillis - liveLagMillis;
+  }
+
+  /** Returns whether the job has rows, and by the clock none of their windows is due yet. */
+  public boolean precedesFirstResult(TimeRanges populatedTimes) {
+    long dueMillis = time.getAppendTimeMillis() + DUE_MARGIN_MILLIS - delayMillis;
+    return populatedTimes.hasAny()
+        && planSupplier.get().getLastWindowEnd(dueMillis)
+            <= populatedTimes.ranges().getFirst().startMillis();
+  }
+
+  public boolean isAwaitingConfirmation() {
+    return !isLive && progress.hasUnconfirmedJump();
+  }
+
+  /**
+   * Returns whether a backfill's last record would close a window, but no second record agrees with
+   * it. If it is within the longest window plus the clock tolerance, it counts once input has
+   * stopped for the timeout.
+   */
+  public boolean isAwaitingCorroboration() {
+    long reachedMillis = progress.getTracker().getReachedMillis();
+    long maxInlierTimeMillis = progress.getTracker().getLeadingMillis();
+    return !isLive
+        && maxInlierTimeMillis - reachedMillis
+            <= planSupplier.get().getLongestWindowMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS
+        && planSupplier.get().getLastWindowEnd(maxInlierTimeMillis - delayMillis)
+            > planSupplier.get().getLastWindowEnd(reachedMillis - delayMillis);
+  }
+
+  public long computeWatermark(long clockMillis) {
+    long unheldMillis = Math.min(computeProgress(clockMillis), clockMillis - delayMillis);
+    return Math.max(forcedMillis, Math.min(unheldMillis, getHoldMillis()));
+  }
+
+  /** Returns the producer or source topic that limits the watermark, if any does. */
+  public @Nullable String findHolderName(long clockMillis) {
+    long holdMillis = getHoldMillis();
+    if (holdMillis > Math.min(computeProgress(clockMillis), clockMillis)) {
+      return null;
+    }
+    ProducerState holder = producers.getMinWatermarkProducer();
+    return holder != null && holder.getWatermarkMillis() == holdMillis
+        ? holder.getId()
+        : Objects.requireNonNull(planSupplier.get().source().kafka()).formatProducerId();
+  }
+
+  /** Returns null for a job without a Kafka source. */
+  public @Nullable SourceStatus findSourceStatus(long closingMillis, long clockMillis) {
+    KafkaEndpoint endpoint = planSupplier.get().source().kafka();
+    if (!isLive && !hasExplicitIdleTimeout() && source.getFinalEventTimeMillis() > 0) {
+      return source.createIdleBackfillStatus(
+          findLastSourceWindowEnd() > closingMillis, clockMillis);
+    }
+    return endpoint == null
+        ? null
+        : source.createStatus(
+            endpoint.formatProducerId().equals(findHolderName(clockMillis)),
+            isLive ? closingMillis : 0,
+            clockMillis);
+  }
+
+  /** The Kafka source never times out, because its messages remain readable. */
+  private long getHoldMillis() {
+    long sourceMillis =
+        planSupplier.get().source().kafka() == null ? Long.MAX_VALUE : source.getWatermarkMillis();
+    ProducerState holder = producers.getMinWatermarkProducer();
+    return holder == null ? sourceMillis : Math.min(sourceMillis, holder.getWatermarkMillis());
+  }
+
+  private long computeProgress(long clockMillis) {
+    if (isLive || hasSingleRecordTimeoutElapsed(clockMillis)) {
+      return clockMillis - delayMillis;
+    }
+    return Math.max(
+        Math.max(progress.getConfirmedMillis() - delayMillis, findIdleSourceEndMillis()),
+        producers.getMaxDeclaredWatermarkMillis());
+  }
+
+  /**
+   * Returns the end of the last window with a message of an idle topic, or 0. Later windows stay
+   * open, so that the backfill can resume. A paused load looks like a finished one, so only an
+   * explicit {@code idle_timeout} closes a window that the messages have not passed.
+   */
+  private long findIdleSourceEndMillis() {
+    return hasExplicitIdleTimeout() ? findLastSourceWindowEnd() : 0;
+  }
+
+  private long findLastSourceWindowEnd() {
+    long timeMillis = source.getFinalEventTimeMillis();
+    JobPlan plan = planSupplier.get();
+    return timeMillis == 0
+        ? 0
+        : plan.listCurrentQueryIndexes().stream()
+            .mapToLong(index -> plan.queries().get(index).window().getLastEnd(timeMillis))
+            .max()
+            .orElse(0);
+  }
+
+  private boolean hasExplicitIdleTimeout() {
+    KafkaEndpoint endpoint = planSupplier.get().source().kafka();
+    return endpoint != null && endpoint.idleTimeoutMillis() != null;
+  }
+
+  /**
+   * A job's only record, stamped with the current time, may open a live stream or carry a wrong
+   * clock. The decision waits until its first window is due, and at least for the confirmation
+   * delay, so that a backfill can contradict it. If that window was due on arrival, the decision
+   * waits for the producer timeout.
+   */
+  private boolean hasSingleRecordTimeoutElapsed(long clockMillis) {
+    EventTimeTracker tracker = progress.getTracker();
+    long arrivalMillis = tracker.getLeadingArrivalMillis();
+    long waitMillis =
+        isLeadingWindowDue(arrivalMillis)
+            ? planSupplier.get().source().producerTimeoutMillis()
+            : EventTimeProgress.CONFIRMATION_DELAY_MILLIS;
+    return tracker.getReachedMillis() == 0
+        && tracker.arrivedWithin(EventTimeSummary.CLOCK_TOLERANCE_MILLIS)
+        && isLeadingWindowDue(clockMillis)
+        && clockMillis - arrivalMillis >= waitMillis;
+  }
+
+  private boolean isLeadingWindowDue(long clockMillis) {
+    return planSupplier.get().getLastWindowEnd(clockMillis - delayMillis)
+        > progress.getTracker().getLeadingMillis();
+  }
+}

@@ -1,0 +1,140 @@
+package dev.ridethrough.gateway.watermark;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.gateway.deduplication.BatchTable;
+import dev.ridethrough.gateway.entry.LedgerTime;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The named producers of a job, and the hold that they have on its windows. */
+public final class ProducerTable {
+  /** The most producers that have not timed out. Gateways refuse further IDs. */
+  public static final int MAX_PRODUCER_COUNT = 4096;
+
+  private final SourcePlan source;
+  private final LedgerTime time;
+  private final Map<String, ProducerState> producers = new LinkedHashMap<>();
+
+  private @Nullable ProducerState holder;
+  private long maxDeclaredWatermarkMillis;
+  private int activeCount;
+  private boolean hasUndecidedRunStart;
+
+  /** The active time up to which the current entry ends timeouts; 0 between entries. */
+  private long expiryActiveMillis;
+
+  public ProducerTable(SourcePlan source, LedgerTime time) {
+    this.source = source;
+    this.time = time;
+  }
+
+  public void readFrom(ByteReader reader, int formatVersion) {
+    reader
+        .readList(() -> ProducerState.readFrom(reader, formatVersion))
+        .forEach(producer -> producers.put(producer.getId(), producer));
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeList(producers.values(), producer -> producer.writeTo(writer));
+  }
+
+  public Collection<ProducerState> listProducers() {
+    return producers.values();
+  }
+
+  public @Nullable ProducerState findProducer(String id) {
+    return producers.get(id);
+  }
+
+  /**
+   * Returns the producer, or null if the table is full. A new producer holds every window after
+   * {@code closingMillis} until it has a watermark.
+   */
+  public @Nullable ProducerState registerProducer(String id, long closingMillis) {
+    ProducerState producer = producers.get(id);
+    if (producer != null) {
+      return producer;
+    }
+    if (producers.size() >= MAX_PRODUCER_COUNT
+        && !producers.values().removeIf(ProducerState::isTimedOut)) {
+      return null;
+    }
+    producer = new ProducerState(id, closingMillis, time.getActiveMillis());
+    producers.put(id, producer);
+    return producer;
+  }
+
+  public void deleteProducer(String id) {
+    producers.remove(id);
+  }
+
+  /** Gives every producer that has not timed out a whole timeout again. */
+  public void restartTimeouts() {
+    for (ProducerState producer : producers.values()) {
+      if (!producer.isTimedOut()) {
+        producer.restartTimeout(time.getActiveMillis());
+        producer.postponeRunStart(time.getActiveMillis() + source.producerTimeoutMillis());
+      }
+    }
+  }
+
+  /** Takes effect in {@link #checkTimeouts}, after the renewals and commits of the same entry. */
+  public void allowExpiry(long activeMillis) {
+    expiryActiveMillis = activeMillis;
+  }
+
+  public void checkTimeouts(int formatVersion, boolean mayDeferRunStart) {
+    long removalMillis = time.getActiveMillis() - BatchTable.RETENTION_MILLIS;
+
+    for (ProducerState producer : producers.values()) {
+      producer.checkTimeout(source, time, formatVersion, expiryActiveMillis, mayDeferRunStart);
+    }
+    expiryActiveMillis = 0;
+    producers
+        .values()
+        .removeIf(
+            producer -> producer.isTimedOut() && producer.getRenewalActiveMillis() < removalMillis);
+  }
+
+  /** Recomputes the values that the getters return. */
+  public void updateHolder(long closingMillis) {
+    holder = null;
+    maxDeclaredWatermarkMillis = 0;
+    activeCount = 0;
+    hasUndecidedRunStart = false;
+    for (ProducerState producer : producers.values()) {
+      maxDeclaredWatermarkMillis =
+          Math.max(maxDeclaredWatermarkMillis, producer.getDeclaredWatermarkMillis());
+      if (!producer.isTimedOut()) {
+        activeCount++;
+        hasUndecidedRunStart |= producer.getRun().isStartUndecided();
+        if (producer.getWatermarkMillis() >= closingMillis
+            && (holder == null || producer.getWatermarkMillis() < holder.getWatermarkMillis())) {
+          holder = producer;
+        }
+      }
+    }
+  }
+
+  /** Returns the producer with the lowest watermark among those that may hold windows. */
+  @Nullable ProducerState getMinWatermarkProducer() {
+    return holder;
+  }
+
+  long getMaxDeclaredWatermarkMillis() {
+    return maxDeclaredWatermarkMillis;
+  }
+
+  public boolean hasUndecidedRunStart() {
+    return hasUndecidedRunStart;
+  }
+
+  /** Returns the number of producers that have not timed out. */
+  public int getActiveCount() {
+    return activeCount;
+  }
+}

@@ -1,0 +1,139 @@
+package dev.ridethrough.gateway.watermark;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.gateway.deduplication.BatchTable;
+import dev.ridethrough.gateway.entry.LedgerRecord;
+import dev.ridethrough.gateway.entry.LedgerTime;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The gateways that write to the ledger. A close waits until each admitting gateway has committed
+ * its requests in flight, so that only a failed gateway's requests lose the race with it.
+ */
+public final class WriterTable {
+  /** A gateway that a close is waiting for must write an entry within this active time. */
+  private static final long SILENCE_TIMEOUT_MILLIS = 750;
+
+  /** The longest active time that a close waits for a gateway that keeps writing entries. */
+  private static final long DRAIN_TIMEOUT_MILLIS = 5_000;
+
+  private static final class Writer {
+    long sequence;
+    boolean isAdmitting;
+    LatePosition drainedPosition = LatePosition.ZERO;
+    long entryActiveMillis;
+
+    /** When the writer was last fully drained, or last made progress. */
+    long progressActiveMillis;
+  }
+
+  private final LedgerTime time;
+  private final Map<Long, Writer> writers = new TreeMap<>();
+  private boolean hasNewSilentWriter;
+
+  public WriterTable(LedgerTime time) {
+    this.time = time;
+  }
+
+  public void readFrom(ByteReader reader) {
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      Writer writer = new Writer();
+      writers.put(reader.readLong(), writer);
+      writer.sequence = reader.readVarLong();
+      writer.isAdmitting = reader.readBoolean();
+      writer.drainedPosition = LatePosition.readFrom(reader);
+      writer.entryActiveMillis = reader.readVarLong();
+      writer.progressActiveMillis = reader.readVarLong();
+    }
+  }
+
+  public void writeTo(ByteWriter output) {
+    output.writeVarLong(writers.size());
+    writers.forEach(
+        (id, writer) -> {
+          output.writeLong(id).writeVarLong(writer.sequence).writeBoolean(writer.isAdmitting);
+          writer.drainedPosition.writeTo(output).writeVarLong(writer.entryActiveMillis);
+          output.writeVarLong(writer.progressActiveMillis);
+        });
+  }
+
+  public boolean isDuplicate(LedgerRecord.Entry entry) {
+    Writer writer = writers.get(entry.writerId());
+    return writer != null && entry.sequence() <= writer.sequence;
+  }
+
+  public boolean isAdmitting(long writerId) {
+    Writer writer = writers.get(writerId);
+    return writer != null && writer.isAdmitting;
+  }
+
+  /** Returns whether the writer was admitting. Its next entry may register it again. */
+  public boolean stopAdmitting(long writerId) {
+    Writer writer = writers.get(writerId);
+    if (writer == null || !writer.isAdmitting) {
+      return false;
+    }
+    writer.isAdmitting = false;
+    return true;
+  }
+
+  /** Returns whether the latest entry timed out a writer that had stopped writing entries. */
+  public boolean hasNewSilentWriter() {
+    return hasNewSilentWriter;
+  }
+
+  /** Returns the time up to which the writer lets panes close. */
+  public LatePosition getDrainedPosition(long writerId) {
+    Writer writer = writers.get(writerId);
+    return writer != null && writer.isAdmitting ? writer.drainedPosition : LatePosition.MAX;
+  }
+
+  /**
+   * Records {@code entry}, which moved the closing time from {@code previousPosition} to {@code
+   * position}, and returns the time up to which all admitting writers have drained. With allowed
+   * lateness, all three are positions; see {@code LateInputTable}.
+   */
+  public LatePosition applyEntry(
+      LedgerRecord.Entry entry, LatePosition previousPosition, LatePosition position) {
+    long activeMillis = time.getActiveMillis();
+    Writer author = writers.computeIfAbsent(entry.writerId(), _ -> new Writer());
+    // A writer that starts admitting applies this entry first, so it admits nothing that is
+    // closing.
+    LatePosition drainedPosition = author.isAdmitting ? entry.drainedPosition() : position;
+    if (author.drainedPosition.isBefore(drainedPosition)) {
+      author.drainedPosition = drainedPosition;
+      author.progressActiveMillis = activeMillis;
+    }
+    author.sequence = entry.sequence();
+    author.isAdmitting = entry.isAdmitting();
+    author.entryActiveMillis = activeMillis;
+    writers
+        .values()
+        .removeIf(writer -> activeMillis - writer.entryActiveMillis > BatchTable.RETENTION_MILLIS);
+
+    LatePosition minDrainedPosition = position;
+    hasNewSilentWriter = false;
+    for (Writer writer : writers.values()) {
+      if (!writer.drainedPosition.isBefore(previousPosition)) {
+        writer.progressActiveMillis = activeMillis;
+      }
+      if (writer.isAdmitting && hasTimedOut(writer, activeMillis)) {
+        writer.isAdmitting = false;
+        hasNewSilentWriter |= activeMillis - writer.entryActiveMillis >= SILENCE_TIMEOUT_MILLIS;
+      }
+      if (writer.isAdmitting) {
+        minDrainedPosition = minDrainedPosition.selectEarlier(writer.drainedPosition);
+      }
+    }
+    return minDrainedPosition;
+  }
+
+  private static boolean hasTimedOut(Writer writer, long activeMillis) {
+    long waitMillis = activeMillis - writer.progressActiveMillis;
+    long silenceMillis = Math.min(waitMillis, activeMillis - writer.entryActiveMillis);
+    return waitMillis >= DRAIN_TIMEOUT_MILLIS || silenceMillis >= SILENCE_TIMEOUT_MILLIS;
+  }
+}

@@ -1,0 +1,176 @@
+package dev.ridethrough.gateway.ingest;
+
+import static dev.ridethrough.core.block.Rejection.Reason.LATE;
+import static dev.ridethrough.gateway.ingest.IngestFixture.HISTORY_MILLIS;
+import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.gateway.batch.IngestReply;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Batches that are repeated after the 10 minutes for which every answer is kept. */
+class ExpiredAnswerTest {
+  private static final long OPEN_MILLIS = HISTORY_MILLIS + 3_601_000;
+
+  private final IngestFixture fixture = new IngestFixture();
+
+  @Test
+  void repeatsAnswerOfCountedBatchAfterItsWindowHasClosed() {
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("file-a", 0), HISTORY_MILLIS);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    expireAnswers();
+
+    assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
+  }
+
+  @Test
+  void repeatsPartlyLateAnswerOnGatewayThatStartsFromSnapshot() {
+    fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 10_000));
+    IngestFixture.Batch batch =
+        fixture.createBatch(
+            createHeaders("a", 0), HISTORY_MILLIS, HISTORY_MILLIS + 10_000, OPEN_MILLIS);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    expireAnswers();
+    startGatewayFromSnapshot();
+
+    assertThat(firstReply.acceptedCount()).isEqualTo(2);
+    assertThat(fixture.postBatch(2, batch)).isEqualTo(firstReply);
+    assertThat(fixture.listCountedKeys()).doesNotContain(batch.firstKey()).doesNotHaveDuplicates();
+    assertThat(fixture.postHistory(createHeaders("a", 0), 1)).containsExactly(LATE);
+  }
+
+  @Test
+  void countsBatchOfOpenWindowOnceAfterItsAnswerHasExpired() {
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("file-a", 0), OPEN_MILLIS);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    evictArchivedAnswers();
+    expireAnswers();
+
+    assertThat(fixture.postBatch(1, batch)).isEqualTo(firstReply);
+    assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a forgotten batch is answered like a new body",
+      withExceptions = AssertionError.class)
+  void repeatsForgottenAnswerOfBatchInClosedWindow() {
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 5), HISTORY_MILLIS + 1_000);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    evictArchivedAnswers();
+    expireAnswers();
+
+    assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
+  }
+
+  @Test
+  void keepsAnswerWithInvalidRowWhileItsWindowIsOpen() {
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), OPEN_MILLIS, -1);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    evictArchivedAnswers();
+    expireAnswers();
+    startGatewayFromSnapshot();
+    // The same body, as it is parsed once the query that rejected a row has been discarded.
+    IngestFixture.Batch repeat =
+        new IngestFixture.Batch(
+            batch.producer(), batch.firstKey(), List.of(OPEN_MILLIS, OPEN_MILLIS));
+
+    assertThat(fixture.postBatch(2, repeat)).isEqualTo(firstReply);
+    assertThat(fixture.listCountedKeys())
+        .containsOnlyOnce(batch.firstKey())
+        .doesNotContain(batch.firstKey() + 1);
+  }
+
+  @Test
+  void answersNewBodiesOfRestartedProducerWhoseAnswersAreForgotten() {
+    for (int sequence = 0; sequence < 5; sequence++) {
+      fixture.postHistory(createHeaders("a", sequence), 2);
+    }
+    closeFirstHour();
+    evictArchivedAnswers();
+    expireAnswers();
+
+    assertThat(fixture.postHistory(createHeaders("a", 1), 1)).containsExactly(LATE);
+    assertThat(fixture.postHistory(createHeaders("a", 0), 1)).containsExactly(LATE);
+    assertThat(fixture.postHistory(createHeaders("a", 2), 3_601)).isEmpty();
+    assertThat(fixture.getStatus(0).producers())
+        .extracting(IngestStatus.Producer::id, IngestStatus.Producer::nextSequence)
+        .containsExactly(tuple("a", 3L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a forgotten batch with a record of an open window is answered like a new body",
+      withExceptions = AssertionError.class)
+  void repeatsForgottenAnswerOfBatchThatSpansClosedAndOpenWindows() {
+    IngestFixture.Batch batch =
+        fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, OPEN_MILLIS);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    evictArchivedAnswers();
+    expireAnswers();
+
+    assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rejections of a forgotten batch are counted again",
+      withExceptions = AssertionError.class)
+  void countsRejectionOfForgottenBatchOnce() {
+    closeFirstHour();
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
+    fixture.postBatch(0, batch);
+    IntStream.range(0, 4_096)
+        .mapToObj(sequence -> fixture.createBatch(createHeaders("other", sequence), -1))
+        .map(invalidBatch -> fixture.sendBatch(0, invalidBatch))
+        .toList()
+        .forEach(fixture::awaitResult);
+    expireAnswers();
+
+    fixture.postBatch(0, batch);
+
+    var rejections =
+        fixture.getGateway(0).getAgent().service().findRejections(IngestFixture.JOB_ID);
+    assertThat(rejections.orElseThrow().listTotals().getFirst().recordCount())
+        .as("late records")
+        .isOne();
+  }
+
+  private void closeFirstHour() {
+    fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 3_600_000));
+  }
+
+  private void evictArchivedAnswers() {
+    IntStream.range(0, 4_096)
+        .mapToObj(sequence -> fixture.createBatch(createHeaders("other", sequence), OPEN_MILLIS))
+        .map(batch -> fixture.sendBatch(0, batch))
+        .toList()
+        .forEach(fixture::awaitResult);
+  }
+
+  private void expireAnswers() {
+    // Only the time in which the ledger takes entries counts towards the 10 minutes.
+    for (int step = 0; step < 1_600; step++) {
+      fixture.postHistory(null, 3_601);
+      fixture.scheduler.runFor(500);
+    }
+  }
+
+  private void startGatewayFromSnapshot() {
+    var ledger = fixture.cluster.getBroker().findPartition(Topics.getLedger(IngestFixture.JOB_ID));
+    assertThat(ledger.getOffsetRange().startOffset()).isPositive();
+    fixture.startGateway(2);
+    fixture.scheduler.runFor(2_000);
+  }
+}

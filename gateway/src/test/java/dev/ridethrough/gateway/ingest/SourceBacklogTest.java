@@ -1,0 +1,111 @@
+package dev.ridethrough.gateway.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Delayed messages of a Kafka source, after a producer's pause or a reader's replacement. */
+class SourceBacklogTest {
+  private static final long PAUSE_MILLIS = 20_000;
+
+  /** The delay and two read intervals. */
+  private static final long NORMAL_LAG_MILLIS = 700;
+
+  private SourceTopicModel topic = new SourceTopicModel(1, 1, "");
+
+  @ParameterizedTest
+  @CsvSource({"20000, 1", "20000, 4", "10000, 1"})
+  void keepsABacklogOnTimeThatStartsWithAnUnknownFastClock(long errorMillis, int messageCount) {
+    long pauseMillis = pauseProducer();
+    long fastMillis = pauseMillis + errorMillis;
+    topic.writeMessages(0, fastMillis - messageCount, fastMillis, 1);
+    topic.runProducers(800);
+    for (long timeMillis = pauseMillis; timeMillis < topic.getClockMillis(); timeMillis += 500) {
+      topic.writeMessages(0, timeMillis, timeMillis + 500, 100);
+      topic.readTopic();
+    }
+    topic.runProducers(2_000, 100);
+
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a fast clock's message and then silence look like a producer without a backlog",
+      withExceptions = AssertionError.class)
+  void keepsABacklogOnTimeThatFollowsAnUnknownFastClockBySeconds() {
+    long pauseMillis = pauseProducer();
+    topic.runProducers(100, 100);
+    topic.runProducers(3_000);
+    topic.writeMessages(0, pauseMillis, topic.getClockMillis(), 100);
+    topic.readTopic();
+
+    assertThat(topic.getLateCount()).isZero();
+  }
+
+  @Test
+  void closesWindowsASecondAfterTheOnlyMessageThatFollowsAPause() {
+    pauseProducer();
+    topic.runProducers(100, 100);
+    long timeMillis = topic.getClockMillis();
+    topic.runProducers(1_100);
+
+    assertThat(topic.getWatermarkMillis()).isEqualTo(timeMillis - 500);
+  }
+
+  @Test
+  void closesWindowsAtTheSecondReadThatFollowsAPause() {
+    pauseProducer();
+    topic.runProducers(300, 100);
+
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
+  /** The new reader finds the message of second 70 at once, or it arrives a second later. */
+  @ParameterizedTest
+  @ValueSource(longs = {69_000, 70_000})
+  void keepsTheScheduleOfARarePartitionThroughATakeover(long takeoverMillis) {
+    topic = new SourceTopicModel(1, 2, "");
+    long startMillis = topic.getClockMillis();
+    topic.runProducers(takeoverMillis, 100, 10_000);
+    topic.restartReader(0);
+    topic.runProducers(89_000 - takeoverMillis, 100, 10_000);
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+
+    topic.runProducers(5_000, 100);
+    topic.writeMessages(1, startMillis + 90_000, startMillis + 90_001, 1);
+    topic.runProducers(8_000, 100, 10_000);
+
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
+  /** The messages of seconds 64 and 68 are in one window, and the next is due at second 72. */
+  @Test
+  void holdsNoWindowForAMessageThatThePreviousReaderHasCommitted() {
+    topic = new SourceTopicModel(1, 2, "");
+    long timeMillis = topic.getClockMillis() + 68_000;
+    topic.runProducers(67_900, 100, 4_000);
+    topic.stopPeriodicReports();
+    topic.runProducers(400, 100);
+    topic.writeMessages(1, timeMillis, timeMillis + 1, 1);
+    topic.runProducers(100, 100);
+    topic.restartReader(0);
+    topic.runProducers(2_600, 100);
+
+    assertThat(topic.getWatermarkMillis()).isGreaterThanOrEqualTo(timeMillis + 2_000);
+  }
+
+  /** Returns the start of the pause. */
+  private long pauseProducer() {
+    topic.runProducers(6_000, 100);
+    long pauseMillis = topic.getClockMillis();
+    topic.runProducers(PAUSE_MILLIS);
+    return pauseMillis;
+  }
+}

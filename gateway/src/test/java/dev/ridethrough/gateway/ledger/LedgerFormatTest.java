@@ -1,0 +1,79 @@
+package dev.ridethrough.gateway.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.AcceptedRange;
+import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.batch.EventTimeSummary;
+import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.RejectedCodec;
+import dev.ridethrough.gateway.batch.RejectedRecord;
+import dev.ridethrough.gateway.entry.EndpointRole;
+import dev.ridethrough.gateway.entry.Format1SourceOffset;
+import dev.ridethrough.gateway.entry.LedgerCodec;
+import dev.ridethrough.gateway.entry.LedgerCommand;
+import dev.ridethrough.gateway.entry.LedgerRecord;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Samples of version 1, which later releases must still read. */
+class LedgerFormatTest {
+  private static final long TIME_MILLIS = 1_700_000_000_000L;
+  private static final String ENTRY_SAMPLE =
+      "0101fbffffffffffffff0380a0abfef96201f08195ffbc31070101f7ffffffffffffff904e9fdbe6"
+          + "80c3ceffff7f0180d095ffbc31909e96ffbc310181d095ffbc31040203010170010700010201610301"
+          + "620480a0abfef9620606000000000000000701010163050102010304017400";
+  private static final String REJECTED_SAMPLE =
+      "01" + "010170010700" + "0104626164210300020178" + "0004000000";
+
+  private static final LedgerRecord.Entry ENTRY =
+      new LedgerRecord.Entry(
+          1,
+          -5,
+          3,
+          TIME_MILLIS,
+          true,
+          LatePosition.fromTime(TIME_MILLIS - 10_000),
+          List.of(
+              new LedgerCommand.Commit(
+                  -9L,
+                  new AcceptedRange(10_000, TIME_MILLIS + 60_000),
+                  TimeRanges.of(TIME_MILLIS, TIME_MILLIS + 10_000),
+                  new EventTimeSummary(TIME_MILLIS - 1, TIME_MILLIS, TIME_MILLIS + 1, -2),
+                  new ProducerHeaders("p", 7L, null),
+                  true,
+                  new BlockRanges(),
+                  0,
+                  0,
+                  null,
+                  null),
+              new LedgerCommand.RenewProducer("a"),
+              new LedgerCommand.DeleteProducer("b"),
+              new LedgerCommand.ForceClose(TIME_MILLIS),
+              new LedgerCommand.RemoveWriter(6),
+              new LedgerCommand.SetEndpointError(EndpointRole.SINK, "c"),
+              new LedgerCommand.UpdateSource(
+                  new Format1SourceOffset(
+                      1, 2, "t", null, List.of(new Format1SourceOffset.OffsetRange(3, 4))))));
+
+  @Test
+  void readsTheEntrySample() {
+    assertThat(LedgerCodec.decodeRecord(HexFormat.of().parseHex(ENTRY_SAMPLE))).isEqualTo(ENTRY);
+  }
+
+  @Test
+  void readsTheRejectedSample() {
+    LogRecord record = new LogRecord(0, TIME_MILLIS, HexFormat.of().parseHex(REJECTED_SAMPLE));
+    Instant time = Instant.ofEpochMilli(TIME_MILLIS);
+    assertThat(RejectedCodec.decodeRecord(record))
+        .containsExactly(
+            new RejectedRecord(time, "p", 7L, 3, null, Rejection.Reason.INVALID, "bad!", "x"),
+            new RejectedRecord(time, "p", 7L, 4, null, Rejection.Reason.LATE, "bad!", ""));
+  }
+}

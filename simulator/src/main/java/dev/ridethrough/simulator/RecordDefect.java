@@ -1,0 +1,20 @@
+package dev.ridethrough.simulator;
+
+/** How one replica delivers one input record, to every cursor that reads it. */
+public enum RecordDefect {
+  /** The record is not delivered. */
+  SKIPPED,
+  /** The record is delivered in order, and again later. */
+  REPEATED,
+  /** The record is delivered after a delay, so that later records may precede it. */
+  REORDERED,
+  /** One byte of the value differs. */
+  CORRUPT,
+  /** The value lacks a suffix. */
+  TRUNCATED,
+  /**
+   * One bit of the offset is flipped, which Kafka's CRC does not detect. If the offset increases,
+   * the cursor skips the stored records up to it.
+   */
+  CORRUPT_OFFSET
+}

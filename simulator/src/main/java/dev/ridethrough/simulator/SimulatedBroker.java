@@ -1,0 +1,188 @@
+package dev.ridethrough.simulator;
+
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.TopicSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated log as a whole: its topics, its clock, and the faults that all clients share. */
+public final class SimulatedBroker {
+  private final Scheduler scheduler;
+  private final SimulatedClock clock;
+  private final Map<String, List<StoredPartition>> topics = new LinkedHashMap<>();
+  private final List<Predicate<LogPartition>> outages = new ArrayList<>();
+  private final List<BiConsumer<LogPartition, LogRecord>> appendListeners = new ArrayList<>();
+  private LinkConditions conditions = LinkConditions.HEALTHY;
+  private double staleReadProbability;
+  private double partialAppendProbability;
+  private boolean replayBlocked;
+  private boolean mayTruncateSilently;
+  private long usableBytes = Long.MAX_VALUE;
+
+  SimulatedBroker(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    clock = new SimulatedClock(scheduler);
+  }
+
+  public static boolean isInputPartition(LogPartition partition) {
+    return partition.topic().endsWith(".input");
+  }
+
+  /** Returns the clock that gives append times. */
+  public SimulatedClock getClock() {
+    return clock;
+  }
+
+  /** Sets the faults of requests and responses. A request that fails may still take effect. */
+  public void setConditions(LinkConditions newConditions) {
+    conditions = newConditions;
+  }
+
+  /** Sets how often a read goes to a deposed leader, which lacks the latest records. */
+  public void setStaleReadProbability(double probability) {
+    staleReadProbability = probability;
+  }
+
+  /** Sets how often an input append fails after only some replicas have stored the record. */
+  public void setPartialAppendProbability(double probability) {
+    partialAppendProbability = probability;
+  }
+
+  /** Stalls the replay of every worker, so that restored state stays in use. */
+  public void setReplayBlocked(boolean blocked) {
+    replayBlocked = blocked;
+  }
+
+  /** Makes the clients report {@code Log.mayTruncateSilently}, as those of Kafka do. */
+  public void declareSilentTruncation() {
+    mayTruncateSilently = true;
+  }
+
+  boolean mayTruncateSilently() {
+    return mayTruncateSilently;
+  }
+
+  /** Sets the free disk space that is reported. Appends succeed regardless. */
+  public void setUsableBytes(long byteCount) {
+    usableBytes = byteCount;
+  }
+
+  /** Stalls the matching partitions, as a leader election does, until the result is run. */
+  public Runnable addOutage(Predicate<LogPartition> affectsPartition) {
+    outages.add(affectsPartition);
+    return () -> outages.remove(affectsPartition);
+  }
+
+  /** Calls {@code listener} with each record as it becomes durable, until the result is run. */
+  public Runnable addAppendListener(BiConsumer<LogPartition, LogRecord> listener) {
+    appendListeners.add(listener);
+    return () -> appendListeners.remove(listener);
+  }
+
+  public List<LogPartition> listPartitions() {
+    List<LogPartition> partitions = new ArrayList<>();
+    topics.forEach(
+        (topic, stored) -> {
+          for (int index = 0; index < stored.size(); index++) {
+            partitions.add(new LogPartition(topic, index));
+          }
+        });
+    return partitions;
+  }
+
+  public @Nullable StoredPartition findPartition(LogPartition partition) {
+    List<StoredPartition> partitions = topics.get(partition.topic());
+    return partitions == null ? null : partitions.get(partition.index());
+  }
+
+  /** Stores a record at once, and returns its offset, or null if the topic does not exist. */
+  public @Nullable Long appendRecord(LogPartition partition, long timestampMillis, byte[] value) {
+    return appendRecord(partition, timestampMillis, Long.MIN_VALUE, value);
+  }
+
+  /**
+   * {@code confirmedMillis} replaces an earlier append time, like the header {@code confirmed_time}
+   * on Kafka.
+   */
+  @Nullable Long appendRecord(
+      LogPartition partition, long timestampMillis, long confirmedMillis, byte[] value) {
+    StoredPartition stored = findPartition(partition);
+    if (stored == null) {
+      return null;
+    }
+    scheduler.addToTrace(Arrays.hashCode(value));
+    LogRecord record =
+        stored.appendRecord(
+            timestampMillis, Math.max(confirmedMillis, clock.getEpochMillis()), value);
+    appendListeners.forEach(listener -> listener.accept(partition, record));
+    return record.offset();
+  }
+
+  boolean drawPartialAppend(LogPartition partition) {
+    return isInputPartition(partition) && scheduler.drawBoolean(partialAppendProbability);
+  }
+
+  /** Stores a record on one or two replicas. */
+  void appendToSomeReplicas(LogPartition partition, long timestampMillis, byte[] value) {
+    StoredPartition stored = findPartition(partition);
+    Long offset = appendRecord(partition, timestampMillis, value);
+    if (stored != null && offset != null) {
+      scheduler
+          .getRandom()
+          .ints(StoredPartition.REPLICA_COUNT - 1, 0, StoredPartition.REPLICA_COUNT)
+          .forEach(replicaIndex -> stored.setDefect(replicaIndex, offset, RecordDefect.SKIPPED));
+    }
+  }
+
+  LinkConditions getConditions() {
+    return conditions;
+  }
+
+  long getUsableBytes() {
+    return usableBytes;
+  }
+
+  boolean isReplayBlocked() {
+    return replayBlocked;
+  }
+
+  boolean drawStaleRead() {
+    return scheduler.drawBoolean(staleReadProbability);
+  }
+
+  boolean isAvailable(LogPartition partition) {
+    for (Predicate<LogPartition> outage : outages) {
+      if (outage.test(partition)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public boolean createTopic(TopicSpec topic) {
+    List<StoredPartition> partitions =
+        Stream.generate(() -> new StoredPartition(topic.usesAppendTime()))
+            .limit(topic.partitionCount())
+            .toList();
+    return topics.putIfAbsent(topic.name(), partitions) == null;
+  }
+
+  boolean deleteTopic(String topic) {
+    return topics.remove(topic) != null;
+  }
+
+  @Nullable Long findTopicBytes(String topic) {
+    List<StoredPartition> partitions = topics.get(topic);
+    return partitions == null
+        ? null
+        : partitions.stream().mapToLong(StoredPartition::getRetainedBytes).sum();
+  }
+}

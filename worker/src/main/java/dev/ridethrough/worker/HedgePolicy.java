@@ -1,0 +1,232 @@
+package dev.ridethrough.worker;
+
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.MassRecovery;
+import dev.ridethrough.core.control.PeerMonitor;
+import dev.ridethrough.core.control.PeerMonitor.ProbeRate;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
+import dev.ridethrough.core.time.TokenBucket;
+import dev.ridethrough.worker.backup.WorkerSpeed;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which partitions of a live job this worker computes as duplicates, because their primary
+ * is silent or late. A hedge needs no log record, and a needless one only costs CPU. See {@code
+ * journal/hedged-takeover.md}.
+ */
+final class HedgePolicy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HedgePolicy.class);
+
+  /** The silence that starts a hedge far from a close, or one without backups. */
+  private static final long LONG_SILENCE_MILLIS = 400;
+
+  /** The silence that starts a hedge although the budget is exhausted. */
+  private static final long UNBUDGETED_SILENCE_MILLIS = 1_200;
+
+  private static final long OVERDUE_MILLIS = 250;
+
+  /** A busier worker would itself become late by duplicating a primary that is only slow. */
+  private static final double MAX_BUSY_FRACTION_FOR_SLOW_PRIMARY = 0.6;
+
+  private static final double MAX_BUSY_FRACTION = 0.9;
+
+  /** The budget of hedges whose primary turns out to be alive. */
+  private static final double CANCELLATIONS_PER_SECOND = 0.25;
+
+  private static final double BUDGET_BURST_SECONDS = 12;
+  private static final long MAX_LINGER_MILLIS = 3_000;
+  private static final int FALLBACK_ATTEMPT_COUNT = 32;
+  private static final long MEMORY_BACKOFF_MILLIS = 30_000;
+
+  /**
+   * Whose partitions a hedge covers.
+   *
+   * @param otherStandby the worker that hedges them first, or null if this worker does
+   */
+  private record Target(NodeIdentity primary, @Nullable NodeIdentity otherStandby) {}
+
+  private final NodeEnvironment environment;
+  private final PeerMonitor peers;
+  private final WorkerSpeed speed;
+  private final TokenBucket budget;
+  private final Map<Target, List<Integer>> partitionsByTarget = new LinkedHashMap<>();
+  private final Map<Target, Long> hedgeEndMillis = new LinkedHashMap<>();
+  private long placementVersion;
+  private long backoffEndMillis = Long.MIN_VALUE;
+
+  HedgePolicy(NodeEnvironment environment, PeerMonitor peers, WorkerSpeed speed) {
+    this.environment = environment;
+    this.peers = peers;
+    this.speed = speed;
+    budget = new TokenBucket(environment.clock(), CANCELLATIONS_PER_SECOND, BUDGET_BURST_SECONDS);
+  }
+
+  /** Ends all hedges, and starts none for a while. */
+  void handleMemoryShortage() {
+    backoffEndMillis = environment.clock().getMonotonicMillis() + MEMORY_BACKOFF_MILLIS;
+    hedgeEndMillis.clear();
+  }
+
+  /**
+   * Returns the partitions to hedge now.
+   *
+   * @param isOverdue whether this worker itself owes the partial of a closed pane
+   * @param sealMillis for how long it owed the latest one
+   */
+  Set<Integer> selectPartitions(
+      JobState job, boolean isNearClose, boolean isOverdue, long sealMillis) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    boolean duplicatesAlways = job.getPlan().recovery().backupMode() == BackupMode.DUPLICATE;
+    if (!job.isLive()
+        || nowMillis < backoffEndMillis
+        || MassRecovery.isInProgress(job)
+        || MassRecovery.mayBeResuming(job, peers)) {
+      return Set.of();
+    }
+    if (placementVersion != job.getPlacementVersion()) {
+      placementVersion = job.getPlacementVersion();
+      updateTargets(job);
+    }
+    ProbeRate rate = isNearClose ? ProbeRate.FAST : ProbeRate.SLOW;
+    Set<Integer> selected = new TreeSet<>();
+    partitionsByTarget.forEach(
+        (target, partitions) -> {
+          if (duplicatesAlways) {
+            partitions.stream()
+                .filter(
+                    partition ->
+                        environment.identity().equals(job.getAssignment(partition).standby()))
+                .forEach(selected::add);
+          }
+          // A primary that takes over partitions, as this worker may be doing, is expected to be
+          // slow.
+          boolean isBusy =
+              !partitions.stream().allMatch(job::isPartitionReady)
+                  || hedgeEndMillis.keySet().stream()
+                      .anyMatch(other -> !sharesRack(other.primary, target.primary));
+
+          // A hedge takes this worker about twice as long as its own seal.
+          long minOverdueMillis = isOverdue ? Long.MAX_VALUE : OVERDUE_MILLIS + 2 * sealMillis;
+          if (hedgeEndMillis.containsKey(target)
+              ? continueHedge(target, nowMillis)
+              : startHedge(target, rate, isBusy, minOverdueMillis, nowMillis)) {
+            selected.addAll(partitions);
+          }
+        });
+    return selected;
+  }
+
+  private boolean startHedge(
+      Target target, ProbeRate rate, boolean isBusy, long minOverdueMillis, long nowMillis) {
+    boolean hasBudget = budget.exceedsFraction(0);
+    boolean isEager = rate == ProbeRate.FAST && hasBudget && !isBusy;
+    long minSilenceMillis = hasBudget ? LONG_SILENCE_MILLIS : UNBUDGETED_SILENCE_MILLIS;
+    boolean starts;
+    if (peers.isSilent(target.primary, target.otherStandby == null ? rate : ProbeRate.SLOW)) {
+      // Even a saturated standby hedges after a long silence, as the eviction brings the same work.
+      starts =
+          (target.otherStandby == null
+                  || peers.getSilenceMillis(target.otherStandby) >= LONG_SILENCE_MILLIS)
+              && ((isEager && speed.getBusyFraction() < MAX_BUSY_FRACTION)
+                  || peers.getSilenceMillis(target.primary) >= minSilenceMillis);
+    } else {
+      starts =
+          isEager
+              && target.otherStandby == null
+              && peers.getOverdueMillis(target.primary) >= minOverdueMillis
+              && speed.getBusyFraction() < MAX_BUSY_FRACTION_FOR_SLOW_PRIMARY;
+    }
+    if (starts) {
+      hedgeEndMillis.put(target, nowMillis);
+      LOGGER.info(
+          "Hedging partitions={} of {}: silent={} overdueMillis={}",
+          partitionsByTarget.get(target),
+          target.primary.id(),
+          peers.isSilent(target.primary),
+          peers.getOverdueMillis(target.primary));
+    }
+    return starts;
+  }
+
+  /** A primary that returns has a backlog, so its hedge continues for as long as it was silent. */
+  private boolean continueHedge(Target target, long nowMillis) {
+    if (peers.isSilent(target.primary)) {
+      long silenceMillis = Math.min(peers.getSilenceMillis(target.primary), MAX_LINGER_MILLIS);
+      hedgeEndMillis.merge(target, nowMillis + silenceMillis, Math::max);
+      return true;
+    }
+    boolean isLate =
+        nowMillis < hedgeEndMillis.getOrDefault(target, nowMillis)
+            || peers.getOverdueMillis(target.primary) >= OVERDUE_MILLIS;
+    if (isLate && speed.getBusyFraction() < MAX_BUSY_FRACTION) {
+      return true;
+    }
+    hedgeEndMillis.remove(target);
+    budget.takeTokens(1);
+    return false;
+  }
+
+  private void updateTargets(JobState job) {
+    Map<Integer, NodeIdentity> hedgedPrimaries = new HashMap<>();
+    for (Target target : hedgeEndMillis.keySet()) {
+      partitionsByTarget
+          .getOrDefault(target, List.of())
+          .forEach(partition -> hedgedPrimaries.put(partition, target.primary));
+    }
+    NodeIdentity identity = environment.identity();
+    partitionsByTarget.clear();
+    for (int partition = 0; partition < job.getPlan().layout().partitionCount(); partition++) {
+      Assignment assignment = job.getAssignment(partition);
+      boolean isStandby = identity.equals(assignment.standby());
+      // A running hedge is ahead of any new standby, so it outlasts this worker's role.
+      boolean isHedged =
+          assignment.primary() != null
+              && assignment.primary().equals(hedgedPrimaries.get(partition));
+      if (assignment.primary() != null
+          && (isStandby || isHedged || identity.equals(findFallback(job, partition)))) {
+        Target target = new Target(assignment.primary(), isStandby ? null : assignment.standby());
+        partitionsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(partition);
+        if (isHedged) {
+          hedgeEndMillis.putIfAbsent(target, Long.MIN_VALUE);
+        }
+      }
+    }
+    hedgeEndMillis.keySet().retainAll(partitionsByTarget.keySet());
+  }
+
+  /**
+   * Returns the worker in a third rack that hedges, without backups, if the standby is missing or
+   * silent too. Returns null if none is among the primaries of a few pseudorandom partitions.
+   */
+  private static @Nullable NodeIdentity findFallback(JobState job, int partition) {
+    Assignment assignment = job.getAssignment(partition);
+    for (int attempt = 0; attempt < FALLBACK_ATTEMPT_COUNT; attempt++) {
+      int hash = HashCommon.murmurHash3(partition * FALLBACK_ATTEMPT_COUNT + attempt);
+      NodeIdentity candidate =
+          job.getAssignment(Math.floorMod(hash, job.getPlan().layout().partitionCount())).primary();
+      if (candidate != null
+          && !sharesRack(candidate, assignment.primary())
+          && !sharesRack(candidate, assignment.standby())) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+
+  private static boolean sharesRack(NodeIdentity worker, @Nullable NodeIdentity other) {
+    return other != null && worker.rack().equals(other.rack());
+  }
+}

@@ -1,0 +1,202 @@
+package dev.ridethrough.worker;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.FailureLatch;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.status.StatusRelay;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * One job on one worker, which either has a runner or is suspended, for lack of memory or because
+ * the runner threw. If that ended the worker, the job's roles would move on and end every other
+ * one.
+ */
+final class JobHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobHost.class);
+  private static final long STATUS_INTERVAL_MILLIS = 1_000;
+
+  private final NodeEnvironment environment;
+  private final StatusRelay statusRelay;
+  private final BiFunction<JobState, FailureLatch, JobRunner> runnerFactory;
+  private final Consumer<Throwable> failureListener;
+  private FailureLatch latch = new FailureLatch();
+  private JobState job;
+  private int planVersion;
+  private @Nullable JobRunner runner;
+  private @Nullable JobSuspension lastSuspension;
+  private long nextStatusMillis = Long.MIN_VALUE;
+
+  /** The reason of the last suspension, until a retry has passed {@link #suspendedTimeMillis}. */
+  private @Nullable String retryReason;
+
+  /** The job's closed time at the last suspension. */
+  private long suspendedTimeMillis;
+
+  /** The start of the oldest unfinished window at the last suspension. */
+  private long unfinishedStartMillis;
+
+  JobHost(
+      NodeEnvironment environment,
+      StatusRelay statusRelay,
+      BiFunction<JobState, FailureLatch, JobRunner> runnerFactory,
+      Consumer<Throwable> failureListener,
+      JobState job) {
+    this.environment = environment;
+    this.statusRelay = statusRelay;
+    this.runnerFactory = runnerFactory;
+    this.failureListener = failureListener;
+    this.job = job;
+    planVersion = job.getPlan().getVersion();
+    createRunner();
+  }
+
+  /** Returns null while the job is suspended. */
+  @Nullable JobRunner findRunner() {
+    return runner;
+  }
+
+  /** Passes the runner to {@code action}, unless the job is suspended or has just failed. */
+  void callRunner(Consumer<JobRunner> action) {
+    JobRunner current = runner;
+    if (current != null) {
+      latch.runAction(() -> action.accept(current));
+    }
+  }
+
+  /** Returns 0 if the job is suspended or has just failed. */
+  long readMetric(ToLongFunction<JobRunner> metric) {
+    JobRunner current = runner;
+    return current == null ? 0 : latch.computeValue(() -> metric.applyAsLong(current), 0L);
+  }
+
+  long getReservedBytes() {
+    return runner == null ? 0 : runner.getMemory().getReservedBytes();
+  }
+
+  long takeDeniedBytes() {
+    return runner == null ? 0 : runner.getMemory().takeDeniedBytes();
+  }
+
+  void handleJobChange(JobState changedJob) {
+    job = changedJob;
+    suspendIfFailed();
+    callRunner(current -> current.handleJobChange(job));
+    int version = job.getPlan().getVersion();
+    // The update may have discarded the query that did not fit.
+    if (runner == null && version != planVersion) {
+      resumeJob();
+    }
+    planVersion = version;
+  }
+
+  /** Drops some of the job's standby state or, if it holds none, suspends the job. */
+  void releaseMemory(long requiredBytes) {
+    if (runner != null && !latch.computeValue(runner::dropStandbyState, false)) {
+      suspendJob(requiredBytes);
+    }
+  }
+
+  void runTimers() {
+    callRunner(JobRunner::runTimers);
+    suspendIfFailed();
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis < nextStatusMillis || (runner != null && runner.isSealing())) {
+      return;
+    }
+    nextStatusMillis = nowMillis + STATUS_INTERVAL_MILLIS;
+    if (runner != null) {
+      callRunner(
+          current ->
+              statusRelay.reportStatuses(
+                  job, current.describePartitions(), findDelayReason(current)));
+      return;
+    }
+    JobSuspension suspension = Objects.requireNonNull(lastSuspension);
+    statusRelay.reportStatuses(job, List.of(), describeReason(suspension));
+    if (suspension.canResume(getAvailableBytes(), countAssignments(), nowMillis)) {
+      resumeJob();
+    }
+  }
+
+  void close() {
+    if (runner != null) {
+      runner.close();
+      runner = null;
+    }
+  }
+
+  private @Nullable String findDelayReason(JobRunner current) {
+    if (retryReason != null && current.hasProcessedUntil(suspendedTimeMillis)) {
+      retryReason = null;
+    }
+    String stallReason = current.findAppendStallReason();
+    return stallReason == null ? retryReason : stallReason;
+  }
+
+  private void resumeJob() {
+    LOGGER.info(
+        "Resuming job={} with availableBytes={}", job.getPlan().name(), getAvailableBytes());
+    createRunner();
+    callRunner(current -> current.handleJobChange(job));
+  }
+
+  private void createRunner() {
+    latch.runAction(() -> runner = runnerFactory.apply(job, latch));
+  }
+
+  private void suspendIfFailed() {
+    if (latch.findFailure() != null) {
+      suspendJob(0);
+    }
+  }
+
+  /** Closing changes only the worker's shared state, so an exception from it halts the node. */
+  private void suspendJob(long requiredBytes) {
+    Throwable failure = latch.findFailure();
+    latch = new FailureLatch();
+    close();
+    lastSuspension =
+        JobSuspension.startSuspension(
+            requiredBytes,
+            failure,
+            countAssignments(),
+            environment.clock().getMonotonicMillis(),
+            lastSuspension,
+            job.findUnfinishedStartMillis() > unfinishedStartMillis);
+    unfinishedStartMillis = job.findUnfinishedStartMillis();
+    retryReason =
+        describeReason(lastSuspension) + ". A retry is running, and has not caught up yet";
+    suspendedTimeMillis = job.getClosedTimeMillis();
+    nextStatusMillis = Long.MIN_VALUE;
+    LOGGER
+        .atLevel(failure == null ? Level.WARN : Level.ERROR)
+        .setCause(failure)
+        .log("Suspended job={}: {}", job.getPlan().name(), describeReason(lastSuspension));
+    if (failure != null) {
+      failureListener.accept(failure);
+    }
+  }
+
+  private String describeReason(JobSuspension suspension) {
+    return suspension.describeReason(
+        environment.identity().id(), getAvailableBytes(), environment.tasks().getHeapBytes());
+  }
+
+  private JobSuspension.Load countAssignments() {
+    return JobSuspension.Load.countAssignments(job, environment.identity());
+  }
+
+  private long getAvailableBytes() {
+    MemoryPool pool = environment.memory();
+    return Math.max(0, pool.getCapacityBytes() - pool.getReservedBytes());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.ridethrough.worker;
+
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.worker.memory.JobMemory;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/** Takes memory from the largest jobs of a worker until the pool holds what the others require. */
+final class MemoryReclaimer {
+  private record Demand(JobHost job, long deniedBytes) {
+    long getRequiredBytes() {
+      return job.findRunner() == null ? 0 : job.getReservedBytes() + deniedBytes;
+    }
+  }
+
+  private MemoryReclaimer() {}
+
+  static void reclaimMemory(MemoryPool pool, Collection<JobHost> jobs) {
+    List<Demand> demands = new ArrayList<>(jobs.size());
+    for (JobHost job : jobs) {
+      long deniedBytes = job.takeDeniedBytes();
+      // A request that is denied during a result build is repeated after it.
+      demands.add(
+          new Demand(job, deniedBytes > 0 && JobMemory.isBuildingResult(pool) ? 0 : deniedBytes));
+    }
+    while (exceedsCapacity(pool, demands)) {
+      Demand largest =
+          demands.stream().max(Comparator.comparingLong(Demand::getRequiredBytes)).orElse(null);
+      if (largest == null || largest.getRequiredBytes() == 0) {
+        return;
+      }
+      largest.job.releaseMemory(largest.getRequiredBytes());
+    }
+  }
+
+  private static boolean exceedsCapacity(MemoryPool pool, List<Demand> demands) {
+    long byteCount = pool.getReservedBytes();
+    for (Demand demand : demands) {
+      byteCount += demand.job.findRunner() == null ? 0 : demand.deniedBytes;
+    }
+    return byteCount > pool.getCapacityBytes();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.ridethrough.worker;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.MassRecovery;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.merge.FinishedWindows;
+import dev.ridethrough.worker.merge.OperatorPlan;
+import dev.ridethrough.worker.state.partition.PartitionState;
+import java.util.List;
+
+/**
+ * Decides when one job's replay runs on this worker, with what weight, and for which partitions.
+ */
+final class ReplayPolicy {
+  /** Most hedges end sooner, so they replay at once only if a window of several panes ends soon. */
+  private static final long HEDGE_REPLAY_DELAY_MILLIS = 600;
+
+  private static final long DUE_MARGIN_MILLIS = 5_000;
+
+  /** After this long, replay has the weight of live work, to meet its five-minute deadline. */
+  private static final long OVERDUE_MILLIS = 60_000;
+
+  /** Every step near a close asks for missing panes, so the answer that there is none is reused. */
+  private static final long COMPLETENESS_CACHE_MILLIS = 200;
+
+  private final Clock clock;
+  private final PartitionHost host;
+  private final LiveReader live;
+  private final ReplayScheduler replay;
+  private final ReplayDeferral deferral = new ReplayDeferral();
+
+  private ReplayPause pause;
+  private List<WindowSpec> longWindows = List.of();
+  private long completeUntilMillis = Long.MIN_VALUE;
+  private long hedgeFreeAtMillis;
+  private long idleAtMillis;
+  private boolean isPaused;
+  private boolean isOverdue;
+
+  ReplayPolicy(
+      Clock clock, JobPlan plan, PartitionHost host, LiveReader live, ReplayScheduler replay) {
+    this.clock = clock;
+    this.host = host;
+    this.live = live;
+    this.replay = replay;
+    pause = createPause(plan, OperatorPlan.listOperators(plan));
+    idleAtMillis = clock.getMonotonicMillis();
+  }
+
+  void applyPlan(JobPlan plan, List<OperatorPlan> runningOperators) {
+    pause = createPause(plan, runningOperators);
+    longWindows =
+        runningOperators.stream()
+            .map(OperatorPlan::window)
+            .filter(window -> window.sizeMillis() > plan.paneMillis())
+            .toList();
+  }
+
+  /** Must be called a few times a second. */
+  void updateState(JobState job, FinishedWindows finished) {
+    long nowMillis = clock.getMonotonicMillis();
+    deferral.updateState(
+        job.isLive() && !host.listPartitions().isEmpty() && MassRecovery.isInProgress(job),
+        job.getPlan().paneMillis(),
+        job.getClosedTimeMillis(),
+        finished.endsByOperator(),
+        nowMillis);
+    idleAtMillis = replay.isRecovering() ? idleAtMillis : nowMillis;
+    isOverdue = nowMillis - idleAtMillis > OVERDUE_MILLIS;
+  }
+
+  /** Must be called before hedges may start. */
+  void recordHedges() {
+    hedgeFreeAtMillis = host.hasHedges() ? hedgeFreeAtMillis : clock.getMonotonicMillis();
+  }
+
+  /** Returns whether replay may run a step now. */
+  boolean admitsStep(JobState job) {
+    if (live.isSealing()) {
+      // A restored pane that omits light keys becomes missing for longer windows at its seal.
+      replay.requestPlanning();
+      completeUntilMillis = Long.MIN_VALUE;
+      return false;
+    }
+    isPaused =
+        job.isLive()
+            && pause.isPaused(
+                clock, job.getClosedTimeMillis(), live.isCatchingUp(), this::findMissingPanes);
+    return !isPaused && !deferral.isActive(clock.getMonotonicMillis());
+  }
+
+  /** Returns whether the latest step was refused because a current result is due. */
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  boolean hasLiveWeight() {
+    return isOverdue || (replay.hasUrgentScan() && isLongWindowDue());
+  }
+
+  List<PartitionState> listReplayingPartitions() {
+    boolean includesHedges =
+        clock.getMonotonicMillis() - hedgeFreeAtMillis >= HEDGE_REPLAY_DELAY_MILLIS
+            || isLongWindowDue();
+    return host.getSkippedWindows()
+        .appendStates(
+            includesHedges ? host.listReplayingPartitions() : host.listAssignedPartitions());
+  }
+
+  private static ReplayPause createPause(JobPlan plan, List<OperatorPlan> operators) {
+    return new ReplayPause(
+        OperatorPlan.estimatePaneMillis(plan, operators),
+        plan.source().watermarkDelayMillis(),
+        operators.stream().map(OperatorPlan::window).toList(),
+        plan::getLastWindowEnd);
+  }
+
+  /** Returns whether a window of several panes ends, or has ended, within a few seconds. */
+  private boolean isLongWindowDue() {
+    long nowMillis = clock.getEpochMillis();
+    return longWindows.stream()
+        .anyMatch(
+            window ->
+                window.getFirstEnd(nowMillis - DUE_MARGIN_MILLIS) <= nowMillis + DUE_MARGIN_MILLIS);
+  }
+
+  private TimeRanges findMissingPanes() {
+    long nowMillis = clock.getMonotonicMillis();
+    if (nowMillis < completeUntilMillis
+        && !replay.isActive()
+        && !host.hasHedges()
+        && !live.isCatchingUp()) {
+      return TimeRanges.EMPTY;
+    }
+    TimeRanges panes = host.findMissingPanes();
+    completeUntilMillis = panes.hasAny() ? Long.MIN_VALUE : nowMillis + COMPLETENESS_CACHE_MILLIS;
+    return panes;
+  }
+}

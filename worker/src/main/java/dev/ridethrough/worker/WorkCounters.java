@@ -1,0 +1,45 @@
+package dev.ridethrough.worker;
+
+/** A worker's totals over all jobs, including deleted ones. */
+final class WorkCounters {
+  private long liveRows;
+  private long replayRows;
+  private long backupBytes;
+  private long backupNanos;
+  private long busyNanos;
+  private long hedgeCount;
+
+  void addRows(long rowCount, boolean live) {
+    if (live) {
+      liveRows += rowCount;
+    } else {
+      replayRows += rowCount;
+    }
+  }
+
+  void addBackupCost(long byteCount, long nanos) {
+    backupBytes += byteCount;
+    backupNanos += nanos;
+  }
+
+  void addHedges(int partitionCount) {
+    hedgeCount += partitionCount;
+  }
+
+  void addBusyTime(long nanos) {
+    busyNanos += nanos;
+  }
+
+  WorkerMetrics createMetrics(int partitionCount, long stateBytes, long standbyBytes) {
+    return new WorkerMetrics(
+        liveRows,
+        replayRows,
+        backupBytes,
+        backupNanos,
+        busyNanos,
+        hedgeCount,
+        partitionCount,
+        stateBytes,
+        standbyBytes);
+  }
+}

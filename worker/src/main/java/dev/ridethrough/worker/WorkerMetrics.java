@@ -1,0 +1,20 @@
+package dev.ridethrough.worker;
+
+/**
+ * A worker's counters since it started, and its current gauges.
+ *
+ * @param backupBytes bytes sent for backups, including keys and scale hints
+ * @param backupNanos event-loop time spent on backups, as primary and as standby
+ * @param busyNanos event-loop time spent on all work
+ * @param hedgeCount how often it has started a partition as a duplicate
+ */
+public record WorkerMetrics(
+    long liveRows,
+    long replayRows,
+    long backupBytes,
+    long backupNanos,
+    long busyNanos,
+    long hedgeCount,
+    int partitionCount,
+    long stateBytes,
+    long standbyBytes) {}

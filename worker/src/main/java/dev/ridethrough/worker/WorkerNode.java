@@ -1,0 +1,200 @@
+package dev.ridethrough.worker;
+
+import dev.ridethrough.core.control.ClusterMember;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.merge.MergeMessage;
+import dev.ridethrough.core.merge.MergeRelay;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.FailureLatch;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.status.StatusRelay;
+import dev.ridethrough.worker.backup.BackupMessage;
+import dev.ridethrough.worker.backup.WorkerSpeed;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/** A worker: a cluster member that runs its share of every job. */
+public final class WorkerNode implements Agent {
+  /** The idle interval between closes. In a large fleet, wake-ups are most of the CPU time. */
+  private static final long QUIET_INTERVAL_MILLIS = 100;
+
+  /** Applying a change takes time linear in the fleet, so a burst of them is applied together. */
+  private static final long APPLY_PAUSE_NANOS_PER_WORKER = 20_000;
+
+  /** It also takes time linear in the number of jobs. */
+  private static final long APPLY_PAUSE_NANOS_PER_FURTHER_JOB = 300_000;
+
+  private final NodeEnvironment environment;
+  private final ClusterMember member;
+  private final StatusRelay statusRelay;
+  private final WorkerSpeed speed;
+  private final WorkCounters counters = new WorkCounters();
+  private final WorkerContext context;
+  private final LoadReporter loadReporter;
+  private final Map<UUID, JobHost> jobs = new LinkedHashMap<>();
+  private Consumer<Throwable> jobFailureListener = _ -> {};
+  private long nextApplyNanos;
+  private int backupSessionCount;
+  private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
+  private long appliedVersion = Long.MIN_VALUE;
+
+  public WorkerNode(NodeEnvironment environment) {
+    this.environment = environment;
+    member = new ClusterMember(environment);
+    statusRelay = new StatusRelay(environment);
+    speed = createSpeed(environment);
+    nextApplyNanos = environment.clock().getNanos();
+    context =
+        new WorkerContext(
+            environment,
+            member.getControlClient(),
+            member.getPeerMonitor(),
+            new WorkScheduler(environment.clock()),
+            () -> backupSessionCount++);
+    loadReporter = new LoadReporter(environment, member.getControlClient(), speed);
+    MergeRelay.setHandler(environment, this::handleMergeMessage);
+    environment.transport().setHandler(Transport.Channel.BACKUP, this::handleBackupMessage);
+  }
+
+  public ClusterMember getMember() {
+    return member;
+  }
+
+  @Override
+  public void setJobFailureListener(Consumer<Throwable> listener) {
+    jobFailureListener = listener;
+  }
+
+  public WorkerMetrics getMetrics() {
+    return counters.createMetrics(
+        (int) sumMetric(JobRunner::getPartitionCount),
+        sumMetric(JobRunner::getStateBytes),
+        sumMetric(JobRunner::getStandbyBytes));
+  }
+
+  @Override
+  public int doWork() {
+    long startNanos = environment.clock().getNanos();
+    int workCount = member.doWork();
+    ControlClient controlClient = member.getControlClient();
+    if (controlClient.isReady()
+        && controlClient.getState().getVersion() != appliedVersion
+        && startNanos - nextApplyNanos >= 0) {
+      applyClusterState(controlClient);
+    }
+
+    long timersStartNanos = environment.clock().getNanos();
+    boolean isInputStalled = false;
+    long overdueMillis = 0;
+    boolean isIdle = member.isReady();
+    for (JobHost job : jobs.values()) {
+      job.runTimers();
+      JobRunner runner = job.findRunner();
+      isInputStalled |= runner != null && runner.isInputStalled();
+      isIdle &= runner == null || runner.isIdle();
+      overdueMillis = Math.max(overdueMillis, runner == null ? 0 : runner.getOverdueMillis());
+    }
+    MemoryPool pool = environment.memory();
+    long timersNanos = environment.clock().getNanos() - timersStartNanos;
+    int[] remainingStepCount = {jobs.size()};
+    workCount +=
+        context
+            .scheduler()
+            .runSteps(
+                timersNanos,
+                () ->
+                    --remainingStepCount[0] > 0
+                        && pool.getReservedBytes() <= pool.getCapacityBytes());
+    MemoryReclaimer.reclaimMemory(pool, jobs.values());
+    loadReporter.reportChange();
+    idleIntervalMillis =
+        member.limitIdleInterval(isIdle ? QUIET_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
+    controlClient.setDelayTolerant(isIdle);
+    member.setOverdueMillis(overdueMillis);
+    member.setInputStalled(isInputStalled);
+    long stepNanos = environment.clock().getNanos() - startNanos;
+    counters.addBusyTime(stepNanos);
+    speed.recordStep(stepNanos);
+    return workCount;
+  }
+
+  @Override
+  public long getIdleIntervalMillis() {
+    return idleIntervalMillis;
+  }
+
+  private void applyClusterState(ControlClient controlClient) {
+    ClusterState state = controlClient.getState();
+    List<JobState> changedJobs = state.listChangedJobs(appliedVersion);
+    appliedVersion = state.getVersion();
+    nextApplyNanos =
+        environment.clock().getNanos()
+            + APPLY_PAUSE_NANOS_PER_WORKER * state.getWorkerCount()
+            + APPLY_PAUSE_NANOS_PER_FURTHER_JOB * Math.max(0, jobs.size() - 1);
+    for (UUID jobId : List.copyOf(jobs.keySet())) {
+      if (state.findJob(jobId) == null) {
+        Objects.requireNonNull(jobs.remove(jobId)).close();
+      }
+    }
+    for (JobState job : changedJobs) {
+      jobs.computeIfAbsent(
+              job.getId(),
+              _ ->
+                  new JobHost(
+                      environment,
+                      statusRelay,
+                      this::createRunner,
+                      failure -> jobFailureListener.accept(failure),
+                      job))
+          .handleJobChange(job);
+    }
+  }
+
+  private long sumMetric(ToLongFunction<JobRunner> metric) {
+    return jobs.values().stream().mapToLong(job -> job.readMetric(metric)).sum();
+  }
+
+  private void callRunner(UUID jobId, Consumer<JobRunner> action) {
+    JobHost job = jobs.get(jobId);
+    if (job != null) {
+      job.callRunner(action);
+    }
+  }
+
+  private JobRunner createRunner(JobState job, FailureLatch latch) {
+    // A hidden job may be a warm-up, whose interpreted code would distort other jobs' estimates.
+    boolean isHidden = job.getPlan().isHidden();
+    return new JobRunner(
+        context,
+        isHidden ? createSpeed(environment) : speed,
+        isHidden ? new WorkCounters() : counters,
+        latch,
+        job);
+  }
+
+  private static WorkerSpeed createSpeed(NodeEnvironment environment) {
+    return new WorkerSpeed(environment.clock(), environment.log().getFetchLimitBytes());
+  }
+
+  private void handleMergeMessage(MergeRelay.Route returnRoute, MergeMessage message) {
+    callRunner(message.jobId(), runner -> runner.handleMergeMessage(returnRoute, message));
+  }
+
+  private void handleBackupMessage(String senderAddress, byte[] bytes) {
+    long startNanos = environment.clock().getNanos();
+    BackupMessage message = BackupMessage.decodeMessage(bytes);
+    callRunner(message.jobId(), runner -> runner.handleBackupMessage(senderAddress, message));
+    long nanos = environment.clock().getNanos() - startNanos;
+    counters.addBackupCost(0, nanos);
+    counters.addBusyTime(nanos);
+  }
+}

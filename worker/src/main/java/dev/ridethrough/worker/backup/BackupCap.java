@@ -1,0 +1,198 @@
+package dev.ridethrough.worker.backup;
+
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.time.TokenBucket;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+
+/**
+ * Limits one worker's backup traffic and CPU time for one job. The traffic cap follows the usual
+ * input, which is the lower quartile of the last ten minutes. Input above that lowers the cap, down
+ * to its base.
+ */
+final class BackupCap {
+  private static final double INPUT_FRACTION = 0.075;
+  private static final double MIN_JOB_BYTES_PER_SECOND = 2e6;
+
+  /** Lets a new standby receive a dictionary of 64-bit keys in 45 s, however low the input is. */
+  private static final double MIN_BYTES_PER_KEY_SECOND = 0.2;
+
+  /**
+   * A backup is sent whole, and the next one waits until the cap has paid for it. With a smaller
+   * share, as of 600 workers, one open-pane backup delays a window's only backup beyond its end.
+   */
+  private static final double MIN_WORKER_BYTES_PER_SECOND = 32e3;
+
+  private static final double BYTE_BURST_SECONDS = 2;
+
+  /** The share of its time that a saturated worker may spend. */
+  private static final double CPU_FRACTION = 0.01;
+
+  /** The further share of an idle worker, which falls steeply with its load. */
+  private static final double IDLE_CPU_FRACTION = 0.4;
+
+  private static final double CPU_BURST_SECONDS = 10;
+
+  /** The cap without a surge, as a multiple of its base. */
+  private static final double STEADY_FACTOR = 4;
+
+  /** The share of the burst that a task must leave unless it is due. */
+  private static final double RESERVED_FRACTION = 0.9;
+
+  /** The input rate keeps this share at each sample, so that a stall does not end a surge. */
+  private static final double PEAK_DECAY = 0.9;
+
+  /** A new partition's catch-up and the change of the job share can inflate this many samples. */
+  private static final int CATCH_UP_SAMPLE_COUNT = 2;
+
+  /** Repeated catch-ups hide a surge for at most this many samples. */
+  private static final int MAX_IGNORED_SAMPLE_COUNT = 3;
+
+  private static final long SAMPLE_MILLIS = 5_000;
+  private static final int MAX_SAMPLE_COUNT = 120;
+  private static final int MIN_LATE_SAMPLE_COUNT = 24;
+
+  private final Clock clock;
+  private final boolean replayLimited;
+  private final boolean joinedLate;
+  private final TokenBucket bytes;
+  private final TokenBucket cpuSeconds;
+  private final Deque<Double> samples = new ArrayDeque<>();
+
+  /** With fewer samples of its own, a worker keeps to the lowest cap. */
+  private int minSampleCount;
+
+  private double baselineBytesPerSecond;
+  private double latestBytesPerSecond;
+  private double jobKeyCount;
+  private long sampleStartMillis;
+  private long sampleStartBytes;
+  private double lastJobShare;
+  private int catchUpSampleCount;
+  private int ignoredSampleCount;
+
+  /**
+   * Creates a cap without a history.
+   *
+   * @param replayLimited whether the job cannot trade replay for backups, so that a surge must not
+   *     lower the cap
+   * @param joinedLate whether the job was running before this worker, perhaps in a surge
+   */
+  BackupCap(Clock clock, boolean replayLimited, boolean joinedLate) {
+    minSampleCount = joinedLate ? MIN_LATE_SAMPLE_COUNT : 0;
+    this.clock = clock;
+    this.replayLimited = replayLimited;
+    this.joinedLate = joinedLate;
+    bytes = new TokenBucket(clock, getJobBytesPerSecond(), BYTE_BURST_SECONDS);
+    cpuSeconds = new TokenBucket(clock, getMinCpuFraction(), CPU_BURST_SECONDS);
+    sampleStartMillis = clock.getMonotonicMillis();
+  }
+
+  private double getMinCpuFraction() {
+    return replayLimited ? STEADY_FACTOR * CPU_FRACTION : CPU_FRACTION;
+  }
+
+  private double getBaseBytesPerSecond() {
+    double minBytesPerSecond =
+        Math.max(MIN_JOB_BYTES_PER_SECOND, MIN_BYTES_PER_KEY_SECOND * jobKeyCount);
+    return Math.max(minBytesPerSecond, INPUT_FRACTION * baselineBytesPerSecond);
+  }
+
+  private double getJobBytesPerSecond() {
+    double base = getBaseBytesPerSecond();
+    if (latestBytesPerSecond == 0 && joinedLate && !replayLimited) {
+      return base;
+    }
+    double surge = replayLimited ? 0 : latestBytesPerSecond - baselineBytesPerSecond;
+    return Math.clamp(STEADY_FACTOR * base - surge, base, STEADY_FACTOR * base);
+  }
+
+  BackupEntry.InputBaseline getBaseline() {
+    return new BackupEntry.InputBaseline((long) baselineBytesPerSecond, countTrustedSamples());
+  }
+
+  private int countTrustedSamples() {
+    return samples.size() < minSampleCount ? 0 : samples.size();
+  }
+
+  /**
+   * Adopts a far longer history, so that a worker that starts in a surge does not think it usual.
+   */
+  void adoptBaseline(BackupEntry.InputBaseline other) {
+    if (other.sampleCount() > 2 * countTrustedSamples() + 1) {
+      minSampleCount = 0;
+      baselineBytesPerSecond = other.bytesPerSecond();
+      samples.clear();
+      samples.addAll(Collections.nCopies(other.sampleCount(), baselineBytesPerSecond));
+    }
+  }
+
+  /**
+   * Takes new measurements.
+   *
+   * @param inputBytes the log bytes of this worker's partitions that it has read so far
+   * @param keyCount the keys in those partitions
+   * @param jobShare this worker's fraction of the job's partitions
+   * @param utilization the fraction of time in which the worker is busy
+   */
+  void updateCap(long inputBytes, long keyCount, double jobShare, double utilization) {
+    jobKeyCount = jobShare > 0 ? keyCount / jobShare : 0;
+    if (jobShare != lastJobShare) {
+      lastJobShare = jobShare;
+      recordCatchUp();
+    }
+    cpuSeconds.setRate(
+        getMinCpuFraction() + IDLE_CPU_FRACTION * StrictMath.pow(1 - utilization, 3));
+    long elapsedMillis = clock.getMonotonicMillis() - sampleStartMillis;
+    if (elapsedMillis >= SAMPLE_MILLIS) {
+      if (inputBytes > sampleStartBytes && jobShare > 0) {
+        addSample(1e3 * (inputBytes - sampleStartBytes) / elapsedMillis / jobShare);
+      }
+      sampleStartMillis += elapsedMillis;
+      sampleStartBytes = inputBytes;
+    }
+    bytes.setRate(Math.max(MIN_WORKER_BYTES_PER_SECOND, getJobBytesPerSecond() * jobShare));
+  }
+
+  /** Keeps the next samples, which include a new partition's earlier input, from being a surge. */
+  void recordCatchUp() {
+    catchUpSampleCount = latestBytesPerSecond > 0 ? CATCH_UP_SAMPLE_COUNT : 0;
+  }
+
+  /** Returns whether the bytes of {@code task} are not limited or counted. None are in a surge. */
+  boolean exemptsBytes(BackupTask task) {
+    return task.isUncapped() && getJobBytesPerSecond() > getBaseBytesPerSecond();
+  }
+
+  boolean admitsTask(BackupTask task) {
+    double reservedFraction = task.isDue() ? 0 : RESERVED_FRACTION;
+    return (exemptsBytes(task) || bytes.exceedsFraction(reservedFraction))
+        && cpuSeconds.exceedsFraction(reservedFraction);
+  }
+
+  /** Bytes that were not {@code due} are held to the base of the cap. */
+  void recordCost(long byteCount, long nanos, boolean due) {
+    bytes.takeTokens(due ? byteCount : STEADY_FACTOR * byteCount);
+    cpuSeconds.takeTokens(nanos / 1e9);
+  }
+
+  private void addSample(double jobInputBytesPerSecond) {
+    if (catchUpSampleCount > 0 && ignoredSampleCount < MAX_IGNORED_SAMPLE_COUNT) {
+      catchUpSampleCount--;
+      ignoredSampleCount++;
+    } else {
+      catchUpSampleCount = 0;
+      ignoredSampleCount = 0;
+      latestBytesPerSecond = Math.max(jobInputBytesPerSecond, PEAK_DECAY * latestBytesPerSecond);
+    }
+    samples.addLast(jobInputBytesPerSecond);
+    if (samples.size() > MAX_SAMPLE_COUNT) {
+      samples.removeFirst();
+    }
+    if (countTrustedSamples() > 0) {
+      baselineBytesPerSecond =
+          samples.stream().sorted().skip(samples.size() / 4).findFirst().orElseThrow();
+    }
+  }
+}

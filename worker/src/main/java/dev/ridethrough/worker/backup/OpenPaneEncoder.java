@@ -1,0 +1,119 @@
+package dev.ridethrough.worker.backup;
+
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
+import dev.ridethrough.worker.state.approximation.Completeness;
+import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.partition.Pane;
+import dev.ridethrough.worker.state.partition.PartitionState;
+import dev.ridethrough.worker.state.segment.Segment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Chooses how completely an open-pane backup keeps an open pane of one partition, and encodes it.
+ */
+final class OpenPaneEncoder {
+  private final JobPlan plan;
+  private final PartitionState state;
+  private final List<OperatorBackups> operators;
+
+  OpenPaneEncoder(JobPlan plan, PartitionState state, List<OperatorBackups> operators) {
+    this.plan = plan;
+    this.state = state;
+    this.operators = operators;
+  }
+
+  /** Returns a backup of each aggregation, and records them in {@code held}. */
+  List<byte[]> encodePane(BackupStream stream, Pane pane, HeldPane held, long eventTimeMillis) {
+    // A key that is light in the pane may be heavy in a longer window. Either all of those have
+    // time to read the pane again, or the open-pane backup keeps what their own backups kept.
+    boolean servesLongerWindows =
+        operators.stream()
+            .anyMatch(operator -> !isOnePane(operator) && !operator.canReplayOpenPane(stream));
+    boolean allowsOmission =
+        plan.recovery().backupMode() == BackupMode.ADAPTIVE
+            && pane.getStartMillis() == state.getLiveAssembler().getSealedTimeMillis();
+    if (servesLongerWindows && held.omitsLightKeys()) {
+      held.discardBackups();
+    }
+    List<byte[]> backups = new ArrayList<>();
+    for (AggregationState aggregation : state.listAggregations()) {
+      int index = backups.size();
+      List<OperatorBackups> readers = listReaders(index);
+      if (readers.isEmpty()) {
+        // Its queries were removed, so the segment is empty.
+        backups.add(aggregation.encodeBackup(List.of(pane.getSegment(index)), Completeness.EXACT));
+        continue;
+      }
+      List<Segment> earlierParts = new ArrayList<>();
+      boolean omits = allowsOmission && isOnePane(readers.getFirst());
+      for (OperatorBackups reader : readers) {
+        if (servesLongerWindows && !isOnePane(reader)) {
+          omits &= earlierParts.addAll(reader.listTumblingWindowParts());
+        }
+      }
+      Completeness completeness = chooseCompleteness(readers, pane, eventTimeMillis, omits);
+      Segment segment = pane.getSegment(index);
+      readers
+          .getFirst()
+          .measureBackup(
+              () -> {
+                backups.add(
+                    aggregation.encodeOpenPaneBackup(
+                        segment, completeness, held.allowsIncrement(index), earlierParts));
+                return backups.getLast().length;
+              });
+      held.addBackup(index, backups.getLast(), !servesLongerWindows);
+    }
+    return backups;
+  }
+
+  /** Returns the strictest choice of the readers, the first of which has the shortest window. */
+  private Completeness chooseCompleteness(
+      List<OperatorBackups> readers, Pane pane, long eventTimeMillis, boolean allowsOmission) {
+    // Rows arrive later than their event time, so the clock alone overstates the pane's phase.
+    long coveredMillis =
+        Math.clamp(
+            Math.min(
+                eventTimeMillis - pane.getStartMillis(),
+                readers.getFirst().estimateSpanMillis(pane.getRowCount())),
+            1,
+            plan.paneMillis());
+    List<Completeness> choices =
+        readers.stream()
+            .map(
+                reader ->
+                    reader.chooseCompleteness(
+                        coveredMillis, pane.getLossCount() + 1, allowsOmission))
+            .toList();
+    if (plan.recovery().backupMode() == BackupMode.FULL || choices.contains(Completeness.EXACT)) {
+      return Completeness.EXACT;
+    }
+    Completeness shortest = choices.getFirst();
+    return new Completeness(
+        choices.stream().flatMap(choice -> choice.reductions().stream()).distinct().toList(),
+        choices.stream().mapToDouble(Completeness::relativeError).min().orElseThrow(),
+        choices.stream().mapToDouble(Completeness::absoluteError).min().orElseThrow(),
+        shortest.fanIn(),
+        coveredMillis,
+        shortest.windowMillis(),
+        shortest.gains(),
+        shortest.hints());
+  }
+
+  /** Returns the operators of an aggregation, in order of window size. */
+  private List<OperatorBackups> listReaders(int aggregationIndex) {
+    return operators.stream()
+        .filter(operator -> operator.getPlan().aggregationIndex() == aggregationIndex)
+        .sorted(Comparator.comparingLong(operator -> operator.getPlan().window().sizeMillis()))
+        .toList();
+  }
+
+  private boolean isOnePane(OperatorBackups operator) {
+    return state
+        .getPaneLayout()
+        .isOnePane(operator.getPlan().window(), state.getLiveAssembler().getSealedTimeMillis());
+  }
+}

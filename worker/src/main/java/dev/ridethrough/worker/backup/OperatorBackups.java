@@ -1,0 +1,256 @@
+package dev.ridethrough.worker.backup;
+
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.RecoveryPlan;
+import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.status.OperatorStatus;
+import dev.ridethrough.worker.merge.MergeService;
+import dev.ridethrough.worker.merge.OperatorPlan;
+import dev.ridethrough.worker.state.approximation.Completeness;
+import dev.ridethrough.worker.state.partition.InputRate;
+import dev.ridethrough.worker.state.partition.Pane;
+import dev.ridethrough.worker.state.partition.PartitionState;
+import dev.ridethrough.worker.state.partition.SliceContent;
+import dev.ridethrough.worker.state.partition.WindowOperator;
+import dev.ridethrough.worker.state.segment.OmittedKeyStatistics;
+import dev.ridethrough.worker.state.segment.Segment;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One operator instance's controller, its latest load, and what its backups have cost. */
+final class OperatorBackups {
+  private final Clock clock;
+  private final WindowOperator operator;
+
+  /** The plan that {@link #controller} follows, also after an update of the operator. */
+  private final OperatorPlan operatorPlan;
+
+  private final PartitionState state;
+  private final BackupController controller;
+  private final MergeService mergeService;
+  private final OmittedKeyStatistics gains;
+  private BackupController.Load load;
+  private long backupCount;
+  private long backupBytes;
+  private long backupNanos;
+
+  OperatorBackups(
+      Clock clock,
+      WindowOperator operator,
+      PartitionState state,
+      BackupController controller,
+      MergeService mergeService,
+      OmittedKeyStatistics gains,
+      RecoveryConditions conditions) {
+    this.clock = clock;
+    this.operator = operator;
+    operatorPlan = operator.getPlan();
+    this.state = state;
+    this.controller = controller;
+    this.mergeService = mergeService;
+    this.gains = gains;
+    load = new BackupController.Load(0, 1, 0, conditions);
+  }
+
+  OperatorPlan getPlan() {
+    return operatorPlan;
+  }
+
+  /** Takes new measurements. {@code openRowsPerMilli} is the rate so far in the open pane. */
+  void updateLoad(RecoveryConditions conditions, double openRowsPerMilli) {
+    InputRate rate = state.getInputRate();
+    double sealedRate = rate.getRowsPerMilli();
+    double openTrend = sealedRate > 0 ? Math.min(2, openRowsPerMilli / sealedRate) : 1;
+    load =
+        new BackupController.Load(
+            Math.max(sealedRate, openRowsPerMilli),
+            Math.max(rate.getTrend(), openTrend),
+            state.listAggregations().get(getPlan().aggregationIndex()).getAggregatedKeyCount(),
+            conditions);
+  }
+
+  /** Returns the slices of open windows of which the standby lacks a pane, newest first. */
+  Stream<SliceContent> streamUnheldSlices(BackupStream stream) {
+    return operator.streamUnheldSlices(getSealedTimeMillis(), stream.getHeldPanes(getPlan()));
+  }
+
+  Optional<SliceContent> findUnheldSlice(BackupStream stream, long lastEndMillis) {
+    return operator
+        .findSlice(getSealedTimeMillis(), lastEndMillis)
+        .filter(slice -> !stream.getHeldPanes(getPlan()).containsAll(slice.panes()));
+  }
+
+  /** Returns the segments of the sealed panes of the next window to end; none if it hops. */
+  List<Segment> listTumblingWindowParts() {
+    WindowSpec window = getPlan().window();
+    return window.slideMillis() < window.sizeMillis()
+        ? List.of()
+        : operator
+            .findSlice(getSealedTimeMillis(), getNextEnd())
+            .map(SliceContent::segments)
+            .orElse(List.of());
+  }
+
+  /** Returns the risk of the next window to end, which has the most panes and the least time. */
+  double computeWindowRisk(BackupStream stream) {
+    return controller.computeWindowRisk(
+        load, getUnbackedMillis(stream), getNextEnd() - getSealedTimeMillis());
+  }
+
+  double computeOpenPaneRisk(BackupStream stream, long eventTimeMillis) {
+    long unbackedRows = countUnbackedRows(stream);
+    return unbackedRows == 0
+        ? 0
+        : controller.computeOpenPaneRisk(load, unbackedRows, getNextEnd() - eventTimeMillis);
+  }
+
+  boolean dependsOnOpenPaneBackups() {
+    return controller.dependsOnOpenPaneBackups(load);
+  }
+
+  boolean expectsBackups() {
+    return controller.expectsBackups(load);
+  }
+
+  /**
+   * Returns whether every open window would be on time without an open-pane backup of the open
+   * pane.
+   */
+  boolean canReplayOpenPane(BackupStream stream) {
+    return controller.canReplayOpenPane(
+        load, getUnbackedMillis(stream), getNextEnd() - getSealedTimeMillis());
+  }
+
+  /** Returns the span of event time in which {@code rowCount} rows arrive, a low estimate. */
+  long estimateSpanMillis(long rowCount) {
+    return (long) (rowCount / load.rowsPerMilli());
+  }
+
+  Completeness chooseCompleteness(long coveredMillis, int lossCount, boolean allowsOmission) {
+    return controller.chooseCompleteness(
+        load,
+        Math.max(1, coveredMillis),
+        lossCount,
+        allowsOmission ? gains : null,
+        mergeService.findHints(getPlan()));
+  }
+
+  /** The errors of a hopping window's slices add up, so they share its budget and keep all keys. */
+  Completeness chooseSliceCompleteness(BackupMode mode, long coveredMillis, int lossCount) {
+    WindowSpec window = getPlan().window();
+    if (mode == BackupMode.FULL || mode == BackupMode.NONE || mode == BackupMode.DUPLICATE) {
+      return Completeness.EXACT;
+    }
+    long sliceCount = window.sizeMillis() / window.slideMillis();
+    return chooseCompleteness(
+            Math.min(coveredMillis, window.slideMillis()),
+            lossCount,
+            mode == BackupMode.ADAPTIVE && sliceCount == 1)
+        .divideBudget(sliceCount);
+  }
+
+  /** Runs {@code encoder}, which returns a size, and charges its cost to this operator. */
+  void measureBackup(IntSupplier encoder) {
+    long startNanos = clock.getNanos();
+    backupBytes += encoder.getAsInt();
+    backupNanos += clock.getNanos() - startNanos;
+    backupCount++;
+  }
+
+  OperatorStatus describeStatus(
+      JobPlan plan, @Nullable BackupStream stream, long eventTimeMillis, boolean isIdle) {
+    long endMillis = getNextEnd();
+    long windowMillis = endMillis - getPlan().window().getStart(endMillis);
+    long sealedMillis = windowMillis - (endMillis - getSealedTimeMillis());
+    long backedMillis = stream == null ? 0 : stream.getBackedMillis(getPlan(), endMillis);
+    long unbackedMillis = Math.max(0, sealedMillis - backedMillis);
+    long delayMillis =
+        plan.recovery().backupMode() == BackupMode.DUPLICATE
+            ? controller.getUsualDelayMillis(load)
+            : controller.estimateDelayMillis(
+                load, unbackedMillis, countUnbackedRows(stream), endMillis - eventTimeMillis);
+    OperatorStatus.Policy policy = describePolicy(plan.recovery(), sealedMillis, unbackedMillis);
+    boolean lossy = stream != null && stream.holdsApproximation(getPlan(), endMillis);
+    List<String> queryNames =
+        getPlan().queryIndexes().stream().map(i -> plan.queries().get(i).name()).toList();
+    return new OperatorStatus(
+        String.join("+", queryNames) + "#" + getPlan().aggregationIndex(),
+        queryNames,
+        policy,
+        new OperatorStatus.Inputs(
+            isIdle ? 0 : load.rowsPerMilli() * 1e3 * load.conditions().eventSpeed(),
+            controller.getRateRatio(load),
+            load.keyCount(),
+            load.conditions().mergeLevels(),
+            load.conditions().fanIn(),
+            getPlan().errorBudget().relative().doubleValue(),
+            Math.clamp(1 - (double) (endMillis - eventTimeMillis) / windowMillis, 0, 1),
+            load.conditions().getReplayRowsPerSecond()),
+        new OperatorStatus.Cost(backupCount, backupBytes, backupNanos / 1e9),
+        new OperatorStatus.Risk(delayMillis, lossy ? policy.relativeError() : 0));
+  }
+
+  private OperatorStatus.Policy describePolicy(
+      RecoveryPlan recovery, long sealedMillis, long unbackedMillis) {
+    BackupMode mode = recovery.backupMode();
+    Completeness completeness = chooseSliceCompleteness(mode, sealedMillis, 0);
+    boolean ranks =
+        getPlan().reductions().stream().anyMatch(Reduction.TopMembers.class::isInstance);
+    double relativeError =
+        completeness.relativeError()
+            * getPlan().window().sizeMillis()
+            / getPlan().window().slideMillis();
+    String kept =
+        completeness.equals(Completeness.EXACT)
+            ? "exact"
+            : completeness.gains() != null && ranks ? "heavy_keys" : "rounded";
+    if (mode == BackupMode.NONE || mode == BackupMode.DUPLICATE) {
+      return new OperatorStatus.Policy("never", null, kept, 0);
+    }
+    if (mode != BackupMode.ADAPTIVE) {
+      return new OperatorStatus.Policy(
+          "fixed", recovery.backupIntervalMillis(), kept, relativeError);
+    }
+    OptionalLong intervalMillis =
+        controller.planIntervalMillis(load, unbackedMillis, getNextEnd() - getSealedTimeMillis());
+    boolean planned = intervalMillis.isPresent() || controller.expectsOpenPaneBackups(load);
+    return new OperatorStatus.Policy(
+        controller.backsUpEveryPane(load) ? "every_pane" : planned ? "near_window_end" : "never",
+        intervalMillis.isPresent() ? intervalMillis.getAsLong() : null,
+        kept,
+        relativeError);
+  }
+
+  /** Returns the rows of the next window's open panes that no usable open-pane backup holds. */
+  private long countUnbackedRows(@Nullable BackupStream stream) {
+    long rowCount = 0;
+    for (Pane pane : state.getLiveAssembler().listOpenPanes()) {
+      if (pane.getStartMillis() < getNextEnd()) {
+        rowCount += pane.getRowCount() - (stream == null ? 0 : stream.countBackedRows(pane));
+      }
+    }
+    return rowCount;
+  }
+
+  private long getUnbackedMillis(BackupStream stream) {
+    return operator
+        .findBackupPanes(getSealedTimeMillis())
+        .subtractRanges(stream.getHeldPanes(getPlan()))
+        .sumLengths();
+  }
+
+  private long getNextEnd() {
+    return getPlan().window().getFirstEnd(getSealedTimeMillis());
+  }
+
+  private long getSealedTimeMillis() {
+    return state.getLiveAssembler().getSealedTimeMillis();
+  }
+}

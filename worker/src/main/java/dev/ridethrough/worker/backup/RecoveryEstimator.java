@@ -1,0 +1,128 @@
+package dev.ridethrough.worker.backup;
+
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.PartitionLayout;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Derives {@link RecoveryConditions} from one job's placement and this worker's measurements. */
+final class RecoveryEstimator {
+  /** The share of a saturated worker that the replay scheduler still gives to replay. */
+  private static final double MIN_SPARE_FRACTION = 0.1;
+
+  private static final double PRIOR_BYTES_PER_ROW = 16;
+  private static final long EVENT_SPEED_SAMPLE_MILLIS = 1_000;
+
+  /** The usual delay is the median of this many, so that one recovery does not move it. */
+  private static final int DELAY_SAMPLE_COUNT = 5;
+
+  private final NodeEnvironment environment;
+  private final WorkerSpeed speed;
+
+  /** By standby, how many partitions it takes over if this worker's rack fails. */
+  private final Map<NodeIdentity, Integer> takeoverCounts = new HashMap<>();
+
+  private final Map<NodeIdentity, Double> reportedUtilizations = new HashMap<>();
+  private final Deque<Long> delaySamples = new ArrayDeque<>();
+  private long measuredDelayMillis;
+  private long unfinishedEndMillis = Long.MAX_VALUE;
+  private long placementVersion;
+  private double eventSpeed = 1;
+  private long sampleTimeMillis;
+  private long sampleClosedTimeMillis;
+
+  RecoveryEstimator(NodeEnvironment environment, WorkerSpeed speed) {
+    this.environment = environment;
+    this.speed = speed;
+  }
+
+  void handleJobChange(JobState job, long firstUnfinishedEndMillis) {
+    if (placementVersion != job.getPlacementVersion()) {
+      placementVersion = job.getPlacementVersion();
+      countTakeovers(job);
+    }
+    if (job.isLive() && firstUnfinishedEndMillis > unfinishedEndMillis) {
+      addDelaySample(environment.clock().getEpochMillis() - unfinishedEndMillis);
+    }
+    // A window with later closed ones is a backlog, which says nothing about the usual delay.
+    unfinishedEndMillis =
+        job.isLive() && firstUnfinishedEndMillis >= job.getClosedTimeMillis()
+            ? firstUnfinishedEndMillis
+            : Long.MAX_VALUE;
+    long nowMillis = environment.clock().getMonotonicMillis();
+    long advanceMillis = job.getClosedTimeMillis() - sampleClosedTimeMillis;
+    if (advanceMillis > 0
+        && (sampleClosedTimeMillis == 0
+            || nowMillis - sampleTimeMillis >= EVENT_SPEED_SAMPLE_MILLIS)) {
+      eventSpeed =
+          sampleClosedTimeMillis == 0 ? 1 : (double) advanceMillis / (nowMillis - sampleTimeMillis);
+      sampleTimeMillis = nowMillis;
+      sampleClosedTimeMillis = job.getClosedTimeMillis();
+    }
+  }
+
+  void setUtilization(NodeIdentity standby, double utilization) {
+    reportedUtilizations.put(standby, utilization);
+  }
+
+  /** A standby is as loaded as this worker until it reports otherwise. */
+  double getUtilization(@Nullable NodeIdentity standby) {
+    return reportedUtilizations.getOrDefault(standby, speed.getLiveUtilization());
+  }
+
+  /** Assumes that the partition's standby aggregates a row as fast as this worker. */
+  RecoveryConditions estimateConditions(
+      JobState job, int partition, int ownedCount, InputTotals input) {
+    PartitionLayout layout = job.getPlan().layout();
+    NodeIdentity standby = job.getAssignment(partition).standby();
+    double takeoverCount = takeoverCounts.getOrDefault(standby, 1);
+    double addedUtilization = speed.getLiveUtilization() * takeoverCount / Math.max(1, ownedCount);
+    double spareFraction =
+        Math.max(MIN_SPARE_FRACTION, 1 - getUtilization(standby) - addedUtilization);
+    double aggregationSeconds = takeoverCount * speed.getSecondsPerRow();
+    double bytesPerRow = (input.byteCount() + PRIOR_BYTES_PER_ROW) / (input.rowCount() + 1);
+    // A standby fetches a whole log partition to read any of its partitions.
+    double fetchSeconds =
+        Math.max(takeoverCount, (double) layout.partitionCount() / layout.logPartitionCount())
+            * bytesPerRow
+            * speed.getFetchSecondsPerByte();
+    Long replayLimit = job.getPlan().recovery().maxReplayRowsPerSecond();
+    return new RecoveryConditions(
+        1 / Math.max(aggregationSeconds / spareFraction, fetchSeconds),
+        1 / Math.max(aggregationSeconds, fetchSeconds),
+        replayLimit == null ? Double.POSITIVE_INFINITY : Math.max(1, replayLimit) / takeoverCount,
+        job.isLive() ? 1 : eventSpeed,
+        measuredDelayMillis,
+        job.getMergeTree().getRoot().level() + 1,
+        layout.partitionCount(),
+        job.isLive());
+  }
+
+  private void countTakeovers(JobState job) {
+    takeoverCounts.clear();
+    for (int partition = 0; partition < job.getPlan().layout().partitionCount(); partition++) {
+      Assignment assignment = job.getAssignment(partition);
+      if (assignment.primary() != null
+          && assignment.standby() != null
+          && assignment.primary().rack().equals(environment.identity().rack())) {
+        takeoverCounts.merge(assignment.standby(), 1, Integer::sum);
+      }
+    }
+    reportedUtilizations.keySet().retainAll(takeoverCounts.keySet());
+  }
+
+  private void addDelaySample(long delayMillis) {
+    delaySamples.addLast(delayMillis);
+    if (delaySamples.size() > DELAY_SAMPLE_COUNT) {
+      delaySamples.removeFirst();
+    }
+    measuredDelayMillis =
+        delaySamples.stream().sorted().toList().get((delaySamples.size() - 1) / 2);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.ridethrough.worker.backup;
+
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.state.approximation.BackupHeader;
+import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.partition.PartitionState;
+import dev.ridethrough.worker.state.partition.WindowOperator;
+import dev.ridethrough.worker.state.segment.Segment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A standby's copy of one partition. Its values stay encoded until a restore. */
+public final class StandbyCopy {
+  private final BackupSession session;
+  private final StandbyDictionary dictionary = new StandbyDictionary();
+  private final List<BackupEntry.Window> windows = new ArrayList<>();
+  private final OpenPaneBackup openPaneBackup = new OpenPaneBackup();
+  private BackupEntry.@Nullable Position position;
+  private long nextSequence;
+
+  StandbyCopy(BackupSession session) {
+    this.session = session;
+  }
+
+  /** Returns the event time from which the primary's panes have to be read again at once. */
+  public OptionalLong getSealedTimeMillis() {
+    return position == null ? OptionalLong.empty() : OptionalLong.of(position.sealedTimeMillis());
+  }
+
+  /**
+   * Starts to load this copy as it is now. The copy stays valid, and may change meanwhile.
+   *
+   * @param stateFactory creates an empty partition on the given dictionaries
+   */
+  public PartitionRestore beginRestore(
+      JobPlan plan, int partition, Function<List<AggregationState>, PartitionState> stateFactory) {
+    StandbyDictionary.Decoder decoder = dictionary.takeDecoder(plan, partition);
+    PartitionState state = stateFactory.apply(decoder.aggregations);
+    Deque<BooleanSupplier> steps = new ArrayDeque<>();
+    steps.add(decoder::runStep);
+    windows.forEach(window -> steps.add(runOnce(() -> restoreWindow(state, window))));
+    steps.add(runOnce(openPaneBackup.planRestore(state)));
+    if (position != null) {
+      state.getInputRate().addSample(position.rowsPerMilli(), 0);
+    }
+    return new PartitionRestore(state, true, steps);
+  }
+
+  boolean holdsValues() {
+    return streamBackups().findAny().isPresent();
+  }
+
+  boolean omitsValues() {
+    return streamBackups().map(BackupHeader::fromBackup).anyMatch(BackupHeader::omitsValues);
+  }
+
+  /** Returns the start of the panes of the latest open-pane backup, or 0. */
+  long getOpenPaneBackupTimeMillis() {
+    return openPaneBackup.getSealedTimeMillis();
+  }
+
+  StandbyDictionary getDictionary() {
+    return dictionary;
+  }
+
+  BackupSession getSession() {
+    return session;
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Applies the message whose sequence is {@link #getNextSequence}. */
+  void applyEntries(List<BackupEntry> entries) {
+    nextSequence++;
+    for (BackupEntry entry : entries) {
+      switch (entry) {
+        case BackupEntry.Keys added -> dictionary.addKeys(added);
+        case BackupEntry.Window window -> addWindow(window);
+        case BackupEntry.OpenPanes newer -> openPaneBackup.applyOpenPaneBackup(newer);
+        case BackupEntry.InputBaseline _, BackupEntry.StandbyLoad _ -> {}
+        case BackupEntry.Position newer -> position = newer;
+      }
+    }
+  }
+
+  void dropFinishedWindows(List<TimeRanges> finishedEndsByOperator) {
+    windows.removeIf(
+        window ->
+            finishedEndsByOperator.get(window.operatorIndex()).containsTime(window.endMillis()));
+  }
+
+  long getRetainedBytes() {
+    return openPaneBackup.getRetainedBytes()
+        + dictionary.getRetainedBytes()
+        + windows.stream().mapToLong(BackupEntry.Window::countBytes).sum();
+  }
+
+  private Stream<byte[]> streamBackups() {
+    return Stream.concat(
+        windows.stream().map(BackupEntry.Window::segment), openPaneBackup.streamBackups());
+  }
+
+  private static BooleanSupplier runOnce(Runnable action) {
+    return () -> {
+      action.run();
+      return true;
+    };
+  }
+
+  private static void restoreWindow(PartitionState state, BackupEntry.Window window) {
+    WindowOperator operator = state.listOperators().get(window.operatorIndex());
+    Segment segment =
+        state
+            .listAggregations()
+            .get(operator.getPlan().aggregationIndex())
+            .decodeBackup(window.segment());
+    if (operator.restoreSlice(window.endMillis(), window.panes(), segment, window.lossCount())) {
+      operator.restoreLateRows(
+          window.panes(),
+          window.lateSegments().stream().map(late -> late.decodeSegment(state)).toList());
+    }
+  }
+
+  private void addWindow(BackupEntry.Window window) {
+    if (!window.incremental()) {
+      windows.removeIf(
+          old ->
+              old.operatorIndex() == window.operatorIndex()
+                  && old.endMillis() == window.endMillis());
+    }
+    windows.add(window);
+  }
+}

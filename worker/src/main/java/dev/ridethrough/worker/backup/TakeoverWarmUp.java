@@ -1,0 +1,130 @@
+package dev.ridethrough.worker.backup;
+
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.result.ReducedTable;
+import dev.ridethrough.core.result.ResultBuilder;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.result.codec.ResultRecordCodec;
+import dev.ridethrough.worker.merge.OperatorPlan;
+import dev.ridethrough.worker.state.partial.PartialMerger;
+import dev.ridethrough.worker.state.partition.PartitionState;
+import dev.ridethrough.worker.state.partition.WindowOperator;
+import dev.ridethrough.worker.state.segment.Segment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Restores and reduces a few standby copies, and discards the result. A takeover otherwise runs
+ * code that has not been compiled for the job's keys and backups, at a third of the speed. See
+ * journal/summaries.md.
+ */
+public final class TakeoverWarmUp {
+  /** The number for copies that omit values, and again for the others. */
+  private static final int REHEARSAL_COUNT = 6;
+
+  /** This many of them also build results, which have enough rows to be compiled by then. */
+  private static final int RESULT_COUNT = 2;
+
+  /** A smaller copy is restored quickly even by the interpreter. */
+  private static final long MIN_COPY_BYTES = 1 << 20;
+
+  /** A larger partial's result would take too long for one step. */
+  private static final int MAX_PARTIAL_BYTES = 128 << 10;
+
+  private static final long INTERVAL_MILLIS = 250;
+
+  private final Clock clock;
+  private final StandbyStore store;
+  private final Map<Boolean, Integer> countsByOmission = new HashMap<>();
+  private long nextRehearsalMillis = Long.MIN_VALUE;
+
+  public TakeoverWarmUp(Clock clock, StandbyStore store) {
+    this.clock = clock;
+    this.store = store;
+  }
+
+  /** Rehearses one partition whose keys are decoded and not in use, or returns false. */
+  public boolean warmUpTakeover(JobPlan plan, List<OperatorPlan> operators) {
+    if (clock.getMonotonicMillis() < nextRehearsalMillis) {
+      return false;
+    }
+    nextRehearsalMillis = clock.getMonotonicMillis() + INTERVAL_MILLIS;
+    for (int partition : store.listPartitions()) {
+      StandbyCopy copy = Objects.requireNonNull(store.findCopy(partition));
+      if (copy.holdsValues()
+          && countsByOmission.getOrDefault(copy.omitsValues(), 0) < REHEARSAL_COUNT
+          && copy.getDictionary().isDecoded()
+          && copy.getRetainedBytes() >= MIN_COPY_BYTES) {
+        int count = countsByOmission.merge(copy.omitsValues(), 1, Integer::sum);
+        reduceCopy(copy, plan, operators, partition, count <= RESULT_COUNT);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void reduceCopy(
+      StandbyCopy copy,
+      JobPlan plan,
+      List<OperatorPlan> operators,
+      int partition,
+      boolean buildsResults) {
+    PartitionRestore restore =
+        copy.beginRestore(
+            plan,
+            partition,
+            aggregations ->
+                new PartitionState(
+                    plan,
+                    operators,
+                    partition,
+                    copy.getOpenPaneBackupTimeMillis(),
+                    _ -> {},
+                    aggregations));
+    while (!restore.runStep()) {}
+    PartitionState state = restore.state();
+    for (WindowOperator operator : state.listOperators()) {
+      int index = operator.getPlan().aggregationIndex();
+      Stream<Segment> panes =
+          state.getLiveAssembler().listOpenPanes().stream()
+              .limit(1)
+              .map(pane -> pane.getSegment(index));
+      List<Segment> parts = Stream.concat(operator.streamSegments().limit(2), panes).toList();
+      List<Reduction> reductions = operator.getPlan().reductions();
+      List<byte[]> partials = state.listAggregations().get(index).encodePartials(reductions, parts);
+      for (int queryIndex : operator.getPlan().queryIndexes()) {
+        List<Reduction> queryReductions = plan.queries().get(queryIndex).reductions();
+        if (buildsResults
+            && reductions.containsAll(queryReductions)
+            && partials.stream().allMatch(partial -> partial.length <= MAX_PARTIAL_BYTES)) {
+          buildResult(plan, queryIndex, reduction -> partials.get(reductions.indexOf(reduction)));
+        }
+      }
+    }
+    store.reclaimKeys(state);
+  }
+
+  /** Any worker may become the root, and the root may never have built an approximate result. */
+  private static void buildResult(
+      JobPlan plan, int queryIndex, Function<Reduction, byte[]> partials) {
+    QueryPlan query = plan.queries().get(queryIndex);
+    List<ReducedTable> tables = new ArrayList<>();
+    for (Reduction reduction : query.reductions()) {
+      PartialMerger merger = new PartialMerger(plan, reduction);
+      merger.addPartial(partials.apply(reduction));
+      tables.add(merger.buildTable());
+    }
+    WindowResult result =
+        new ResultBuilder(plan, queryIndex)
+            .buildResult(query.window().getLastEnd(0), 0, false, tables);
+    new ResultRecordCodec(plan).encodeCandidate(result, 0);
+  }
+}

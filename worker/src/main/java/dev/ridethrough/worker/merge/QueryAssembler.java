@@ -1,0 +1,390 @@
+package dev.ridethrough.worker.merge;
+
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.TaskRunner;
+import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.WindowEnds;
+import dev.ridethrough.core.result.ReducedTable;
+import dev.ridethrough.core.result.ResultBuilder;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.memory.JobMemory;
+import dev.ridethrough.worker.state.partial.PartialMerger;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** At the root, joins the merged operators of one query into candidate results. */
+final class QueryAssembler {
+  private static final ReducedTable EMPTY_TABLE = new ReducedTable(List.of(), Map.of());
+
+  /** A larger result is built off the event loop, where it would delay heartbeats. */
+  private static final int MAX_INLINE_ROW_COUNT = 20_000;
+
+  private static final long MAX_INLINE_BUILD_BYTES = 64 << 20;
+
+  /** What one of the query's operators has delivered and the query has not yet used up. */
+  private static final class Input {
+    final OperatorPlan operator;
+    final NavigableMap<Long, MergedBatch.Window> windows = new TreeMap<>();
+    TimeRanges exactEnds = TimeRanges.EMPTY;
+    long retainedBytes;
+
+    Input(OperatorPlan operator) {
+      this.operator = operator;
+    }
+
+    void putWindow(long endMillis, MergedBatch.Window window) {
+      MergedBatch.Window replaced = windows.put(endMillis, window);
+      retainedBytes += window.byteCount() - (replaced == null ? 0 : replaced.byteCount());
+    }
+
+    void removeWindows(TimeRanges ends) {
+      WindowEnds.removeWindows(windows, ends)
+          .values()
+          .forEach(window -> retainedBytes -= window.byteCount());
+    }
+  }
+
+  private final int queryIndex;
+  private final TaskRunner tasks;
+  private final JobMemory memory;
+  private final boolean isRevision;
+
+  private final Map<Integer, Input> inputsByAggregation = new TreeMap<>();
+  private final Set<Long> changedApproximateEnds = new TreeSet<>();
+  private final Set<Long> usableEnds = new TreeSet<>();
+  private TimeRanges assembledEnds = TimeRanges.EMPTY;
+  private boolean hasNewExactInput;
+  private JobPlan plan;
+  private QueryPlan query;
+
+  /** Has the budget of the latest candidate. */
+  private ResultBuilder builder;
+
+  /**
+   * A window's result before it is built.
+   *
+   * @param isInline whether it is built in one step of the event loop
+   * @param buildBytes the memory that building and encoding it takes
+   * @param resultBuilder may run on any thread. It returns null if there is nothing to publish, and
+   *     an unavailable result that names the required heap if the window is oversized.
+   * @param finishedEnds the windows that are finished once the result is durable
+   */
+  record Candidate(
+      boolean isInline,
+      long buildBytes,
+      Supplier<@Nullable WindowResult> resultBuilder,
+      TimeRanges finishedEnds) {}
+
+  /**
+   * The mergers of a window's reductions; null stands for one without rows.
+   *
+   * @param uncertainBytes needed beyond {@code buildBytes} if HAVING and the ranking drop no row
+   */
+  private record WindowInput(
+      QueryPlan query,
+      ResultBuilder builder,
+      long endMillis,
+      long closedAtMillis,
+      List<@Nullable PartialMerger> mergers,
+      long buildBytes,
+      long uncertainBytes) {
+    boolean isInline() {
+      return countRows() <= MAX_INLINE_ROW_COUNT
+          && buildBytes + uncertainBytes <= MAX_INLINE_BUILD_BYTES;
+    }
+
+    int countRows() {
+      return mergers.stream()
+          .mapToInt(merger -> merger == null ? 0 : merger.countTableRows())
+          .max()
+          .orElse(0);
+    }
+  }
+
+  QueryAssembler(
+      JobPlan plan,
+      int queryIndex,
+      List<OperatorPlan> operators,
+      TaskRunner tasks,
+      JobMemory memory,
+      boolean isRevision) {
+    this.isRevision = isRevision;
+    this.memory = memory;
+    this.queryIndex = queryIndex;
+    this.tasks = tasks;
+    query = plan.queries().get(queryIndex);
+    this.plan = plan;
+    builder = new ResultBuilder(plan, queryIndex);
+    for (OperatorPlan operator : operators) {
+      if (operator.queryIndexes().contains(queryIndex)) {
+        inputsByAggregation.put(operator.aggregationIndex(), new Input(operator));
+      }
+    }
+  }
+
+  void applyPlan(JobPlan updatedPlan) {
+    plan = updatedPlan;
+    query = plan.queries().get(queryIndex);
+  }
+
+  void addBatch(OperatorPlan operator, MergedBatch batch) {
+    Input input = getInput(operator.aggregationIndex());
+    TimeRanges newEnds = batch.ends().subtractRanges(assembledEnds);
+    if (batch.exact()) {
+      input.removeWindows(newEnds);
+      input.exactEnds = input.exactEnds.addRanges(batch.ends());
+      hasNewExactInput = true;
+    }
+    WindowEnds.selectWindows(batch.windows(), newEnds)
+        .forEach(
+            (endMillis, window) -> {
+              if (batch.exact() || !usableEnds.contains(endMillis)) {
+                input.putWindow(endMillis, window);
+              }
+            });
+    if (query.errorBudget().allowsError() || !plan.history().previousBudgets().isEmpty()) {
+      for (Input other : inputsByAggregation.values()) {
+        TimeRanges inexactEnds = newEnds.subtractRanges(other.exactEnds);
+        changedApproximateEnds.addAll(
+            WindowEnds.selectWindows(other.windows, inexactEnds).keySet());
+      }
+    }
+  }
+
+  /** Returns the memory of the merged windows that have no exact candidate yet. */
+  long getRetainedBytes() {
+    return inputsByAggregation.values().stream().mapToLong(input -> input.retainedBytes).sum();
+  }
+
+  /** Forgets windows that need no further candidate. */
+  void dropWindows(TimeRanges ends) {
+    assembledEnds = assembledEnds.addRanges(ends);
+    inputsByAggregation.values().forEach(input -> input.removeWindows(ends));
+    changedApproximateEnds.removeIf(ends::containsTime);
+    usableEnds.removeIf(ends::containsTime);
+  }
+
+  /** Ends the approximations of a window, and frees their input, once every group is served. */
+  void markUsable(long endMillis) {
+    if (!assembledEnds.containsTime(endMillis)) {
+      usableEnds.add(endMillis);
+      TimeRanges ends = TimeRanges.of(endMillis, endMillis + 1);
+      inputsByAggregation
+          .values()
+          .forEach(input -> input.removeWindows(ends.subtractRanges(input.exactEnds)));
+    }
+  }
+
+  /** Returns the next candidate, or null if there is none. */
+  @Nullable Candidate pollCandidate() {
+    Candidate candidate = hasNewExactInput ? pollExactCandidate() : null;
+    for (Iterator<Long> ends = changedApproximateEnds.iterator();
+        candidate == null && ends.hasNext(); ) {
+      long endMillis = ends.next();
+      ends.remove();
+      candidate = createApproximateCandidate(endMillis);
+    }
+    return candidate;
+  }
+
+  /** Takes the oldest complete window that has rows, with the empty windows before it. */
+  private @Nullable Candidate pollExactCandidate() {
+    TimeRanges ends =
+        inputsByAggregation.values().stream()
+            .map(input -> input.exactEnds)
+            .reduce(TimeRanges::intersectRanges)
+            .orElseThrow()
+            .subtractRanges(assembledEnds);
+    if (!ends.hasAny()) {
+      hasNewExactInput = false;
+      return null;
+    }
+    TimeRange range = ends.ranges().getFirst();
+    long endMillis = range.endMillis() - 1;
+    boolean hasRows = false;
+    for (Input input : inputsByAggregation.values()) {
+      Long firstEndMillis = input.windows.ceilingKey(range.startMillis());
+      if (firstEndMillis != null && firstEndMillis <= endMillis) {
+        endMillis = firstEndMillis;
+        hasRows = true;
+      }
+    }
+    WindowInput window = hasRows ? collectWindow(endMillis, true) : null;
+    if (window != null && fitsHeap(window) && !memory.requestRoom(computeUnreservedBytes(window))) {
+      return null;
+    }
+    TimeRanges finishedEnds = TimeRanges.of(range.startMillis(), endMillis + 1);
+    dropWindows(finishedEnds);
+    if (window == null) {
+      return new Candidate(true, 0, () -> null, finishedEnds);
+    }
+    if (!fitsHeap(window)) {
+      WindowResult result = createOversizedResult(window);
+      return new Candidate(true, 0, () -> result, finishedEnds);
+    }
+    return createCandidate(window, ResultStatus.EXACT, finishedEnds);
+  }
+
+  /** The pool has room for the window's buildBytes. Its uncertainBytes get half of the rest. */
+  private Candidate createCandidate(
+      WindowInput window, ResultStatus status, TimeRanges finishedEnds) {
+    long outputBytes =
+        Math.min(
+            window.uncertainBytes, (memory.getFreeBytes() - computeUnreservedBytes(window)) / 2);
+    return new Candidate(
+        window.isInline(),
+        window.buildBytes + outputBytes,
+        () -> buildResult(window, status, outputBytes),
+        finishedEnds);
+  }
+
+  private long computeUnreservedBytes(WindowInput window) {
+    return Math.max(0, window.buildBytes - (window.isInline() ? memory.getStepBytes() : 0));
+  }
+
+  private @Nullable Candidate createApproximateCandidate(long endMillis) {
+    boolean answered =
+        inputsByAggregation.values().stream()
+            .allMatch(
+                in -> in.exactEnds.containsTime(endMillis) || in.windows.containsKey(endMillis));
+    if (!answered
+        || usableEnds.contains(endMillis)
+        || !plan.getErrorBudget(queryIndex, endMillis).allowsError()) {
+      return null;
+    }
+    WindowInput window = collectWindow(endMillis, false);
+    return fitsHeap(window) && memory.hasRoom(window.buildBytes)
+        ? createCandidate(window, ResultStatus.APPROXIMATE, TimeRanges.EMPTY)
+        : null;
+  }
+
+  private WindowInput collectWindow(long endMillis, boolean isExact) {
+    long closedAtMillis = Long.MAX_VALUE;
+    List<@Nullable PartialMerger> mergers = new ArrayList<>();
+    for (Reduction reduction : query.reductions()) {
+      Input input = getInput(reduction.aggregationIndex());
+      MergedBatch.Window window = input.windows.get(endMillis);
+      if (window == null) {
+        mergers.add(null);
+      } else {
+        closedAtMillis = Math.min(closedAtMillis, window.closedAtMillis());
+        mergers.add(window.reductions().get(input.operator.reductions().indexOf(reduction)));
+      }
+    }
+    ErrorBudget budget = plan.getErrorBudget(queryIndex, endMillis);
+    if (!budget.equals(builder.getErrorBudget())) {
+      builder = new ResultBuilder(query.withErrorBudget(budget), queryIndex);
+    }
+    List<PartialMerger> tables =
+        mergers.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
+    long buildBytes = BuildEstimator.estimateBytes(query.output(), tables, isExact);
+    WindowInput window =
+        new WindowInput(query, builder, endMillis, closedAtMillis, mergers, buildBytes, 0);
+    long uncertainBytes =
+        fitsHeap(window) ? 0 : BuildEstimator.estimateDroppableBytes(query.output(), tables);
+    WindowInput reduced =
+        new WindowInput(
+            query,
+            builder,
+            endMillis,
+            closedAtMillis,
+            mergers,
+            buildBytes - uncertainBytes,
+            uncertainBytes);
+    // An attempt that may fail must not suspend any job, so it takes only memory that is free.
+    return memory.hasRoom(computeUnreservedBytes(reduced)) || memory.isBuildingResult()
+        ? reduced
+        : window;
+  }
+
+  /**
+   * Returns null if an approximation serves no group, or a result that replaces none has no groups.
+   */
+  private @Nullable WindowResult buildResult(
+      WindowInput window, ResultStatus expectedStatus, long outputBytes) {
+    List<ReducedTable> tables = buildTables(window.query, window.mergers);
+    boolean exact = expectedStatus == ResultStatus.EXACT;
+    boolean isLimited = outputBytes < window.uncertainBytes;
+    long rowBytes = isLimited ? BuildEstimator.getDroppableRowBytes(window.query.output()) : 0;
+    WindowResult result =
+        window.builder.buildResult(
+            window.endMillis,
+            window.closedAtMillis,
+            exact,
+            tables,
+            rowBytes == 0 ? Long.MAX_VALUE : outputBytes / rowBytes);
+    if (isLimited
+        && (result.status() == ResultStatus.UNAVAILABLE
+            || BuildEstimator.estimateKeptBytes(window.query.output(), result) > outputBytes)) {
+      return exact ? createOversizedResult(window) : null;
+    }
+    return (result.groups().isEmpty() && !isRevision)
+            || (!exact && result.status() != expectedStatus)
+        ? null
+        : result;
+  }
+
+  /** Omits the measures that only other queries of a shared aggregation read. */
+  static List<ReducedTable> buildTables(QueryPlan query, List<@Nullable PartialMerger> mergers) {
+    return IntStream.range(0, mergers.size())
+        .mapToObj(
+            index -> {
+              PartialMerger merger = mergers.get(index);
+              return merger == null
+                  ? EMPTY_TABLE
+                  : merger.buildTable(measure -> query.readsMeasure(index, measure));
+            })
+        .toList();
+  }
+
+  /** A root that ran out of memory would move to the next worker, and end that one too. */
+  private boolean fitsHeap(WindowInput window) {
+    return computeRequiredHeapBytes(window, 0) <= tasks.getHeapBytes();
+  }
+
+  /** The build and its merged input must both fit the memory pool. */
+  private long computeRequiredHeapBytes(WindowInput window, long addedBytes) {
+    long inputBytes =
+        window.mergers.stream()
+            .mapToLong(merger -> merger == null ? 0 : merger.getRetainedBytes())
+            .sum();
+    return MemoryPool.computeHeapBytes(window.buildBytes + addedBytes + inputBytes);
+  }
+
+  private WindowResult createOversizedResult(WindowInput window) {
+    String reason =
+        ("the window has %d rows, which need a worker heap of %d MiB, and the worker has %d MiB;"
+                + " the exact result follows once the workers have restarted with a larger -Xmx")
+            .formatted(
+                window.countRows(),
+                Math.ceilDiv(computeRequiredHeapBytes(window, window.uncertainBytes), 1 << 20),
+                tasks.getHeapBytes() >> 20);
+    return new WindowResult(
+        queryIndex,
+        window.endMillis,
+        window.closedAtMillis,
+        ResultStatus.UNAVAILABLE,
+        reason,
+        List.of());
+  }
+
+  private Input getInput(int aggregationIndex) {
+    return Objects.requireNonNull(inputsByAggregation.get(aggregationIndex));
+  }
+}

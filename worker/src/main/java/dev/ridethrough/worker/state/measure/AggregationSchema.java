@@ -1,0 +1,95 @@
+package dev.ridethrough.worker.state.measure;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.plan.AggregationPlan;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Measure;
+import dev.ridethrough.worker.state.vector.RowSet;
+import java.util.List;
+import java.util.Objects;
+
+/** An aggregation's plan with the types of its columns. */
+public record AggregationSchema(
+    int aggregationIndex,
+    AggregationPlan plan,
+    List<ColumnType> groupTypes,
+    List<ColumnType> memberTypes,
+    List<Measure.Kind> measureKinds,
+    List<ColumnType> measureTypes) {
+
+  public static AggregationSchema fromPlan(JobPlan job, int aggregationIndex) {
+    AggregationPlan plan = job.aggregations().get(aggregationIndex);
+    List<ColumnType> types = job.listLogColumns().stream().map(Column::type).toList();
+    return new AggregationSchema(
+        aggregationIndex,
+        plan,
+        plan.groupColumnIndexes().stream().map(types::get).toList(),
+        plan.memberColumnIndexes().stream().map(types::get).toList(),
+        plan.measures().stream().map(Measure::kind).toList(),
+        plan.measures().stream().map(measure -> getMeasureType(measure, types)).toList());
+  }
+
+  public boolean hasMembers() {
+    return !memberTypes.isEmpty();
+  }
+
+  public int getMeasureCount() {
+    return measureKinds.size();
+  }
+
+  public boolean isAdditive(int measureIndex) {
+    return Accumulator.isAdditive(measureKinds.get(measureIndex));
+  }
+
+  /** Returns whether a result may give bounds for the measure. */
+  public boolean isNumeric(int measureIndex) {
+    ColumnType.Kind kind = measureTypes.get(measureIndex).kind();
+    return kind != ColumnType.Kind.TIMESTAMP && kind != ColumnType.Kind.BOOLEAN;
+  }
+
+  /** Returns whether the measure is a term of a variance, which would magnify any rounding. */
+  public boolean isVarianceTerm(int measureIndex) {
+    Integer column = plan.measures().get(measureIndex).columnIndex();
+    return isAdditive(measureIndex)
+        && plan.measures().stream()
+            .anyMatch(
+                other -> other.kind().isSquareSum() && Objects.equals(other.columnIndex(), column));
+  }
+
+  /** Returns the first row in {@code [fromRow, toRow)} that passes the filter, or {@code toRow}. */
+  public int findAcceptedRow(Block block, int fromRow, int toRow) {
+    return plan.filterColumnIndex() == null ? fromRow : findRow(block, fromRow, toRow, true);
+  }
+
+  /** Returns the first row in {@code [fromRow, toRow)} that fails the filter, or {@code toRow}. */
+  public int findRejectedRow(Block block, int fromRow, int toRow) {
+    return plan.filterColumnIndex() == null ? toRow : findRow(block, fromRow, toRow, false);
+  }
+
+  public RowSet createGroupRows() {
+    return new RowSet(groupTypes, false);
+  }
+
+  public RowSet createMemberRows() {
+    return new RowSet(memberTypes, true);
+  }
+
+  private int findRow(Block block, int fromRow, int toRow, boolean accepted) {
+    int column = Objects.requireNonNull(plan.filterColumnIndex());
+    int row = fromRow;
+    while (row < toRow
+        && (!block.isNull(column, row) && block.getLong(column, row) != 0) != accepted) {
+      row++;
+    }
+    return row;
+  }
+
+  private static ColumnType getMeasureType(Measure measure, List<ColumnType> types) {
+    Integer column = measure.columnIndex();
+    return column == null || measure.kind() == Measure.Kind.COUNT
+        ? ColumnType.of(ColumnType.Kind.BIGINT)
+        : types.get(column);
+  }
+}

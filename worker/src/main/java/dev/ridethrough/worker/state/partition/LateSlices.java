@@ -1,0 +1,200 @@
+package dev.ridethrough.worker.state.partition;
+
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.merge.OperatorPlan;
+import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.segment.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * One operator's late rows that arrived after their slice had ended. Some of their windows had
+ * closed by then, so a result counts them only up to its position. They are kept apart by position
+ * for as long as a result may have to leave them out.
+ */
+final class LateSlices {
+  private final OperatorPlan plan;
+  private final WindowSpec window;
+  private final AggregationState aggregation;
+
+  /** The rows before {@link #mergedPosition}, which every remaining result counts. */
+  private final SliceTree mergedRows;
+
+  private final NavigableMap<Long, NavigableMap<LatePosition, Segment>> recentRowsBySlice =
+      new TreeMap<>();
+  private final OpenWindowLateRows openWindowRows = new OpenWindowLateRows();
+  private TimeRanges readPositions = TimeRanges.EMPTY;
+  private TimeRanges neededPanes = TimeRanges.of(0, Long.MAX_VALUE);
+  private LatePosition mergedPosition = LatePosition.ZERO;
+
+  /** The rows of the steps before {@link #stepPosition}, until all of its millisecond is read. */
+  private final List<LateSegment> stepRows = new ArrayList<>();
+
+  private LatePosition stepPosition = LatePosition.ZERO;
+
+  LateSlices(OperatorPlan plan, AggregationState aggregation) {
+    this.plan = plan;
+    this.aggregation = aggregation;
+    window = plan.window();
+    mergedRows = new SliceTree(plan, aggregation);
+  }
+
+  OpenWindowLateRows getOpenWindowRows() {
+    return openWindowRows;
+  }
+
+  /** Returns the times of which it has read all rows before {@code position}. */
+  TimeRanges findReadTimes(LatePosition position) {
+    return position.timeMillis() == stepPosition.timeMillis() && !stepPosition.isBefore(position)
+        ? readPositions.addRanges(TimeRanges.of(position.timeMillis(), position.getEndMillis()))
+        : readPositions;
+  }
+
+  /** Copies all steps before {@code position} anew, because their pane merges the older ones. */
+  void replaceStepRows(LatePosition position, List<LateSegment> segments) {
+    if (position.step() == 0
+        || !stepPosition.isBefore(position)
+        || readPositions.containsTime(position.timeMillis())) {
+      return;
+    }
+    releaseStepRows();
+    stepPosition = position;
+    for (LateSegment late : segments) {
+      if (isNeeded(late)
+          && late.position().timeMillis() == position.timeMillis()
+          && late.position().isBefore(position)) {
+        Segment copy = aggregation.createSegment();
+        copy.addSegment(late.segment());
+        stepRows.add(
+            new LateSegment(
+                late.position(), late.paneStartMillis(), late.aggregationIndex(), copy));
+      }
+    }
+  }
+
+  /** Copies the rows of the positions that it has not read. {@code segments} has all their rows. */
+  void addRows(TimeRanges positions, List<LateSegment> segments) {
+    TimeRanges newPositions = positions.subtractRanges(readPositions);
+    for (LateSegment late : segments) {
+      if (newPositions.containsTime(late.position().timeMillis()) && isNeeded(late)) {
+        addSegment(window.getSliceStart(late.paneStartMillis()), late.position(), late.segment());
+      }
+    }
+    readPositions = readPositions.addRanges(positions);
+    if (readPositions.containsTime(stepPosition.timeMillis())) {
+      releaseStepRows();
+    }
+  }
+
+  /**
+   * Adds a window's rows before {@code position} to {@code output}. Returns false if {@code budget}
+   * did not suffice.
+   */
+  boolean collectSegments(
+      long endMillis, LatePosition position, StepBudget budget, List<Segment> output) {
+    for (NavigableMap<LatePosition, Segment> byPosition :
+        recentRowsBySlice.subMap(window.getStart(endMillis), endMillis).values()) {
+      output.addAll(byPosition.headMap(position).values());
+    }
+    // Any other position needs their whole millisecond, or none of it.
+    if (position.step() > 0 && position.timeMillis() == stepPosition.timeMillis()) {
+      long startMillis = window.getStart(endMillis);
+      stepRows.stream()
+          .filter(
+              late -> late.paneStartMillis() >= startMillis && late.paneStartMillis() < endMillis)
+          .filter(late -> late.position().isBefore(position))
+          .forEach(late -> output.add(late.segment()));
+    }
+    if (!openWindowRows.isEmpty()) {
+      // Rows from backups substitute for the positions that have not been read.
+      openWindowRows
+          .streamRows(
+              TimeRanges.of(0, Math.min(position.timeMillis(), endMillis))
+                  .subtractRanges(readPositions))
+          .filter(late -> late.paneStartMillis() >= window.getStart(endMillis))
+          .forEach(late -> output.add(late.segment()));
+    }
+    return mergedRows.collectSegments(endMillis, budget, output);
+  }
+
+  /**
+   * Releases the rows outside {@code panes}. No later result has a position below {@code position}.
+   */
+  void retainRows(TimeRanges panes, LatePosition position) {
+    for (TimeRange range : neededPanes.subtractRanges(panes).ranges()) {
+      mergedRows.removeSlices(range);
+      Map<Long, NavigableMap<LatePosition, Segment>> removed =
+          recentRowsBySlice.subMap(range.startMillis(), range.endMillis());
+      removed.values().forEach(byPosition -> byPosition.values().forEach(Segment::release));
+      removed.clear();
+    }
+    neededPanes = panes;
+    if (mergedPosition.isBefore(position)) {
+      mergedPosition = position;
+      recentRowsBySlice.forEach(this::mergeRows);
+      recentRowsBySlice.values().removeIf(Map::isEmpty);
+    }
+  }
+
+  long getRetainedBytes() {
+    long byteCount =
+        mergedRows.getRetainedBytes()
+            + (openWindowRows.isEmpty()
+                ? 0
+                : openWindowRows.streamSegments().mapToLong(Segment::getRetainedBytes).sum());
+    for (NavigableMap<LatePosition, Segment> byPosition : recentRowsBySlice.values()) {
+      for (Segment segment : byPosition.values()) {
+        byteCount += segment.getRetainedBytes();
+      }
+    }
+    for (LateSegment late : stepRows) {
+      byteCount += late.segment().getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  Stream<Segment> streamSegments() {
+    return Stream.concat(
+        Stream.concat(
+            Stream.concat(mergedRows.streamSegments(), openWindowRows.streamSegments()),
+            stepRows.stream().map(LateSegment::segment)),
+        recentRowsBySlice.values().stream().flatMap(byPosition -> byPosition.values().stream()));
+  }
+
+  private boolean isNeeded(LateSegment late) {
+    return late.aggregationIndex() == plan.aggregationIndex()
+        && !late.arrivedInSlice(window)
+        && neededPanes.containsTime(late.paneStartMillis());
+  }
+
+  private void releaseStepRows() {
+    stepRows.forEach(late -> late.segment().release());
+    stepRows.clear();
+  }
+
+  private void addSegment(long startMillis, LatePosition position, Segment segment) {
+    if (position.isBefore(mergedPosition)) {
+      mergedRows.openSlice(startMillis).addExactPane(startMillis, segment);
+    } else {
+      recentRowsBySlice
+          .computeIfAbsent(startMillis, _ -> new TreeMap<>())
+          .computeIfAbsent(position, _ -> aggregation.createSegment())
+          .addSegment(segment);
+    }
+  }
+
+  private void mergeRows(long startMillis, NavigableMap<LatePosition, Segment> byPosition) {
+    while (!byPosition.isEmpty() && byPosition.firstKey().isBefore(mergedPosition)) {
+      Map.Entry<LatePosition, Segment> oldest = byPosition.pollFirstEntry();
+      addSegment(startMillis, oldest.getKey(), oldest.getValue());
+      oldest.getValue().release();
+    }
+  }
+}

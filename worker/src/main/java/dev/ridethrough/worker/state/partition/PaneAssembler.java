@@ -1,0 +1,375 @@
+package dev.ridethrough.worker.state.partition;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.RevisionManifest;
+import dev.ridethrough.core.block.Series;
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates one partition's committed blocks into panes, in any order, and hands each pane to its
+ * {@link PartitionState} if it holds every block of the pane's manifest.
+ */
+public final class PaneAssembler {
+  private static final int ALWAYS_OPEN_PANE_COUNT = 8;
+  private static final long MAX_FURTHER_PANE_BYTES = 16 << 20;
+  private static final long MEMORY_CHECK_INTERVAL_ROWS = 16_384;
+
+  private final PartitionState owner;
+  private final NavigableMap<Long, Pane> openPanes = new TreeMap<>();
+  private final BlockSet appliedBlocks = new BlockSet();
+
+  /** The selected panes of which only revisions need anything, and only the late blocks. */
+  private final TimeRanges lateOnlyPanes;
+
+  private TimeRanges selectedPanes;
+  private @Nullable Pane recentPane;
+  private long sealedTimeMillis;
+  private OptionalLong resumeOffset = OptionalLong.empty();
+  private long rowsSinceMemoryCheck;
+  private LatePosition revisedPosition = LatePosition.ZERO;
+
+  /** The assembler that reads this one's open panes again; see {@link #startRebuild}. */
+  private @Nullable PaneAssembler rebuilder;
+
+  /** The assembler whose open panes this one will replace. */
+  private @Nullable PaneAssembler rebuildTarget;
+
+  PaneAssembler(PartitionState owner, TimeRanges selectedPanes, TimeRanges lateOnlyPanes) {
+    this.lateOnlyPanes = lateOnlyPanes;
+    this.owner = owner;
+    this.selectedPanes = selectedPanes;
+    sealedTimeMillis = selectedPanes.ranges().getFirst().startMillis();
+  }
+
+  /** Resumes from an open-pane backup whose {@code panes} hold exactly {@code blocks}. */
+  public void restoreOpenPaneBackup(BlockSet blocks, long offset, List<Pane> panes) {
+    appliedBlocks.addAll(blocks);
+    setResumeOffset(offset);
+    for (Pane pane : panes) {
+      pane.addSegments(owner.listAggregations());
+      openPanes.put(pane.getStartMillis(), pane);
+    }
+  }
+
+  /** Returns whether an open pane was restored from a lossy open-pane backup. */
+  public boolean hasApproximatePane() {
+    return !openPanes.values().stream().allMatch(Pane::isExact);
+  }
+
+  public boolean needsRebuild() {
+    return rebuilder == null && hasApproximatePane();
+  }
+
+  /**
+   * Returns an empty assembler for the same panes, which the caller feeds from their start. It also
+   * gets each further block of this one, so it catches up however slowly it is fed.
+   */
+  public PaneAssembler startRebuild() {
+    rebuilder =
+        owner.openAssembler(selectedPanes.subtractRanges(TimeRanges.of(0, sealedTimeMillis)));
+    rebuilder.rebuildTarget = this;
+    return rebuilder;
+  }
+
+  public boolean isRebuilding() {
+    return rebuildTarget != null;
+  }
+
+  /** If this rebuilder has every block of its target, gives it the open panes and is complete. */
+  public void finishRebuildIfCaughtUp() {
+    PaneAssembler target = rebuildTarget;
+    if (target == null || target.appliedBlocks.findPanesMissingFrom(appliedBlocks).hasAny()) {
+      return;
+    }
+    target.releasePanes(0);
+    target.openPanes.putAll(openPanes);
+    target.appliedBlocks.addAll(appliedBlocks);
+    target.deselectPanes(Math.min(getEndMillis(), target.getEndMillis()));
+    openPanes.clear();
+    owner.invalidateBackups();
+    stopRebuild();
+  }
+
+  public long getSealedTimeMillis() {
+    return sealedTimeMillis;
+  }
+
+  /** Returns the start of the first selected pane that is not sealed, or Long.MAX_VALUE. */
+  public long getNextPaneMillis() {
+    for (TimeRange range : selectedPanes.ranges()) {
+      if (range.endMillis() > sealedTimeMillis) {
+        return Math.max(range.startMillis(), sealedTimeMillis);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns a hint where the blocks that it lacks start, unless it has read nothing yet. */
+  public OptionalLong getResumeOffset() {
+    return resumeOffset;
+  }
+
+  public void setResumeOffset(long offset) {
+    resumeOffset = OptionalLong.of(offset);
+  }
+
+  /** Returns a copy of the set of blocks that the open panes hold. */
+  public BlockSet copyAppliedBlocks() {
+    BlockSet copy = new BlockSet();
+    copy.addAll(appliedBlocks);
+    return copy;
+  }
+
+  /** Returns whether it needs no record that {@code other} has applied. */
+  public boolean hasReached(PaneAssembler other) {
+    return sealedTimeMillis >= other.sealedTimeMillis
+        && other.holdsAllUnsealedRows()
+        && !other.appliedBlocks.findPanesMissingFrom(appliedBlocks).hasAny();
+  }
+
+  public Collection<Pane> listOpenPanes() {
+    return openPanes.values();
+  }
+
+  public @Nullable Pane findOpenPane(long startMillis) {
+    return openPanes.get(startMillis);
+  }
+
+  public long countOpenRows() {
+    return openPanes.values().stream().mapToLong(Pane::getRowCount).sum();
+  }
+
+  public boolean feeds(PartitionState partition) {
+    return owner == partition;
+  }
+
+  /** Returns whether the open panes hold every unsealed row of the applied blocks. */
+  public boolean holdsAllUnsealedRows() {
+    return getEndMillis() == Long.MAX_VALUE;
+  }
+
+  /** Returns whether every selected pane has been sealed. */
+  public boolean isComplete() {
+    return sealedTimeMillis >= getEndMillis();
+  }
+
+  /** Returns whether {@code block} is new, and a manifest of a selected open pane may list it. */
+  public boolean needsBlock(Block block) {
+    Series series = block.getSeries();
+    return series.endMillis() > sealedTimeMillis
+        && series.startMillis() < getEndMillis()
+        && !appliedBlocks.containsBlock(block);
+  }
+
+  /**
+   * Applies a committed block, unless it is not needed, and returns the number of rows that it
+   * read.
+   */
+  public int applyBlock(Block block) {
+    if (!needsBlock(block)) {
+      return 0;
+    }
+    appliedBlocks.addBlock(block);
+    if (rebuilder != null) {
+      rebuilder.applyBlock(block);
+    }
+    if (!block.getSeries().isLate() && lateOnlyPanes.containsTime(block.getPaneStartMillis())) {
+      return 0;
+    }
+    int rowCount = block.getRowCount(owner.getPartition());
+    Pane pane = rowCount == 0 ? null : openPane(block.getPaneStartMillis());
+    if (pane == null) {
+      return 0;
+    }
+    if (block.getSeries().isLate()) {
+      pane.addLateBlock(block, owner);
+    } else {
+      pane.addBlock(block, owner.getPartition(), owner.listAggregatedTimes());
+    }
+    rowsSinceMemoryCheck += rowCount;
+    if (rowsSinceMemoryCheck >= MEMORY_CHECK_INTERVAL_ROWS) {
+      rowsSinceMemoryCheck = 0;
+      limitMemory();
+    }
+    return rowCount;
+  }
+
+  /**
+   * Returns the selected open panes up to the end of {@code manifest} that it does not prove
+   * complete. An applied block that it does not list shows that the ledger has lost a commit.
+   */
+  public TimeRanges findIncompletePanes(Manifest manifest) {
+    return owner
+        .getPaneLayout()
+        .alignRanges(
+            manifest
+                .blocks()
+                .findPanesMissingFrom(appliedBlocks)
+                .addRanges(appliedBlocks.findPanesMissingFrom(manifest.blocks())))
+        .addRanges(TimeRanges.of(sealedTimeMillis, manifest.startMillis()))
+        .intersectRanges(selectOpenPanes(manifest));
+  }
+
+  /** Aggregates the buffered rows of one segment that {@code manifest} seals, or returns false. */
+  public boolean prepareSeal(Manifest manifest) {
+    return openPanes.headMap(manifest.getEndMillis(), false).reversed().values().stream()
+        .limit(ALWAYS_OPEN_PANE_COUNT)
+        .anyMatch(Pane::flushNextSegment);
+  }
+
+  /**
+   * Seals up to the end of {@code manifest}, which is after the sealed time. Incomplete panes are
+   * discarded.
+   */
+  public void applyManifest(Manifest manifest) {
+    applyManifest(manifest, true);
+  }
+
+  /** Unless {@code isLossConfirmed}, incomplete panes join the replay backlog and are not lost. */
+  public void applyManifest(Manifest manifest, boolean isLossConfirmed) {
+    if (rebuildTarget != null) {
+      // Only panes behind the live assembler may be sealed by another.
+      finishRebuildIfCaughtUp();
+      stopRebuild();
+      return;
+    }
+    if (rebuilder != null) {
+      // It continues as the replay of the sealed panes.
+      rebuilder.deselectPanes(manifest.getEndMillis());
+      rebuilder.rebuildTarget = null;
+      rebuilder = null;
+    }
+    TimeRanges incompletePanes = findIncompletePanes(manifest);
+    TimeRanges unlistedPanes = TimeRanges.of(sealedTimeMillis, manifest.startMillis());
+    TimeRanges completePanes = selectOpenPanes(manifest).subtractRanges(incompletePanes);
+    sealedTimeMillis = manifest.getEndMillis();
+    recentPane = null;
+    appliedBlocks.removeSeriesBefore(sealedTimeMillis);
+    Map<Long, Pane> sealed = openPanes.headMap(sealedTimeMillis);
+    TimeRanges positions = completePanes.intersectRanges(lateOnlyPanes);
+    if (positions.hasAny()) {
+      owner
+          .getRevisions()
+          .addLateRows(
+              positions,
+              sealed.values().stream().flatMap(pane -> pane.listLateSegments().stream()).toList());
+      completePanes = completePanes.subtractRanges(positions);
+    }
+    List<Pane> panes = new ArrayList<>();
+    for (Pane pane : sealed.values()) {
+      if (completePanes.containsTime(pane.getStartMillis())) {
+        panes.add(pane);
+      } else {
+        pane.release();
+      }
+    }
+    sealed.clear();
+    if (isLossConfirmed) {
+      owner.addLostPanes(incompletePanes, incompletePanes.intersectRanges(unlistedPanes));
+    }
+    owner.addSealedPanes(this, manifest.seal(), completePanes, panes);
+  }
+
+  /**
+   * Returns whether {@code manifest} lists late blocks of the next pane that no revision has yet.
+   */
+  public boolean needsRevisionManifest(RevisionManifest manifest) {
+    return revisedPosition.isBefore(manifest.position())
+        && manifest.paneStartMillis() == getNextPaneMillis();
+  }
+
+  /**
+   * Passes on the late rows of a needed manifest, or returns false if it lacks one of its blocks.
+   */
+  public boolean applyRevisionManifest(RevisionManifest manifest) {
+    if (manifest.blocks().findPanesMissingFrom(appliedBlocks).hasAny()) {
+      return false;
+    }
+    revisedPosition = manifest.position();
+    Pane pane = openPanes.get(manifest.paneStartMillis());
+    List<LateSegment> segments = pane == null ? List.of() : pane.listLateSegments();
+    owner
+        .getRevisions()
+        .addLateRows(
+            TimeRanges.of(manifest.paneStartMillis(), revisedPosition.timeMillis()), segments);
+    owner.getRevisions().replaceStepRows(revisedPosition, segments);
+    return true;
+  }
+
+  /** Discards the open panes. The assembler must not be fed again. */
+  public void close() {
+    if (rebuilder != null) {
+      rebuilder.stopRebuild();
+    }
+    stopRebuild();
+    releasePanes(0);
+    owner.removeAssembler(this);
+  }
+
+  /** Makes a rebuilder complete, so that it takes no further block or manifest. */
+  private void stopRebuild() {
+    if (rebuildTarget != null) {
+      rebuildTarget.rebuilder = null;
+      rebuildTarget = null;
+      releasePanes(0);
+      sealedTimeMillis = Long.MAX_VALUE;
+    }
+  }
+
+  private long getEndMillis() {
+    return selectedPanes.ranges().getLast().endMillis();
+  }
+
+  private void deselectPanes(long fromMillis) {
+    selectedPanes = selectedPanes.intersectRanges(TimeRanges.of(0, fromMillis));
+    releasePanes(fromMillis);
+  }
+
+  private void releasePanes(long fromMillis) {
+    Map<Long, Pane> released = openPanes.tailMap(fromMillis);
+    released.values().forEach(Pane::release);
+    released.clear();
+    recentPane = null;
+  }
+
+  private TimeRanges selectOpenPanes(Manifest manifest) {
+    return selectedPanes.intersectRanges(TimeRanges.of(sealedTimeMillis, manifest.getEndMillis()));
+  }
+
+  private @Nullable Pane openPane(long startMillis) {
+    if (recentPane == null || recentPane.getStartMillis() != startMillis) {
+      if (startMillis < sealedTimeMillis || !selectedPanes.containsTime(startMillis)) {
+        return null;
+      }
+      recentPane = openPanes.computeIfAbsent(startMillis, owner::createPane);
+    }
+    return recentPane;
+  }
+
+  /** Deselects the newest panes when unordered input opens too many. Replay reads them later. */
+  private void limitMemory() {
+    long byteCount = 0;
+    Iterator<Pane> panes = openPanes.values().stream().skip(ALWAYS_OPEN_PANE_COUNT).iterator();
+    while (panes.hasNext()) {
+      Pane pane = panes.next();
+      byteCount += pane.getRetainedBytes();
+      if (byteCount > MAX_FURTHER_PANE_BYTES) {
+        deselectPanes(pane.getStartMillis());
+        return;
+      }
+    }
+  }
+}

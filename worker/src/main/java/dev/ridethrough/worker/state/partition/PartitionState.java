@@ -1,0 +1,466 @@
+package dev.ridethrough.worker.state.partition;
+
+import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.merge.PartialBatch;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
+import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.plan.WindowEnds;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.merge.OperatorPlan;
+import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.segment.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one worker holds of one partition. One live assembler reads the newest panes, and
+ * replay assemblers read older ones; both feed the same operators and share their key dictionaries.
+ */
+public final class PartitionState {
+  /** The objects of a partition without operators, with its assembler and backup stream. */
+  private static final long OVERHEAD_BYTES = 2_048;
+
+  private final int partition;
+  private final Consumer<PartialBatch> output;
+  private final List<AggregationState> aggregations;
+  private final List<WindowOperator> operators = new ArrayList<>();
+  private final List<PaneAssembler> assemblers = new ArrayList<>();
+  private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
+  private final InputRate inputRate = new InputRate();
+  private final PartitionRevisions revisions;
+  private JobPlan plan;
+  private PaneLayout paneLayout;
+
+  /** For each aggregation, the panes that any of its queries needs. */
+  private List<TimeRanges> aggregatedTimes;
+
+  private List<CompactionSchedule> compactionSchedules;
+  private boolean keepsLastPane;
+
+  private PaneAssembler live;
+  private TimeRanges lostPanes = TimeRanges.EMPTY;
+  private TimeRanges panesWithoutManifest = TimeRanges.EMPTY;
+  private TimeRanges retriedPanes = TimeRanges.EMPTY;
+  private @Nullable Pane lastSealedPane;
+  private long liveStartMillis;
+  private long latestSealMillis;
+
+  /** False only if no operator has a due window. */
+  private boolean hasPendingWindows;
+
+  private long previousLiveSealMillis;
+  private long sealedLiveRowCount;
+  private int dictionaryVersion;
+
+  /** Creates an empty partition whose live assembler starts at {@code liveStartMillis}. */
+  public PartitionState(
+      JobPlan plan,
+      List<OperatorPlan> operatorPlans,
+      int partition,
+      long liveStartMillis,
+      Consumer<PartialBatch> output) {
+    this(
+        plan,
+        operatorPlans,
+        partition,
+        liveStartMillis,
+        output,
+        createAggregations(plan, partition));
+  }
+
+  /** Takes ownership of {@code aggregations}, which may have keys but no segments. */
+  public PartitionState(
+      JobPlan plan,
+      List<OperatorPlan> operatorPlans,
+      int partition,
+      long liveStartMillis,
+      Consumer<PartialBatch> output,
+      List<AggregationState> aggregations) {
+    this.partition = partition;
+    this.output = output;
+    revisions = new PartitionRevisions(output);
+    this.aggregations = new ArrayList<>(aggregations);
+    loadPlan(plan, operatorPlans);
+
+    previousLiveSealMillis = liveStartMillis;
+    this.liveStartMillis = liveStartMillis;
+    live = openAssembler(TimeRanges.of(liveStartMillis, Long.MAX_VALUE));
+  }
+
+  public static List<AggregationState> createAggregations(JobPlan plan, int partition) {
+    List<AggregationState> aggregations = new ArrayList<>();
+    addAggregations(aggregations, plan, partition);
+    return aggregations;
+  }
+
+  /** Appends to {@code aggregations} the states of those that an update has added. */
+  public static void addAggregations(
+      List<AggregationState> aggregations, JobPlan plan, int partition) {
+    while (aggregations.size() < plan.aggregations().size()) {
+      aggregations.add(new AggregationState(plan, aggregations.size(), partition));
+    }
+  }
+
+  /**
+   * Continues with a later version of the plan. No row that an added query needs has been read,
+   * because the input's codec refuses such a block until it has that version too.
+   */
+  public void applyPlan(JobPlan updatedPlan, List<OperatorPlan> operatorPlans) {
+    loadPlan(updatedPlan, operatorPlans);
+    streamPanes().forEach(pane -> pane.addSegments(aggregations));
+  }
+
+  public int getPlanVersion() {
+    return plan.getVersion();
+  }
+
+  public PaneLayout getPaneLayout() {
+    return paneLayout;
+  }
+
+  public int getPartition() {
+    return partition;
+  }
+
+  public List<AggregationState> listAggregations() {
+    return aggregations;
+  }
+
+  public List<WindowOperator> listOperators() {
+    return operators;
+  }
+
+  public PaneAssembler getLiveAssembler() {
+    return live;
+  }
+
+  public PartitionRevisions getRevisions() {
+    return revisions;
+  }
+
+  public InputRate getInputRate() {
+    return inputRate;
+  }
+
+  public long countLiveRows() {
+    return sealedLiveRowCount + live.countOpenRows();
+  }
+
+  /**
+   * Returns a number that changes whenever key IDs are renumbered or the open panes are replaced,
+   * so that no backup can extend an earlier one.
+   */
+  public int getDictionaryVersion() {
+    return dictionaryVersion;
+  }
+
+  /** Returns the newest sealed live pane, which is kept only for exact incremental backups. */
+  public @Nullable Pane getLastSealedPane() {
+    return lastSealedPane;
+  }
+
+  /** Replaces the live assembler, which leaves the panes before {@code startMillis} to replay. */
+  public void restartLive(long startMillis) {
+    live.close();
+    liveStartMillis = startMillis;
+    live = openAssembler(TimeRanges.of(startMillis, Long.MAX_VALUE));
+  }
+
+  public PaneAssembler openAssembler(TimeRanges panes) {
+    return openAssembler(panes, TimeRanges.EMPTY);
+  }
+
+  /** Like {@link #openAssembler(TimeRanges)}, but skips the on-time rows that nothing needs now. */
+  public PaneAssembler openRevisionAssembler(TimeRanges panes) {
+    return openAssembler(
+        panes,
+        panes.subtractRanges(findUnfinishedPanes()).subtractRanges(revisions.findUncachedPanes()));
+  }
+
+  private PaneAssembler openAssembler(TimeRanges panes, TimeRanges lateOnlyPanes) {
+    PaneAssembler assembler = new PaneAssembler(this, panes, lateOnlyPanes);
+    assemblers.add(assembler);
+    return assembler;
+  }
+
+  /**
+   * Returns the replay backlog: the panes behind the live assembler that are still needed, and not
+   * lost.
+   */
+  public TimeRanges findUnreadPanes() {
+    return findUnfinishedPanes().subtractRanges(lostPanes);
+  }
+
+  /** Returns the panes behind the live assembler that revisions lack, and that are not lost. */
+  public TimeRanges findUnreadRevisionPanes() {
+    return findSealedPanes(revisions.findUnreadTimes()).subtractRanges(lostPanes);
+  }
+
+  /** Returns the needed panes of which a scan has found a record on no replica. */
+  public TimeRanges findLostPanes() {
+    lostPanes = lostPanes.hasAny() ? lostPanes.intersectRanges(findNeededPanes()) : lostPanes;
+    return lostPanes;
+  }
+
+  /**
+   * Returns the lost panes whose manifest is missing, so that no block is known to be. Omits those
+   * for which a scan has confirmed that after {@link #retryPanesWithoutManifest}.
+   */
+  public TimeRanges findPanesWithoutManifest() {
+    TimeRanges panes = panesWithoutManifest.intersectRanges(lostPanes).subtractRanges(retriedPanes);
+    return panes.hasAny() ? panes.intersectRanges(findLostPanes()) : panes;
+  }
+
+  /** Moves the panes of {@link #findPanesWithoutManifest} back to the replay backlog. */
+  public void retryPanesWithoutManifest() {
+    TimeRanges panes = findPanesWithoutManifest();
+    if (panes.hasAny()) {
+      retriedPanes = retriedPanes.intersectRanges(findNeededPanes()).addRanges(panes);
+      lostPanes = lostPanes.subtractRanges(panes);
+    }
+  }
+
+  /** Returns the panes behind the live assembler that exact partials still depend on. */
+  public TimeRanges findNeededPanes() {
+    return findUnfinishedPanes().addRanges(findSealedPanes(revisions.findNeededTimes()));
+  }
+
+  private TimeRanges findSealedPanes(TimeRanges times) {
+    return paneLayout
+        .alignRanges(times)
+        .intersectRanges(TimeRanges.of(0, live.getSealedTimeMillis()));
+  }
+
+  private TimeRanges findUnfinishedPanes() {
+    return collectPanes(operator -> operator.findUnreadPanes(live.getSealedTimeMillis()));
+  }
+
+  /** Returns the part of the backlog without which a current window has no result at all. */
+  public TimeRanges findMissingPanes() {
+    return collectPanes(operator -> operator.findMissingPanes(live.getSealedTimeMillis()))
+        .subtractRanges(lostPanes);
+  }
+
+  /**
+   * Continues, for one short step, to emit the windows that a seal completed beyond its first
+   * batch. Returns whether it did work; the caller should read no input of that class until it has
+   * none.
+   *
+   * @param isLive whether to emit the windows that end in live input, or the earlier ones
+   * @param maxEndMillis no batch starts with a later window
+   */
+  public boolean emitPendingWindows(boolean isLive, long maxEndMillis) {
+    if (!hasPendingWindows) {
+      return false;
+    }
+    for (WindowOperator operator : operators) {
+      if (emitWindows(operator, isLive, maxEndMillis)) {
+        updatePendingWindows();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Runs one step of the close of the live pane at {@code startMillis} in advance, or returns
+   * false.
+   */
+  public boolean closeEarly(long startMillis) {
+    Pane pane = live.findOpenPane(startMillis);
+    return pane != null
+        && operators.stream().anyMatch(operator -> operator.computeEarlyPartials(pane));
+  }
+
+  public void dropFinishedWindows(List<TimeRanges> finishedEndsByOperator) {
+    operators.forEach(op -> op.dropWindows(finishedEndsByOperator.get(op.getPlan().index())));
+  }
+
+  public long getRetainedBytes() {
+    return OVERHEAD_BYTES
+        + streamPanes().mapToLong(Pane::getRetainedBytes).sum()
+        + aggregations.stream().mapToLong(AggregationState::getRetainedBytes).sum()
+        + operators.stream().mapToLong(WindowOperator::getRetainedBytes).sum()
+        + revisions.getRetainedBytes();
+  }
+
+  Pane createPane(long startMillis) {
+    return new Pane(
+        startMillis,
+        aggregations.stream().map(AggregationState::createSegment).toList(),
+        0,
+        0,
+        false);
+  }
+
+  List<TimeRanges> listAggregatedTimes() {
+    return aggregatedTimes;
+  }
+
+  /** {@code withoutManifest} is the part of {@code panes} for which the scan found no manifest. */
+  void addLostPanes(TimeRanges panes, TimeRanges withoutManifest) {
+    panesWithoutManifest =
+        panesWithoutManifest
+            .intersectRanges(lostPanes)
+            .subtractRanges(panes)
+            .addRanges(withoutManifest);
+    lostPanes = lostPanes.addRanges(panes);
+  }
+
+  void invalidateBackups() {
+    dictionaryVersion++;
+  }
+
+  void removeAssembler(PaneAssembler assembler) {
+    assemblers.remove(assembler);
+  }
+
+  /** Takes ownership of {@code panes}, the panes with rows among the sealed {@code range}. */
+  void addSealedPanes(PaneAssembler source, Seal seal, TimeRanges range, List<Pane> panes) {
+    closedAtBySealTime.putIfAbsent(seal.timeMillis(), seal.closedAtMillis());
+    latestSealMillis = Math.max(latestSealMillis, seal.timeMillis());
+    operators.forEach(operator -> operator.addPanes(range, panes));
+    revisions.addSealedPanes(seal, range, panes);
+    if (source == live) {
+      for (Pane pane : panes) {
+        long paneMillis = paneLayout.getPaneMillis(pane.getStartMillis());
+        inputRate.addSample((double) pane.getRowCount() / paneMillis, paneMillis);
+      }
+      sealedLiveRowCount += panes.stream().mapToLong(Pane::getRowCount).sum();
+      replaceLastPane(null);
+      compactKeys(previousLiveSealMillis, seal.timeMillis(), true, panes);
+      previousLiveSealMillis = seal.timeMillis();
+    } else if (range.hasAny()) {
+      compactKeys(range.ranges().getFirst().startMillis(), seal.timeMillis(), false, panes);
+    }
+    for (WindowOperator operator : operators) {
+      // The partial of a longer window takes another pass over the keys, and so a step of its own.
+      if (source == live
+          && !paneLayout.isOnePane(operator.getPlan().window(), seal.timeMillis() - 1)) {
+        continue;
+      }
+      emitWindows(operator, true, Long.MAX_VALUE);
+      if (source != live) {
+        emitWindows(operator, false, Long.MAX_VALUE);
+      }
+    }
+    for (Pane pane : panes) {
+      if (source == live && keepsLastPane) {
+        replaceLastPane(pane);
+      } else {
+        pane.release();
+      }
+    }
+    updatePendingWindows();
+  }
+
+  /** A window that backups complete waits for a seal, which carries its closing time. */
+  private boolean emitWindows(WindowOperator operator, boolean isLive, long maxEndMillis) {
+    WindowSpec window = operator.getPlan().window();
+    TimeRanges sealedEnds = WindowEnds.findCoveredEnds(window, TimeRanges.of(0, latestSealMillis));
+    TimeRanges replayEnds = WindowEnds.findCoveredEnds(window, TimeRanges.of(0, liveStartMillis));
+    TimeRanges ends =
+        isLive ? sealedEnds.subtractRanges(replayEnds) : sealedEnds.intersectRanges(replayEnds);
+    return operator.emitWindows(ends, maxEndMillis, this::findClosedAt, output);
+  }
+
+  private void updatePendingWindows() {
+    hasPendingWindows = operators.stream().anyMatch(operator -> operator.findDueEnds().hasAny());
+    long pendingEndMillis =
+        operators.stream().mapToLong(WindowOperator::getFirstPendingEnd).min().orElseThrow();
+    closedAtBySealTime.headMap(pendingEndMillis).clear();
+  }
+
+  private void replaceLastPane(@Nullable Pane pane) {
+    if (lastSealedPane != null) {
+      lastSealedPane.release();
+    }
+    lastSealedPane = pane;
+  }
+
+  private long findClosedAt(long endMillis) {
+    return Objects.requireNonNull(closedAtBySealTime.ceilingEntry(endMillis)).getValue();
+  }
+
+  private void compactKeys(
+      long fromMillis, long sealedTimeMillis, boolean isLive, List<Pane> sealedPanes) {
+    for (int index = 0; index < aggregations.size(); index++) {
+      CompactionSchedule schedule = compactionSchedules.get(index);
+      if (!schedule.isDue(
+          fromMillis, sealedTimeMillis, isLive, aggregations.get(index).getAggregatedKeyCount())) {
+        continue;
+      }
+      List<Segment> segments = new ArrayList<>(streamSegments(index).toList());
+      for (Pane pane : sealedPanes) {
+        pane.streamSegments(index).forEach(segments::add);
+      }
+      if (!aggregatedTimes.get(index).containsTime(sealedTimeMillis)) {
+        aggregations.get(index).resetWorkingSet();
+      }
+      if (aggregations.get(index).compactKeys(segments)) {
+        dictionaryVersion++;
+      }
+      schedule.recordCompaction(aggregations.get(index).getAggregatedKeyCount());
+    }
+  }
+
+  private void loadPlan(JobPlan loadedPlan, List<OperatorPlan> operatorPlans) {
+    plan = loadedPlan;
+    paneLayout = plan.createPaneLayout();
+    addAggregations(aggregations, plan, partition);
+    aggregatedTimes =
+        IntStream.range(0, aggregations.size()).mapToObj(plan::findAggregatedTimes).toList();
+    compactionSchedules =
+        IntStream.range(0, aggregations.size())
+            .mapToObj(index -> new CompactionSchedule(loadedPlan, index))
+            .toList();
+    for (OperatorPlan operator : operatorPlans) {
+      if (operator.index() < operators.size()) {
+        operators.get(operator.index()).applyPlan(operator, paneLayout);
+      } else {
+        AggregationState aggregation = aggregations.get(operator.aggregationIndex());
+        operators.add(new WindowOperator(operator, aggregation, partition, paneLayout));
+        LatenessPlan lateness = plan.source().lateness();
+        if (lateness != null) {
+          revisions.addOperator(
+              new RevisionOperator(
+                  operators.getLast(), aggregation, partition, lateness.allowedMillis()));
+        }
+      }
+    }
+    keepsLastPane =
+        operatorPlans.stream().anyMatch(operator -> !operator.errorBudget().allowsError());
+  }
+
+  private Stream<Pane> streamPanes() {
+    return Stream.of(
+            assemblers.stream().flatMap(assembler -> assembler.listOpenPanes().stream()),
+            Stream.ofNullable(lastSealedPane),
+            revisions.streamQueuedPanes())
+        .flatMap(Function.identity());
+  }
+
+  private Stream<Segment> streamSegments(int aggregationIndex) {
+    return Stream.of(
+            streamPanes().flatMap(pane -> pane.streamSegments(aggregationIndex)),
+            operators.stream()
+                .filter(operator -> operator.getPlan().aggregationIndex() == aggregationIndex)
+                .flatMap(WindowOperator::streamSegments),
+            revisions.streamSegments(aggregationIndex))
+        .flatMap(Function.identity());
+  }
+
+  private TimeRanges collectPanes(Function<WindowOperator, TimeRanges> selector) {
+    return operators.stream().map(selector).reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+}

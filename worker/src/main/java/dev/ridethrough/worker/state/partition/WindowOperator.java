@@ -1,0 +1,417 @@
+package dev.ridethrough.worker.state.partition;
+
+import dev.ridethrough.core.merge.PartialBatch;
+import dev.ridethrough.core.merge.WindowPartial;
+import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.plan.WindowEnds;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.merge.OperatorPlan;
+import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.segment.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operator in one partition. It adds each sealed pane to one {@link Slice}, which all windows
+ * over that pane share, and emits a window's partial once every pane of the window has been read or
+ * restored. A pane that is neither is unknown, never zero.
+ */
+public final class WindowOperator {
+  /** The objects of an operator without slices, with those that plan its backups. */
+  private static final long OVERHEAD_BYTES = 2_048;
+
+  /** The partials of the window that ends with {@code pane}, as of {@code rowCount} of its rows. */
+  private record EarlyPartials(Pane pane, long rowCount, List<byte[]> partials) {}
+
+  private final WindowSpec window;
+  private final AggregationState aggregation;
+  private final int partition;
+
+  private final SliceTree tree;
+  private final LateSlices lateSlices;
+
+  /**
+   * Exact partials that were computed without adding the last pane to a slice, until their
+   * emission.
+   */
+  private final NavigableMap<Long, List<byte[]>> readyPartials = new TreeMap<>();
+
+  private OperatorPlan plan;
+  private PaneLayout paneLayout;
+  private @Nullable EarlyPartials early;
+
+  /** The panes that were read, or restored from an exact backup. */
+  private TimeRanges exactPanes = TimeRanges.EMPTY;
+
+  /** The exact panes, and those that were restored from a lossy backup. */
+  private TimeRanges knownPanes = TimeRanges.EMPTY;
+
+  private TimeRanges approximatedEnds = TimeRanges.EMPTY;
+
+  /** The windows that are finished, or whose exact partial has been emitted. */
+  private TimeRanges doneEnds = TimeRanges.EMPTY;
+
+  WindowOperator(
+      OperatorPlan plan, AggregationState aggregation, int partition, PaneLayout paneLayout) {
+    this.plan = plan;
+    this.aggregation = aggregation;
+    this.partition = partition;
+    this.paneLayout = paneLayout;
+    window = plan.window();
+
+    tree = new SliceTree(plan, aggregation);
+    lateSlices = new LateSlices(plan, aggregation);
+  }
+
+  public OperatorPlan getPlan() {
+    return plan;
+  }
+
+  /** An update changes only the budget, and the panes that no row has reached yet. */
+  void applyPlan(OperatorPlan updatedPlan, PaneLayout updatedLayout) {
+    plan = updatedPlan;
+    paneLayout = updatedLayout;
+  }
+
+  /**
+   * Takes ownership of the backup of a {@link SliceContent}, and adds it unless its slice has some
+   * of {@code panes}. Returns whether it did.
+   */
+  public boolean restoreSlice(
+      long lastEndMillis, TimeRanges panes, Segment segment, int lossCount) {
+    long startMillis = window.getFirstPaneStart(lastEndMillis);
+    TimeRanges slicePanes = panes.subtractRanges(TimeRanges.of(0, startMillis));
+    if (!isNeeded(startMillis)
+        || (tree.getSlices().containsKey(startMillis)
+            && knownPanes.intersectRanges(slicePanes).hasAny())) {
+      segment.release();
+      return false;
+    }
+
+    knownPanes = knownPanes.addRanges(panes);
+    exactPanes = exactPanes.addRanges(segment.isExact() ? panes : panes.subtractRanges(slicePanes));
+    tree.openSlice(startMillis).addRestored(slicePanes, segment, lossCount);
+    return true;
+  }
+
+  /** Takes ownership of the late rows of a backup that {@link #restoreSlice} has just added. */
+  public void restoreLateRows(TimeRanges panes, List<LateSegment> segments) {
+    lateSlices.getOpenWindowRows().replaceRows(panes, segments);
+  }
+
+  /** Returns the panes that backups can cover for the windows that end after {@code timeMillis}. */
+  public TimeRanges findBackupPanes(long timeMillis) {
+    NavigableMap<Long, Slice> slices = tree.getSlices();
+    if (slices.isEmpty()) {
+      return TimeRanges.EMPTY;
+    }
+    return findNeededPanes(window.getFirstEnd(timeMillis), window.getFirstEnd(slices.lastKey()))
+        .intersectRanges(knownPanes);
+  }
+
+  /**
+   * Returns the slices, newest first, whose backups cover {@link #findBackupPanes} less {@code
+   * heldPanes}. The stream and its segments are valid until this operator is next modified.
+   */
+  public Stream<SliceContent> streamUnheldSlices(long timeMillis, TimeRanges heldPanes) {
+    TimeRanges backupPanes = findBackupPanes(timeMillis);
+    return backupPanes.subtractRanges(heldPanes).ranges().reversed().stream()
+        .flatMap(range -> selectCoveringSlices(range).reversed().keySet().stream())
+        .distinct()
+        .map(startMillis -> describeSlice(startMillis, backupPanes));
+  }
+
+  /** Returns a slice of {@link #streamUnheldSlices} as it is now, unless it has been released. */
+  public Optional<SliceContent> findSlice(long timeMillis, long lastEndMillis) {
+    return Optional.of(window.getFirstPaneStart(lastEndMillis))
+        .filter(tree.getSlices()::containsKey)
+        .map(startMillis -> describeSlice(startMillis, findBackupPanes(timeMillis)));
+  }
+
+  /** Returns the panes before {@code timeMillis} that exact partials still depend on. */
+  TimeRanges findUnreadPanes(long timeMillis) {
+    return findNeededPanes(window.getFirstEnd(0), timeMillis).subtractRanges(exactPanes);
+  }
+
+  /**
+   * Returns the panes before {@code timeMillis} without which the windows that end then or later
+   * have no partial at all.
+   */
+  TimeRanges findMissingPanes(long timeMillis) {
+    long firstEndMillis = window.getFirstEnd(Math.max(0, timeMillis - 1));
+    return findNeededPanes(firstEndMillis, timeMillis).subtractRanges(knownPanes);
+  }
+
+  /**
+   * Computes the exact partials of a tumbling window that ends with the open {@code pane}, once.
+   * They are used if no row follows. Returns whether it did. The job must take no late rows.
+   */
+  boolean computeEarlyPartials(Pane pane) {
+    long startMillis = pane.getStartMillis();
+    long sliceStartMillis = window.getSliceStart(startMillis);
+    Segment segment = pane.getSegment(plan.aggregationIndex());
+    if ((early != null && early.pane == pane)
+        || window.getSliceCount() > 1
+        || window.getFirstEnd(startMillis) != paneLayout.getPaneEnd(startMillis)
+        || segment.isEmpty()
+        || !segment.isExact()
+        || !isNeeded(startMillis)
+        || !exactPanes.containsAll(TimeRanges.of(sliceStartMillis, startMillis))
+        || knownPanes.containsTime(startMillis)) {
+      return false;
+    }
+    Slice slice = tree.getSlices().get(sliceStartMillis);
+    List<Segment> parts = new ArrayList<>(slice == null ? List.of() : slice.listValueSegments());
+    parts.add(segment);
+    early =
+        new EarlyPartials(
+            pane, pane.getRowCount(), aggregation.encodePartials(plan.reductions(), parts));
+    return true;
+  }
+
+  /** Adds the sealed panes {@code range}, of which {@code panes} are those with rows. */
+  void addPanes(TimeRanges range, List<Pane> panes) {
+    if (window.getSliceCount() > 1) {
+      addLateRows(range, panes);
+    }
+    TimeRanges newPanes = range.subtractRanges(exactPanes);
+    for (Pane pane : panes) {
+      long startMillis = pane.getStartMillis();
+      Segment segment = pane.getSegment(plan.aggregationIndex());
+      if (!newPanes.containsTime(startMillis)) {
+        continue;
+      }
+      if (early != null && early.pane == pane && early.rowCount == pane.getRowCount()) {
+        readyPartials.put(paneLayout.getPaneEnd(startMillis), early.partials);
+        continue;
+      }
+      List<Segment> segments = pane.listSliceSegments(plan.aggregationIndex(), window);
+      if (segment.isExact()) {
+        segments.forEach(each -> addExactPane(startMillis, each));
+        continue;
+      }
+      TimeRanges lossyPane = TimeRanges.of(startMillis, paneLayout.getPaneEnd(startMillis));
+      newPanes = newPanes.subtractRanges(lossyPane);
+      // A longer window may rank the omitted keys, so it leaves the pane missing until replay.
+      if (!pane.omitsLightKeys() || paneLayout.isOnePane(window, startMillis)) {
+        Segment restored = segments.size() == 1 ? segment.retain() : aggregation.createSegment();
+        if (segments.size() > 1) {
+          segments.forEach(restored::addSegment);
+        }
+        restoreSlice(window.getLastEnd(startMillis), lossyPane, restored, pane.getLossCount());
+      }
+    }
+    if (early != null && range.containsTime(early.pane.getStartMillis())) {
+      early = null;
+    }
+    exactPanes = exactPanes.addRanges(newPanes);
+    for (TimeRange repaired : newPanes.intersectRanges(knownPanes).ranges()) {
+      List.copyOf(selectCoveringSlices(repaired).keySet())
+          .forEach(startMillis -> tree.openSlice(startMillis).applyRepairs(exactPanes));
+    }
+    knownPanes = knownPanes.addRanges(newPanes);
+  }
+
+  /**
+   * Does one {@link StepBudget} of work on the complete windows among {@code ends}, oldest first,
+   * and emits at most one batch. Returns false if none of them up to {@code maxEndMillis} is due.
+   */
+  boolean emitWindows(
+      TimeRanges ends,
+      long maxEndMillis,
+      LongUnaryOperator closedAtByEnd,
+      Consumer<PartialBatch> output) {
+    TimeRanges dueEnds = findDueEnds().intersectRanges(ends);
+    if (!dueEnds.hasAny() || WindowEnds.getFirstEnd(window, dueEnds) > maxEndMillis) {
+      return false;
+    }
+    TimeRanges exactEnds = WindowEnds.findCoveredEnds(window, exactPanes);
+    boolean exact = exactEnds.containsTime(WindowEnds.getFirstEnd(window, dueEnds));
+    dueEnds = exact ? dueEnds.intersectRanges(exactEnds) : dueEnds.subtractRanges(exactEnds);
+    PartialBatch batch = buildBatch(dueEnds.ranges().getFirst(), exact, closedAtByEnd);
+    if (batch.ends().hasAny()) {
+      if (exact) {
+        dropWindows(batch.ends());
+      } else {
+        approximatedEnds = approximatedEnds.addRanges(batch.ends());
+      }
+      output.accept(batch);
+    }
+    return true;
+  }
+
+  /** Returns the complete windows whose best partial has not been emitted. */
+  TimeRanges findDueEnds() {
+    return WindowEnds.findCoveredEnds(window, knownPanes)
+        .subtractRanges(approximatedEnds)
+        .addRanges(WindowEnds.findCoveredEnds(window, exactPanes))
+        .subtractRanges(doneEnds);
+  }
+
+  /** Marks windows as needing no further partial, and releases the slices that only they need. */
+  void dropWindows(TimeRanges ends) {
+    doneEnds = doneEnds.addRanges(ends);
+    approximatedEnds = approximatedEnds.subtractRanges(ends);
+    WindowEnds.removeWindows(readyPartials, ends);
+    if (!lateSlices.getOpenWindowRows().isEmpty()) {
+      lateSlices
+          .getOpenWindowRows()
+          .replaceRows(TimeRanges.of(0, window.getStart(getFirstPendingEnd())), List.of());
+    }
+    if (!tree.getSlices().isEmpty()) {
+      long endMillis = window.getFirstEnd(tree.getSlices().lastKey());
+      TimeRanges.of(0, endMillis)
+          .subtractRanges(findNeededPanes(window.getFirstEnd(0), endMillis))
+          .ranges()
+          .forEach(tree::removeSlices);
+    }
+  }
+
+  /** Returns the end of the oldest window whose exact partial is still owed. */
+  long getFirstPendingEnd() {
+    return WindowEnds.findFirstAbsentEnd(window, doneEnds);
+  }
+
+  long getRetainedBytes() {
+    return OVERHEAD_BYTES + tree.getRetainedBytes() + lateSlices.getRetainedBytes();
+  }
+
+  public Stream<Segment> streamSegments() {
+    return Stream.concat(tree.streamSegments(), lateSlices.streamSegments());
+  }
+
+  PaneLayout getPaneLayout() {
+    return paneLayout;
+  }
+
+  LateSlices getLateSlices() {
+    return lateSlices;
+  }
+
+  /**
+   * Every window that counts such rows at its close contains their arrival pane, and so a slice.
+   */
+  private void addLateRows(TimeRanges range, List<Pane> panes) {
+    List<LateSegment> segments =
+        panes.stream().flatMap(pane -> pane.listLateSegments().stream()).toList();
+    lateSlices.addRows(range, segments);
+    List<LateSegment> copies = new ArrayList<>();
+    for (LateSegment late : segments) {
+      long arrivalMillis = late.position().timeMillis();
+      if (late.aggregationIndex() == plan.aggregationIndex()
+          && !late.arrivedInSlice(window)
+          && arrivalMillis < window.getLastEnd(late.paneStartMillis())
+          && isNeeded(arrivalMillis)) {
+        tree.openSlice(window.getSliceStart(arrivalMillis));
+        Segment copy = aggregation.createSegment();
+        copy.addSegment(late.segment());
+        copies.add(
+            new LateSegment(
+                late.position(), late.paneStartMillis(), late.aggregationIndex(), copy));
+      }
+    }
+    lateSlices.getOpenWindowRows().replaceRows(range, copies);
+  }
+
+  private void addExactPane(long paneStartMillis, Segment segment) {
+    long startMillis = window.getSliceStart(paneStartMillis);
+    if (segment.isEmpty() || !isNeeded(startMillis)) {
+      return;
+    }
+    if (paneLayout.isOnePane(window, startMillis) && !tree.getSlices().containsKey(startMillis)) {
+      readyPartials.put(
+          paneLayout.getPaneEnd(startMillis),
+          aggregation.encodePartials(plan.reductions(), List.of(segment)));
+    } else {
+      tree.openSlice(startMillis).addExactPane(paneStartMillis, segment);
+    }
+  }
+
+  /** Returns a batch for a prefix of {@code ends}, which is empty if the budget went into sums. */
+  private PartialBatch buildBatch(TimeRange ends, boolean exact, LongUnaryOperator closedAtByEnd) {
+    StepBudget budget = new StepBudget();
+    List<WindowPartial> partials = new ArrayList<>();
+    long endMillis = findEndWithRows(window.getFirstEnd(ends.startMillis() - 1));
+    while (endMillis < ends.endMillis() && !budget.isExhausted()) {
+      Optional<List<byte[]>> reductions =
+          readyPartials.containsKey(endMillis)
+              ? Optional.of(readyPartials.get(endMillis))
+              : encodePartials(endMillis, budget);
+      if (reductions.isEmpty()) {
+        break;
+      }
+      budget.chargeWindow(reductions.get());
+      partials.add(
+          new WindowPartial(endMillis, closedAtByEnd.applyAsLong(endMillis), reductions.get()));
+      endMillis = findEndWithRows(window.getFirstEnd(endMillis));
+    }
+    long limitMillis =
+        endMillis == Long.MAX_VALUE
+            ? ends.endMillis()
+            : Math.min(ends.endMillis(), window.getPreviousEnd(endMillis) + 1);
+    return new PartialBatch(
+        plan.index(), partition, TimeRanges.of(ends.startMillis(), limitMillis), exact, partials);
+  }
+
+  /** Only a hopping window is still open when late rows arrive for a slice that has ended. */
+  private Optional<List<byte[]>> encodePartials(long endMillis, StepBudget budget) {
+    return window.getSliceCount() > 1
+        ? tree.encodePartials(endMillis, lateSlices, LatePosition.fromTime(endMillis), budget)
+        : tree.encodePartials(endMillis, budget);
+  }
+
+  /** Returns the first window with rows from {@code endMillis} on, or Long.MAX_VALUE. */
+  private long findEndWithRows(long endMillis) {
+    Long startMillis = tree.getSlices().ceilingKey(window.getStart(endMillis));
+    return Math.min(
+        startMillis == null ? Long.MAX_VALUE : Math.max(endMillis, window.getFirstEnd(startMillis)),
+        Objects.requireNonNullElse(readyPartials.ceilingKey(endMillis), Long.MAX_VALUE));
+  }
+
+  /** Returns the panes before {@code timeMillis} of owed windows from {@code firstEndMillis} on. */
+  private TimeRanges findNeededPanes(long firstEndMillis, long timeMillis) {
+    TimeRanges ends = WindowEnds.createEnds(window, firstEndMillis, window.getLastEnd(timeMillis));
+    return WindowEnds.getPanes(window, ends.subtractRanges(doneEnds))
+        .intersectRanges(TimeRanges.of(0, timeMillis));
+  }
+
+  private boolean isNeeded(long timeMillis) {
+    return doneEnds.findFirstAbsent(window.getFirstEnd(timeMillis))
+        <= window.getLastEnd(timeMillis);
+  }
+
+  /** A slice covers its own panes, and those since the previous slice, which have no rows. */
+  private NavigableMap<Long, Slice> selectCoveringSlices(TimeRange panes) {
+    NavigableMap<Long, Slice> slices =
+        tree.getSlices().tailMap(window.getSliceStart(panes.startMillis()), true);
+    Long lastStartMillis = slices.ceilingKey(window.getSliceStart(panes.endMillis() - 1));
+    return lastStartMillis == null ? slices : slices.headMap(lastStartMillis, true);
+  }
+
+  private SliceContent describeSlice(long startMillis, TimeRanges backupPanes) {
+    Slice slice = Objects.requireNonNull(tree.getSlices().get(startMillis));
+    Long previousMillis = tree.getSlices().lowerKey(startMillis);
+    long gapStartMillis = previousMillis == null ? 0 : window.getFirstEnd(previousMillis);
+    TimeRanges panes =
+        knownPanes
+            .intersectRanges(TimeRanges.of(startMillis, window.getFirstEnd(startMillis)))
+            .addRanges(backupPanes.intersectRanges(TimeRanges.of(gapStartMillis, startMillis)));
+    return new SliceContent(
+        window.getLastEnd(startMillis),
+        panes,
+        slice.listValueSegments(),
+        slice.getLossCount(),
+        lateSlices.getOpenWindowRows().streamRows(panes).toList());
+  }
+}

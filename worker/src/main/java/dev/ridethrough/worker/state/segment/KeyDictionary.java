@@ -1,0 +1,172 @@
+package dev.ridethrough.worker.state.segment;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.worker.state.array.BitVector;
+import dev.ridethrough.worker.state.array.Capacity;
+import dev.ridethrough.worker.state.array.IdNumbering;
+import dev.ridethrough.worker.state.array.IntMapping;
+import dev.ridethrough.worker.state.array.Prefetcher;
+import dev.ridethrough.worker.state.measure.AggregationSchema;
+import dev.ridethrough.worker.state.measure.GroupMask;
+import dev.ridethrough.worker.state.vector.KeyTable;
+import dev.ridethrough.worker.state.vector.RowSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Maps an aggregation's keys to dense IDs. Groups have their own table; a member key is a group ID
+ * and the member columns. Without member columns, a key's ID is its group's ID.
+ */
+public final class KeyDictionary {
+  private final AggregationSchema schema;
+  private final KeyTable groups;
+  private final KeyTable members;
+
+  /** The groups of the first {@code orderedMemberCount} members, in order of appearance. */
+  private final IntArrayList orderedGroups = new IntArrayList();
+
+  private final BitVector isGroupOrdered = new BitVector();
+  private int orderedMemberCount;
+
+  /** By group, how many of the first {@code countedMemberCount} members it has. */
+  private int[] groupSizes = IntArrays.EMPTY_ARRAY;
+
+  private int countedMemberCount;
+
+  private final Map<Integer, GroupMask> groupMasksByPhase = new HashMap<>();
+
+  public KeyDictionary(AggregationSchema schema) {
+    this.schema = schema;
+    groups = new KeyTable(schema.createGroupRows());
+    members = new KeyTable(schema.createMemberRows());
+  }
+
+  public RowSet getGroupKeys() {
+    return groups.getKeys();
+  }
+
+  public RowSet getMemberKeys() {
+    return members.getKeys();
+  }
+
+  public GroupMask getGroupMask(int phase) {
+    return groupMasksByPhase.computeIfAbsent(phase, _ -> new GroupMask());
+  }
+
+  public int getGroupCount() {
+    return getGroupKeys().getRowCount();
+  }
+
+  public int getKeyCount() {
+    return schema.hasMembers() ? getMemberKeys().getRowCount() : getGroupCount();
+  }
+
+  /** Returns the group ID of each key, in a new array. */
+  public int[] listGroupIds(int[] keyIds) {
+    return schema.hasMembers()
+        ? IntMapping.selectValues(getMemberKeys().getGroupIds(), keyIds)
+        : keyIds.clone();
+  }
+
+  /** Stores the ID of each row's group in {@code groupIds}, inserting those that are absent. */
+  void resolveGroups(RowSet groupRows, int[] groupIds) {
+    groups.resolveKeys(groupRows, groupIds);
+  }
+
+  void prefetchIndex(Prefetcher prefetcher) {
+    groups.prefetchIndex(prefetcher);
+    members.prefetchIndex(prefetcher);
+  }
+
+  /** Writes keys in a form that refers to no ID of this dictionary. */
+  public void writeKeys(ByteWriter writer, int[] keyIds) {
+    if (!schema.hasMembers()) {
+      getGroupKeys().selectRows(keyIds).writeRows(writer);
+      return;
+    }
+    RowSet memberRows = getMemberKeys().selectRows(keyIds);
+    IdNumbering numbering = new IdNumbering(getGroupCount(), keyIds.length);
+    numbering.resolveIds(memberRows.getGroupIds(), keyIds.length);
+    getGroupKeys().selectRows(numbering.listIds()).writeRows(writer);
+    memberRows.writeRows(writer);
+  }
+
+  /** Reads keys that are all new, and appends them without indexing them. */
+  public void appendKeys(ByteReader reader) {
+    getKeyTable().getKeys().appendRows(readKeyRows(reader));
+    orderNewGroups();
+  }
+
+  /**
+   * Removes the keys from {@code keyCount} on. Groups that only those had remain, without members.
+   */
+  public void truncateKeys(int keyCount) {
+    for (; countedMemberCount > keyCount; countedMemberCount--) {
+      groupSizes[getMemberKeys().getGroupIds()[countedMemberCount - 1]]--;
+    }
+    if (orderedMemberCount > keyCount) {
+      orderedGroups.forEach(isGroupOrdered::clearBit);
+      orderedGroups.clear();
+      orderedMemberCount = 0;
+    }
+    groupMasksByPhase.clear();
+    getKeyTable().truncateKeys(keyCount);
+  }
+
+  /** Returns the groups in the order of their first members, which every replica shares. */
+  int[] listGroupsByFirstMember() {
+    orderNewGroups();
+    return orderedGroups.toIntArray();
+  }
+
+  /** Returns the number of members of each group, in a new array. */
+  int[] countMembersByGroup() {
+    groupSizes = Capacity.ensureLength(groupSizes, getGroupCount());
+    int[] groupIds = getMemberKeys().getGroupIds();
+    int memberCount = getMemberKeys().getRowCount();
+    for (int id = countedMemberCount; id < memberCount; id++) {
+      groupSizes[groupIds[id]]++;
+    }
+    countedMemberCount = memberCount;
+    return Arrays.copyOf(groupSizes, getGroupCount());
+  }
+
+  public long getRetainedBytes() {
+    return groups.getRetainedBytes()
+        + members.getRetainedBytes()
+        + (long) groupMasksByPhase.size() * getKeyCount() / Byte.SIZE
+        + (long) Integer.BYTES * (orderedGroups.elements().length + groupSizes.length);
+  }
+
+  public KeyTable getKeyTable() {
+    return schema.hasMembers() ? members : groups;
+  }
+
+  private void orderNewGroups() {
+    int[] groupIds = getMemberKeys().getGroupIds();
+    int memberCount = getMemberKeys().getRowCount();
+    for (int id = orderedMemberCount;
+        id < memberCount && orderedGroups.size() < getGroupCount();
+        id++) {
+      if (!isGroupOrdered.isSet(groupIds[id])) {
+        isGroupOrdered.setBit(groupIds[id]);
+        orderedGroups.add(groupIds[id]);
+      }
+    }
+    orderedMemberCount = memberCount;
+  }
+
+  private RowSet readKeyRows(ByteReader reader) {
+    RowSet groupRows = schema.createGroupRows().readRows(reader, 0);
+    if (!schema.hasMembers()) {
+      return groupRows;
+    }
+    RowSet memberRows = schema.createMemberRows().readRows(reader, groupRows.getRowCount());
+    memberRows.translateGroupIds(groups.resolveKeys(groupRows));
+    return memberRows;
+  }
+}

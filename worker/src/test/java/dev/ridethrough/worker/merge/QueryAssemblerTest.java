@@ -1,0 +1,59 @@
+package dev.ridethrough.worker.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
+import dev.ridethrough.worker.WorkerNode;
+import dev.ridethrough.worker.memory.JobMemory;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class QueryAssemblerTest {
+  private static final String JOB_FILE =
+      """
+      name: job
+      source: {name: events, columns: {id: BIGINT, ts: TIMESTAMP}, partition_key: id, event_time: ts}
+      error_budget: 1%
+      queries:
+        totals:
+          sql: >
+            SELECT window_start, window_end, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+            GROUP BY window_start, window_end
+      """;
+
+  @Test
+  void keepsOnlyExactInputOnceApproximationIsUsable() {
+    var worker =
+        new SimulatedCluster(1).startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    JobPlan plan = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
+    List<OperatorPlan> operators = OperatorPlan.listOperators(plan);
+    QueryAssembler assembler =
+        new QueryAssembler(
+            plan, 0, operators, worker, new JobMemory(worker.getMemoryPool(), "job"), false);
+    assembler.addBatch(operators.getFirst(), createBatch(false));
+    assertThat(assembler.getRetainedBytes()).isEqualTo(100);
+
+    assembler.markUsable(1_000);
+    assembler.addBatch(operators.getFirst(), createBatch(false));
+    assertThat(assembler.getRetainedBytes()).isZero();
+
+    assembler.addBatch(operators.getFirst(), createBatch(true));
+    assembler.markUsable(1_000);
+    assertThat(assembler.getRetainedBytes()).isEqualTo(100);
+  }
+
+  private static MergedBatch createBatch(boolean isExact) {
+    return new MergedBatch(
+        TimeRanges.of(1, 1_001),
+        isExact,
+        new TreeMap<>(Map.of(1_000L, new MergedBatch.Window(0, List.of(), 100))));
+  }
+}
