@@ -108,20 +108,6 @@ final class InputFaultFixture {
     return !job.getLostPanesByPartition().isEmpty();
   }
 
-  StoredPartition getLedger() {
-    return cluster.getBroker().findPartition(Topics.getLedger(job.getId()));
-  }
-
-  /** Replaces the only gateway, and runs {@code fault} while none runs. */
-  void restartGateway(Runnable fault) {
-    gatewayProcess.killProcess();
-    scheduler.runFor(100);
-    fault.run();
-    gatewayProcess = startGateway();
-    gateway = gatewayProcess.getAgent();
-    scheduler.runFor(2_000);
-  }
-
   void runFor(long durationMillis) {
     scheduler.runFor(durationMillis);
   }

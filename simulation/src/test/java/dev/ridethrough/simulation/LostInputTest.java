@@ -103,39 +103,6 @@ class LostInputTest {
     fixture.assertExactWithin(TIMEOUT_MILLIS);
   }
 
-  @Test
-  void acceptsInputAfterOffsetsRestartBelowTrimOffset() {
-    fixture.setReadsBlocked(false);
-    fixture.postAndCloseWindows(20);
-    assertExactAndTrimmed();
-
-    fixture.getInput().truncateTail(0);
-    resumeWorker();
-    fixture.postRepeatableWindow();
-    fixture.postAndCloseWindows(1);
-
-    fixture.assertExactWithin(TIMEOUT_MILLIS);
-  }
-
-  @Test
-  void keepsInputThatADelayedTrimFindsAfterOffsetsRestart() {
-    fixture.setReadsBlocked(false);
-    fixture.postAndCloseWindows(2);
-    assertExactAndTrimmed();
-    long trimOffset = getStartOffset();
-
-    fixture.getInput().truncateTail(0);
-    fixture.setReadsBlocked(true);
-    while (fixture.getInput().getOffsetRange().endOffset() < trimOffset) {
-      fixture.postRepeatableWindow();
-    }
-    fixture.getInput().trimBefore(trimOffset);
-
-    resumeWorker();
-    fixture.postAndCloseWindows(1);
-    fixture.assertExactWithin(TIMEOUT_MILLIS);
-  }
-
   private void damageAllCopies(LogRecord record, RecordDefect defect) {
     for (int replicaIndex = 0; replicaIndex < REPLICA_COUNT; replicaIndex++) {
       fixture.getInput().setDefect(replicaIndex, record.offset(), defect);

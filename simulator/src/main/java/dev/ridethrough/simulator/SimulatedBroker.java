@@ -24,7 +24,6 @@ public final class SimulatedBroker {
   private double staleReadProbability;
   private double partialAppendProbability;
   private boolean replayBlocked;
-  private boolean mayTruncateSilently;
   private long usableBytes = Long.MAX_VALUE;
 
   SimulatedBroker(Scheduler scheduler) {
@@ -59,15 +58,6 @@ public final class SimulatedBroker {
   /** Stalls the replay of every worker, so that restored state stays in use. */
   public void setReplayBlocked(boolean blocked) {
     replayBlocked = blocked;
-  }
-
-  /** Makes the clients report {@code Log.mayTruncateSilently}, as those of Kafka do. */
-  public void declareSilentTruncation() {
-    mayTruncateSilently = true;
-  }
-
-  boolean mayTruncateSilently() {
-    return mayTruncateSilently;
   }
 
   /** Sets the free disk space that is reported. Appends succeed regardless. */
@@ -105,23 +95,12 @@ public final class SimulatedBroker {
 
   /** Stores a record at once, and returns its offset, or null if the topic does not exist. */
   public @Nullable Long appendRecord(LogPartition partition, long timestampMillis, byte[] value) {
-    return appendRecord(partition, timestampMillis, Long.MIN_VALUE, value);
-  }
-
-  /**
-   * {@code confirmedMillis} replaces an earlier append time, like the header {@code confirmed_time}
-   * on Kafka.
-   */
-  @Nullable Long appendRecord(
-      LogPartition partition, long timestampMillis, long confirmedMillis, byte[] value) {
     StoredPartition stored = findPartition(partition);
     if (stored == null) {
       return null;
     }
     scheduler.addToTrace(Arrays.hashCode(value));
-    LogRecord record =
-        stored.appendRecord(
-            timestampMillis, Math.max(confirmedMillis, clock.getEpochMillis()), value);
+    LogRecord record = stored.appendRecord(timestampMillis, clock.getEpochMillis(), value);
     appendListeners.forEach(listener -> listener.accept(partition, record));
     return record.offset();
   }

@@ -15,7 +15,6 @@ public final class SimulatedClock implements Clock {
   private long originNanos;
   private long skewMillis;
   private long readCount;
-  private boolean isConfirmed;
 
   /** The true time at which the work that the process has done so far ends. */
   private long workEndNanos;
@@ -38,16 +37,6 @@ public final class SimulatedClock implements Clock {
   @Override
   public long getEpochMillis() {
     return scheduler.getEpochMillis() + skewMillis;
-  }
-
-  /** Makes this the clock of a gateway on Kafka that other racks have answered. */
-  public void markConfirmed() {
-    isConfirmed = true;
-  }
-
-  @Override
-  public boolean isConfirmed() {
-    return isConfirmed;
   }
 
   @Override

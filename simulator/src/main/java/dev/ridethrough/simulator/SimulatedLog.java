@@ -80,13 +80,7 @@ public final class SimulatedLog implements Log {
             broker.appendToSomeReplicas(partition, timestampMillis, value);
             return null;
           }
-          boolean hasConfirmedTime =
-              process.getClock().isConfirmed() && partition.topic().endsWith(".results");
-          return broker.appendRecord(
-              partition,
-              timestampMillis,
-              hasConfirmedTime ? timestampMillis : Long.MIN_VALUE,
-              value);
+          return broker.appendRecord(partition, timestampMillis, value);
         };
     long lingerMicros =
         mode == AppendMode.BATCHED ? scheduler.getRandom().nextLong(MAX_LINGER_MICROS) : 0;
@@ -193,11 +187,6 @@ public final class SimulatedLog implements Log {
   @Override
   public void getUsableBytes(Callback<Long> callback) {
     callCluster(broker::getUsableBytes, callback);
-  }
-
-  @Override
-  public boolean mayTruncateSilently() {
-    return broker.mayTruncateSilently();
   }
 
   @Override

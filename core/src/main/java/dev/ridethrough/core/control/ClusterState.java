@@ -77,11 +77,6 @@ public final class ClusterState {
     return membership.listNodes();
   }
 
-  /** Omits the nodes without which the cluster has run for 10 to 20 minutes. */
-  public List<NodeState> listUnexpiredNodes() {
-    return listNodes().stream().filter(node -> !departureExpiry.hasExpired(node)).toList();
-  }
-
   public List<NodeIdentity> listMembers(NodeIdentity.Role role) {
     return listNodes().stream()
         .filter(NodeState::hasMembership)

@@ -17,8 +17,4 @@ record DepartureExpiry(long expiredOffset, long pendingOffset, int tickCount) {
         ? new DepartureExpiry(expiredOffset, pendingOffset, tickCount + 1)
         : new DepartureExpiry(pendingOffset, offset, 0);
   }
-
-  boolean hasExpired(NodeState node) {
-    return !node.hasMembership() && node.sinceOffset() < expiredOffset;
-  }
 }

@@ -102,11 +102,6 @@ public interface Log {
 
   void getBrokerCount(Callback<Integer> callback);
 
-  /** Returns whether a partition may lose acknowledged records, and then continue without them. */
-  default boolean mayTruncateSilently() {
-    return false;
-  }
-
   /** Creates the topics that do not exist, and reports their count once all accept appends. */
   void createTopics(List<TopicSpec> topics, Callback<Integer> callback);
 

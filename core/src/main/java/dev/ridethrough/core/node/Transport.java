@@ -34,9 +34,7 @@ public interface Transport {
     /** Small replies and records from a voter. */
     ORDERED_REPLY,
     /** Large records from a voter. */
-    ORDERED_BULK_REPLY,
-    /** Readings of wall clocks, between workers and gateways. */
-    CLOCK
+    ORDERED_BULK_REPLY
   }
 
   /** Receives one channel's events on the agent's thread. */

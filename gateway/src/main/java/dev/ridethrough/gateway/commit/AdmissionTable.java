@@ -11,7 +11,6 @@ import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.BatchResponse;
-import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.batch.RejectionRateLimit;
@@ -182,10 +181,7 @@ public final class AdmissionTable {
     LedgerState state = reader.getState();
     Long batchId = request.batchId();
     BatchResponse answer = findAnswer(request);
-    long futureLimitMillis =
-        Math.max(
-            state.getTime().getFutureLimitMillis(),
-            environment.clock().getLatestEpochMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS);
+    long futureLimitMillis = state.getTime().getFutureLimitMillis();
     long fromMillis = state.getAdmittedFromMillis();
     AcceptedRange range =
         answer != null

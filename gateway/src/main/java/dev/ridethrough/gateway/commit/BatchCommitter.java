@@ -26,7 +26,6 @@ import dev.ridethrough.gateway.sealing.NoticeWriter;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,6 @@ public final class BatchCommitter {
   private final CommandSubmitter submitter;
   private final AppendLimiter limiter;
   private final BlockLabeler labeler;
-  private final OffsetPadder padder;
   private final BatchResponseBuilder responseBuilder;
   private final RejectionReporter rejectionReporter;
   private long batchingEndMillis = Long.MIN_VALUE;
@@ -80,7 +78,6 @@ public final class BatchCommitter {
     limiter =
         new AppendLimiter(conditions, reader.getState().getPlan().layout().logPartitionCount());
     labeler = new BlockLabeler(writer.getWriterId());
-    padder = new OffsetPadder(environment.log(), writer);
     responseBuilder = new BatchResponseBuilder(reader, conditions);
     rejectionReporter = new RejectionReporter(environment.clock(), reader, submitter);
   }
@@ -203,9 +200,6 @@ public final class BatchCommitter {
     Log.AppendMode mode = selectAppendMode(batch);
     long byteCount = batch.sumRecordBytes();
     limiter.acquireBytes(byteCount);
-    // Only a repetition looks for restarted offsets, which spares the first attempt the cost.
-    Function<BlockRanges, List<LedgerCommand.ResetOffsets>> restartDetector =
-        storeCount == 1 ? _ -> List.of() : reader.getState().getManifests().createRestartDetector();
     Consumer<BlockRanges> successHandler =
         blocks -> {
           limiter.releaseBytes(byteCount);
@@ -232,12 +226,9 @@ public final class BatchCommitter {
                 } else if (!submission.isTrimmed()) {
                   notices.addCommit(blocks);
                   responseBuilder.answerCommit(
-                      batch,
-                      commit,
-                      submission.getClosedMillis(),
-                      requireEvidence(admission, blocks, callback));
+                      batch, commit, submission.getClosedMillis(), callback);
                 } else if (storeCount < MAX_STORE_COUNT) {
-                  repeatStore(batch, storeCount + 1, restartDetector.apply(blocks), callback);
+                  storeBatch(batch.copyBlocks(), storeCount + 1, callback);
                 } else {
                   callback.handleFailure(
                       new TimeoutException("the log was trimmed while the batch was being stored"));
@@ -258,38 +249,6 @@ public final class BatchCommitter {
     } else {
       appendGroup.addAppend(byteCount, append);
     }
-  }
-
-  /**
-   * Returns a callback that delays the answer until a second partition proves the commit, if the
-   * log needs that. A source's offsets are lost with its commit, so it reads the messages again.
-   */
-  private Callback<AcceptedRange> requireEvidence(
-      Admission admission, BlockRanges blocks, Callback<AcceptedRange> callback) {
-    if (!environment.log().mayTruncateSilently() || admission.request().sourceAdvance() != null) {
-      return callback;
-    }
-    return Callback.of(
-        range ->
-            notices.appendEvidence(
-                reader.getState().getManifests(),
-                admission,
-                blocks,
-                Callback.of(_ -> callback.handleSuccess(range), callback::handleFailure)),
-        callback::handleFailure);
-  }
-
-  private void repeatStore(
-      PreparedBatch batch,
-      int storeCount,
-      List<LedgerCommand.ResetOffsets> restarts,
-      Callback<AcceptedRange> callback) {
-    restarts.forEach(restart -> padder.startPadding(batch.admission().jobId(), restart));
-    conditions.awaitCondition(
-        "the log to reach its trim offset again",
-        padder::isIdle,
-        () -> storeBatch(batch.copyBlocks(), storeCount, callback),
-        callback::handleFailure);
   }
 
   /**

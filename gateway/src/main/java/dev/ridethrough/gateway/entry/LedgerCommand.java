@@ -89,8 +89,8 @@ public sealed interface LedgerCommand {
   record AdoptBlocks(BlockRanges blocks) implements LedgerCommand {}
 
   /**
-   * Names a close and committed blocks that a {@code LedgerAudit} has found outside the ledger. It
-   * has no effect unless the ledger has lost them.
+   * Names a close and committed blocks that a gateway on Kafka found outside the ledger. It has no
+   * effect unless the ledger has lost them.
    */
   record VerifyHistory(long closedMillis, BlockRanges blocks) implements LedgerCommand {}
 

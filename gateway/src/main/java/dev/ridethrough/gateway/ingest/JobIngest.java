@@ -27,7 +27,6 @@ import dev.ridethrough.gateway.entry.ConditionQueue;
 import dev.ridethrough.gateway.entry.EndpointRole;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerRecord;
-import dev.ridethrough.gateway.ledger.LedgerAudit;
 import dev.ridethrough.gateway.ledger.LedgerReader;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.ledger.LedgerWriter;
@@ -74,7 +73,6 @@ final class JobIngest implements LedgerReader.Listener {
   private final AdmissionTable admissions;
   private final AppendGroup appendGroup;
   private final EntrySchedule schedule;
-  private final LedgerAudit audit;
   private final Sealer sealer;
   private final UpdatePublisher updatePublisher;
   private final RevisionSealer revisionSealer;
@@ -113,7 +111,6 @@ final class JobIngest implements LedgerReader.Listener {
     appendGroup = new AppendGroup(environment.clock());
     schedule = new EntrySchedule(environment, writer, admissions);
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
-    audit = new LedgerAudit(environment, job, reader, writer);
     sealer = new Sealer(environment, controlClient, job, writer);
     revisionSealer = new RevisionSealer(environment, controlClient, job);
     gatewayFailureDetector = new GatewayFailureDetector(environment.clock(), peers, job);
@@ -167,12 +164,10 @@ final class JobIngest implements LedgerReader.Listener {
       workCount += maintenance.maintainInput(getState());
     }
     writer.retryIfDue();
-    workCount += audit.readEvidence();
-    if (audit.isComplete()
-        && schedule.isEntryDue(getState(), gatewayFailureDetector.hasAny(), isReachable)) {
+    if (schedule.isEntryDue(getState(), gatewayFailureDetector.hasAny(), isReachable)) {
       writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedPosition());
       workCount++;
-    } else if (audit.isComplete() && isHeartbeatDue()) {
+    } else if (isHeartbeatDue()) {
       // A gateway that stays registered also restarts the timeouts if it leaves the cluster.
       writer.sendEntry(writer.hasSentAdmitting(), admissions.computeDrainedPosition());
       workCount++;
@@ -414,7 +409,6 @@ final class JobIngest implements LedgerReader.Listener {
   void handleDeletion(Exception cause) {
     maintenance.setEnabled(false);
     reader.closeCursor();
-    audit.closeCursors();
     conditions.failPermanently(cause);
   }
 

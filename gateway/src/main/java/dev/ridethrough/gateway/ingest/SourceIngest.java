@@ -91,7 +91,7 @@ public final class SourceIngest {
         state.getClosingMillis(),
         job.findInputFloorMillis(),
         state.getFinalMillis(),
-        Math.max(ingest.estimateClockMillis(), clock.getLatestEpochMillis()),
+        ingest.estimateClockMillis(),
         source.findOriginOfOpenRows(state.getFinalMillis()),
         source.findFormerOriginOfOpenRows(state.getFinalMillis()));
   }

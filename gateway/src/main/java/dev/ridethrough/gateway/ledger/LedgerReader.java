@@ -16,13 +16,10 @@ import dev.ridethrough.gateway.entry.LedgerCodec;
 import dev.ridethrough.gateway.entry.LedgerRecord.Entry;
 import dev.ridethrough.gateway.entry.LedgerRecord.Snapshot;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Applies a job's ledger to a {@link LedgerState}, and decides when to snapshot it. The ledger is
@@ -30,9 +27,7 @@ import org.slf4j.LoggerFactory;
  * on rebuild every retained answer.
  */
 public final class LedgerReader implements StateMachine<LedgerState> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LedgerReader.class);
   private static final int MAX_RECORDS_PER_STEP = 64;
-  private static final int MAX_RECENT_RECORD_COUNT = 1_024;
   private static final long SNAPSHOT_INTERVAL_MILLIS = 60_000;
   private static final int SNAPSHOTS_PER_LATENESS = 8;
   private static final long TRIM_AGE_MILLIS = BatchTable.RETENTION_MILLIS + 60_000;
@@ -46,7 +41,7 @@ public final class LedgerReader implements StateMachine<LedgerState> {
         long previousClosedMillis,
         LatePosition previousSealedPosition);
 
-    /** Reports that a snapshot has replaced records that were trimmed unread, or have diverged. */
+    /** Reports that a snapshot has replaced records that were trimmed unread. */
     void handleGap();
   }
 
@@ -56,20 +51,12 @@ public final class LedgerReader implements StateMachine<LedgerState> {
    */
   private record TrimPoint(long offset, long activeMillis, long requiredUntilMillis) {}
 
-  /** An applied record. {@code entryBytes} is null for a snapshot's fragment. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record RecentRecord(long offset, long timestampMillis, byte @Nullable [] entryBytes) {}
-
   private final JobPlan plan;
   private final Listener listener;
   private final LogFollower<LedgerState> follower;
   private final SnapshotAssembler assembler = new SnapshotAssembler(0);
   private final Deque<TrimPoint> trimPoints = new ArrayDeque<>();
 
-  /** The latest records, with consecutive offsets. Empty unless {@code isComparingSnapshots}. */
-  private final Deque<RecentRecord> recentRecords = new ArrayDeque<>();
-
-  private boolean isComparingSnapshots;
   private LedgerState state;
   private long snapshotActiveMillis;
   private long trimOffset;
@@ -93,16 +80,6 @@ public final class LedgerReader implements StateMachine<LedgerState> {
 
   public void setDelayTolerant(boolean isTolerant) {
     follower.setDelayTolerant(isTolerant);
-  }
-
-  /**
-   * While set, a snapshot replaces a state that differs from it. After Kafka has lost a trim, the
-   * records before a snapshot's base may be a former leader's unreplicated ones. Must be cleared
-   * before this gateway writes an entry.
-   */
-  void setComparingSnapshots(boolean isComparing) {
-    isComparingSnapshots = isComparing;
-    recentRecords.clear();
   }
 
   public int applyRecords() {
@@ -141,7 +118,6 @@ public final class LedgerReader implements StateMachine<LedgerState> {
   public void applyRecord(LogRecord record) {
     switch (LedgerCodec.decodeRecord(record.value())) {
       case Entry entry -> {
-        addRecentRecord(record, true);
         long previousClosedMillis = state.getClosedMillis();
         LatePosition previousSealedPosition = state.getSealedPosition();
         long appendTimeMillis = state.getTime().selectAppendTime(entry, record.timestampMillis());
@@ -151,9 +127,7 @@ public final class LedgerReader implements StateMachine<LedgerState> {
         }
       }
       case Snapshot(SnapshotFragment fragment) -> {
-        addRecentRecord(record, false);
-        if (assembler.addFragment(fragment) instanceof SnapshotAssembler.Snapshot snapshot) {
-          restoreIfDiverged(snapshot);
+        if (assembler.addFragment(fragment) != null) {
           snapshotActiveMillis = state.getTime().getActiveMillis();
           trimPoints.addLast(
               new TrimPoint(
@@ -179,7 +153,6 @@ public final class LedgerReader implements StateMachine<LedgerState> {
   @Override
   public void restoreSnapshot(LedgerState snapshot) {
     state = snapshot;
-    recentRecords.clear();
     listener.handleGap();
   }
 
@@ -193,45 +166,5 @@ public final class LedgerReader implements StateMachine<LedgerState> {
     return LedgerCodec.decodeRecord(record.value()) instanceof Snapshot snapshot
         ? snapshot.fragment()
         : null;
-  }
-
-  private void addRecentRecord(LogRecord record, boolean isEntry) {
-    if (!isComparingSnapshots) {
-      return;
-    }
-    if (recentRecords.size() == MAX_RECENT_RECORD_COUNT) {
-      recentRecords.removeFirst();
-    }
-    recentRecords.addLast(
-        new RecentRecord(
-            record.offset(), record.timestampMillis(), isEntry ? record.value() : null));
-  }
-
-  /** Skips a snapshot of an earlier format version, which holds less than the entries rebuild. */
-  private void restoreIfDiverged(SnapshotAssembler.Snapshot snapshot) {
-    if (recentRecords.isEmpty()
-        || snapshot.baseOffset() < recentRecords.getFirst().offset
-        || snapshot.baseOffset() > recentRecords.getLast().offset
-        || snapshot.bytes()[0] != LedgerCodec.VERSION) {
-      return;
-    }
-    LedgerState expected = decodeSnapshot(snapshot.bytes());
-    for (RecentRecord record : recentRecords) {
-      if (record.offset >= snapshot.baseOffset() && record.entryBytes != null) {
-        Entry entry = (Entry) LedgerCodec.decodeRecord(record.entryBytes);
-        expected.applyEntry(
-            entry, expected.getTime().selectAppendTime(entry, record.timestampMillis));
-      }
-    }
-    if (!Arrays.equals(expected.encodeState(), state.encodeState())) {
-      LOGGER.warn(
-          "job={} restores the ledger's snapshot at baseOffset={}, which differs from the result of"
-              + " the earlier entries",
-          plan.name(),
-          snapshot.baseOffset());
-      expected.adoptBatches(state);
-      state = expected;
-      listener.handleGap();
-    }
   }
 }

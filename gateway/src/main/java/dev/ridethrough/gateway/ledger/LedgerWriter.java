@@ -179,9 +179,6 @@ public final class LedgerWriter {
   /** Sends the queued commands. {@code drainedPosition} covers every commit that is not queued. */
   public void sendEntry(boolean isAdmitting, LatePosition drainedPosition) {
     List<LedgerCommand> commands = new ArrayList<>();
-    if (environment.clock().isConfirmed()) {
-      commands.add(new LedgerCommand.ConfirmClock());
-    }
     while (!renewedProducerIds.isEmpty() && commands.size() < MAX_RENEWALS_PER_ENTRY) {
       commands.add(new LedgerCommand.RenewProducer(renewedProducerIds.removeFirst()));
     }

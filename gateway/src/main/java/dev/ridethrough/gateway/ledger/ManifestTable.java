@@ -11,7 +11,6 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.time.LatePosition;
-import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.gateway.batch.BlockRanges;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import java.util.Arrays;
@@ -22,7 +21,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -105,23 +103,6 @@ public final class ManifestTable {
     return blocks.rangesBySeries().values().stream()
         .flatMap(ranges -> ranges.entrySet().stream())
         .anyMatch(range -> range.getValue().firstOffset() < trimOffsets[range.getKey()]);
-  }
-
-  /**
-   * Returns a function that finds, among blocks appended from now on, those that prove a restart of
-   * offsets.
-   */
-  public Function<BlockRanges, List<LedgerCommand.ResetOffsets>> createRestartDetector() {
-    long[] reachedOffsets = trimOffsets.clone();
-    return blocks ->
-        blocks.rangesBySeries().values().stream()
-            .flatMap(ranges -> ranges.entrySet().stream())
-            .filter(range -> range.getValue().firstOffset() < reachedOffsets[range.getKey()])
-            .map(
-                range ->
-                    new LedgerCommand.ResetOffsets(range.getKey(), reachedOffsets[range.getKey()]))
-            .distinct()
-            .toList();
   }
 
   /**
@@ -273,25 +254,6 @@ public final class ManifestTable {
               Entry entry = byLogPartition.get(logPartition);
               if (entry != null) {
                 target.addSequences(sibling, entry.sequences);
-              }
-            });
-  }
-
-  /**
-   * Adds to {@code targets}, by log partition, the committed blocks that may hold rows of {@code
-   * extent}.
-   */
-  public void collectBlocks(BatchExtent extent, Map<Integer, BlockSet> targets) {
-    entries
-        .tailMap(Series.createBoundary(extent.minTimeMillis()))
-        .forEach(
-            (series, byLogPartition) -> {
-              if (series.isLate() || series.startMillis() <= extent.maxTimeMillis()) {
-                byLogPartition.forEach(
-                    (index, entry) ->
-                        targets
-                            .computeIfAbsent(index, _ -> new BlockSet())
-                            .addSequences(series, entry.sequences));
               }
             });
   }

@@ -8,10 +8,8 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
-import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BlockRanges;
 import dev.ridethrough.gateway.ledger.LedgerState;
-import dev.ridethrough.gateway.ledger.ManifestTable;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,8 +17,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 
 /**
- * Appends {@link CommitNotice}s for this gateway's commits. A lost periodic one only postpones
- * aggregation.
+ * Appends {@link CommitNotice}s for this gateway's commits. A lost one only postpones aggregation.
  */
 public final class NoticeWriter {
   /** The interval of notices that share their disk sync with a batch. */
@@ -70,73 +67,6 @@ public final class NoticeWriter {
     }
   }
 
-  /**
-   * Completes {@code callback} once durable notices list a committed block of each series of a
-   * batch, from which a {@code LedgerAudit} detects the loss of the commit. {@code blocks} are
-   * those of this attempt.
-   */
-  public void appendEvidence(
-      ManifestTable manifests, Admission admission, BlockRanges blocks, Callback<Long> callback) {
-    Map<Series, Integer> logPartitions = new TreeMap<>();
-    blocks
-        .rangesBySeries()
-        .forEach(
-            (series, ranges) -> {
-              if (manifests.containsBlocks(series, ranges)) {
-                logPartitions.put(series, ranges.firstKey());
-              }
-            });
-    Map<Integer, BlockSet> notices = new TreeMap<>();
-    if (admission.isRepeat() || logPartitions.isEmpty()) {
-      // Another attempt has committed rows, and its gateway may have failed before its notices.
-      manifests.collectBlocks(admission.extent(), notices);
-    } else {
-      logPartitions.forEach(
-          (series, index) ->
-              manifests.collectBlocks(
-                  series, index, notices.computeIfAbsent(index, _ -> new BlockSet())));
-    }
-    notices.values().removeIf(notice -> notice.sequencesBySeries().isEmpty());
-    AppendJoin join = new AppendJoin(callback);
-    notices.forEach(
-        (index, notice) ->
-            join.addAppends(appendBlockSet(index, notice, Log.AppendMode.IMMEDIATE, join)));
-    join.handleSuccess(0L);
-  }
-
-  /**
-   * Completes a callback once: at the first failure, or when its creator and all appends have
-   * succeeded.
-   */
-  private static final class AppendJoin implements Callback<Long> {
-    private final Callback<Long> callback;
-    private int pendingCount = 1;
-    private boolean hasFailed;
-
-    AppendJoin(Callback<Long> callback) {
-      this.callback = callback;
-    }
-
-    void addAppends(int appendCount) {
-      pendingCount += appendCount;
-    }
-
-    @Override
-    public void handleSuccess(Long offset) {
-      if (--pendingCount == 0) {
-        callback.handleSuccess(offset);
-      }
-    }
-
-    @Override
-    public void handleFailure(Exception cause) {
-      if (!hasFailed) {
-        hasFailed = true;
-        callback.handleFailure(cause);
-      }
-    }
-  }
-
   private void addChange(int logPartition, Series series) {
     if (changedSeries.isEmpty()) {
       firstChangeMillis = environment.clock().getMonotonicMillis();
@@ -153,23 +83,13 @@ public final class NoticeWriter {
       }
     }
     if (!blocks.sequencesBySeries().isEmpty()) {
-      appendBlockSet(
-          logPartition,
-          blocks,
+      FragmentAppender.appendRecord(
+          environment.log(),
+          Topics.getInput(jobId, logPartition),
+          blocks.sequencesBySeries().lastKey().endMillis() - 1,
+          InputRecordCodec.encodeNotice(new CommitNotice(blocks)),
           Log.AppendMode.BATCHED,
           Callback.of(_ -> {}, _ -> changed.forEach(series -> addChange(logPartition, series))));
     }
-  }
-
-  /** Returns the number of appends, each of which completes {@code callback}. */
-  private int appendBlockSet(
-      int logPartition, BlockSet blocks, Log.AppendMode mode, Callback<Long> callback) {
-    return FragmentAppender.appendRecord(
-        environment.log(),
-        Topics.getInput(jobId, logPartition),
-        blocks.sequencesBySeries().lastKey().endMillis() - 1,
-        InputRecordCodec.encodeNotice(new CommitNotice(blocks)),
-        mode,
-        callback);
   }
 }

@@ -103,10 +103,7 @@ final class ReadBarrier {
     if (nextExpiryMillis <= nowMillis) {
       workCount += failExpiredWaiters(nowMillis);
     }
-    // A confirmed time must precede a job's first results, as the leader's clock may be behind.
-    boolean isFirstMarkerDue =
-        nextMarkerMillis == Long.MIN_VALUE && environment.clock().isConfirmed();
-    if ((!waiters.isEmpty() || isFirstMarkerDue || nowMillis - lastSendMillis >= idleIntervalMillis)
+    if ((!waiters.isEmpty() || nowMillis - lastSendMillis >= idleIntervalMillis)
         && nowMillis >= nextSendMillis
         && attemptsByOffset.isEmpty()) {
       startAttempt(nowMillis);

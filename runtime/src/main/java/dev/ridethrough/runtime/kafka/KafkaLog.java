@@ -158,11 +158,6 @@ public final class KafkaLog implements Log, AutoCloseable {
   }
 
   @Override
-  public boolean mayTruncateSilently() {
-    return true;
-  }
-
-  @Override
   public void getBrokerCount(Callback<Integer> callback) {
     callAdmin(admin -> new TopicOperations(admin).countBrokers(), callback);
   }

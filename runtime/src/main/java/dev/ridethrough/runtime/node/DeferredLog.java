@@ -121,11 +121,6 @@ final class DeferredLog implements Log {
   }
 
   @Override
-  public boolean mayTruncateSilently() {
-    return delegate == null || delegate.mayTruncateSilently();
-  }
-
-  @Override
   public void getBrokerCount(Callback<Integer> callback) {
     forwardCall(callback, log -> log.getBrokerCount(callback));
   }

@@ -65,10 +65,6 @@ final class LogConnection implements Agent, AutoCloseable {
     return log;
   }
 
-  boolean isKafka() {
-    return kafkaLog != null;
-  }
-
   @Nullable BrokerLog findBrokerLog() {
     return brokerLog;
   }

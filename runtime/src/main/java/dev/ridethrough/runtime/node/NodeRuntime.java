@@ -1,14 +1,11 @@
 package dev.ridethrough.runtime.node;
 
 import dev.ridethrough.broker.BrokerLog;
-import dev.ridethrough.core.control.ConfirmedClock;
-import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.transport.NettyTransport;
 import java.security.SecureRandom;
@@ -23,7 +20,6 @@ public final class NodeRuntime implements AutoCloseable {
   private final EventLoop eventLoop = new EventLoop("event-loop");
   private final NettyTransport transport;
   private final LogConnection log;
-  private final ConfirmedClock clock;
   private final NodeEnvironment environment;
 
   /** Binds the transport's port. The log need not be reachable yet. */
@@ -52,11 +48,10 @@ public final class NodeRuntime implements AutoCloseable {
     MemoryPool memory =
         new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory()));
     log = new LogConnection(config, role, eventLoop, transport, memory);
-    clock = new ConfirmedClock(identity, new SystemClock(), transport);
     environment =
         new NodeEnvironment(
             identity,
-            clock,
+            new SystemClock(),
             new SplittableRandom(seeds.nextLong()),
             log.getLog(),
             transport,
@@ -80,9 +75,6 @@ public final class NodeRuntime implements AutoCloseable {
         new Agent() {
           @Override
           public int doWork() {
-            if (agent instanceof GatewayNode gateway && log.isKafka()) {
-              confirmClock(gateway.getMember().getControlClient());
-            }
             return agent.doWork() + log.doWork();
           }
 
@@ -91,14 +83,6 @@ public final class NodeRuntime implements AutoCloseable {
             return agent.getIdleIntervalMillis();
           }
         });
-  }
-
-  /** Kafka's append time is one broker's clock, and that broker may run on this machine. */
-  private void confirmClock(ControlClient control) {
-    clock.requireConfirmation();
-    if (control.isReady()) {
-      clock.probeIfDue(control.getState()::listUnexpiredNodes);
-    }
   }
 
   /** Runs {@code call} on the event loop. The future completes on that thread. */

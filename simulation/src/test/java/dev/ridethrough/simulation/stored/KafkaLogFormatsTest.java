@@ -41,7 +41,7 @@ class KafkaLogFormatsTest {
   @ParameterizedTest
   @MethodSource("listSamples")
   void keepsTheTimeoutAndTheOversizedWindowOfSample(Path file) throws IOException {
-    SampleCluster sample = startGateway(LogSample.loadCluster(file));
+    SampleCluster sample = new SampleCluster(LogSample.loadCluster(file));
     JobState job = sample.findJob();
     assertThat(job.getOversizedWindows().findReason()).isEqualTo(OVERSIZED_REASON);
     sample.cluster.getScheduler().runFor(1_000);
@@ -63,7 +63,7 @@ class KafkaLogFormatsTest {
   @ValueSource(strings = {"records", "snapshots"})
   @EnabledIfSystemProperty(named = "samples.version", matches = "v\\d+")
   void writesSampleWithTimedOutProducerAndOversizedWindow(String name) throws IOException {
-    SampleCluster sample = startGateway(new SimulatedCluster(1));
+    SampleCluster sample = new SampleCluster(new SimulatedCluster(1));
     sample.startWorker();
     sample.cluster.getScheduler().runFor(2_000);
     JobPlan plan = JobPlanner.planJob(SampleCluster.JOB_FILE, new ClusterSize(1, 1));
@@ -93,12 +93,5 @@ class KafkaLogFormatsTest {
     LogSample.writeSample(
         sample.cluster.getBroker(),
         DIRECTORY.resolve(System.getProperty("samples.version"), name + ".txt"));
-  }
-
-  private static SampleCluster startGateway(SimulatedCluster cluster) {
-    cluster.getBroker().declareSilentTruncation();
-    SampleCluster sample = new SampleCluster(cluster);
-    sample.gateway.getClock().markConfirmed();
-    return sample;
   }
 }

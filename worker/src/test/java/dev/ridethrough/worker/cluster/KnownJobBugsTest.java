@@ -9,7 +9,6 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.simulator.RecordDefect;
 import dev.ridethrough.simulator.SimulatedBroker;
 import dev.ridethrough.simulator.StoredPartition;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -107,22 +106,6 @@ class KnownJobBugsTest extends WorkerFixture {
             60_000);
 
     assertThat(hasEvictedNode).as("a node was evicted").isFalse();
-  }
-
-  /** As on Kafka, the simulated log's append time is one broker's clock. */
-  @Test
-  void retainsFirstResultThatWasAppendedWithAnEarlyTimestamp() {
-    gatewayProcess.getClock().markConfirmed();
-    cluster.getBroker().getClock().setSkewMillis(-Duration.ofDays(2).toMillis());
-    JobState job = startJob();
-    fillAndCloseWindow(job, 1_000);
-    scheduler.runFor(5_000);
-    assertThat(job.getFinishedEnds(0).containsTime(1_000)).isTrue();
-
-    cluster.getBroker().getClock().setSkewMillis(0);
-    scheduler.runFor(120_000);
-
-    assertThat(listResults(job, 0)).hasSize(1);
   }
 
   private JobState startJob() {
