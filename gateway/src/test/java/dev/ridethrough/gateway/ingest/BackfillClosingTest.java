@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackfillClosingTest {
   private final IngestFixture fixture = new IngestFixture();
@@ -316,5 +317,39 @@ class BackfillClosingTest {
     fixture.scheduler.runFor(60_000);
 
     assertThat(fixture.postHistory(null, 6)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backfill's lone last record far ahead closes no window",
+      withExceptions = AssertionError.class)
+  void closesWindowsBeforeLoneLastRecordFarAhead() {
+    fixture.postHistory(null, 1, 2);
+    fixture.postHistory(null, 3_601);
+
+    assertThat(fixture.runAndGetSealed(60_000)).isGreaterThan(HISTORY_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "wrong records before a pause equal correct input that ends after a gap",
+      withExceptions = AssertionError.class)
+  void acceptsBackfillThatPausesAfterRecordsWithWrongPastTime() {
+    fixture.postHistory(createHeaders("a", 0), 1, 2, 3_600, 3_600, 3_600, 3_600);
+    fixture.scheduler.runFor(2_000);
+
+    assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an older record after a gap equals correct input after a batch with wrong times",
+      withExceptions = AssertionError.class)
+  void closesWindowsBeforeGapWhenOlderRecordFollowsLastBatch() {
+    fixture.postHistory(null, 1, 2, 3, 4);
+    fixture.postHistory(null, 3_601, 3_602, 3_603, 3_604);
+    fixture.postHistory(null, 5);
+
+    assertThat(fixture.runAndGetSealed(60_000)).isGreaterThan(HISTORY_MILLIS);
   }
 }

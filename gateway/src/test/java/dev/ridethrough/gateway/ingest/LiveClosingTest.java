@@ -1,6 +1,7 @@
 package dev.ridethrough.gateway.ingest;
 
 import static dev.ridethrough.core.block.Rejection.Reason.FUTURE;
+import static dev.ridethrough.gateway.ingest.IngestFixture.JOB_ID;
 import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
 import static dev.ridethrough.simulator.Scheduler.START_EPOCH_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,9 @@ import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.gateway.batch.Admission;
+import dev.ridethrough.gateway.batch.BatchExtent;
+import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.simulator.SimulatedBroker;
@@ -21,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LiveClosingTest {
   private static final long WINDOW_END_MILLIS = START_EPOCH_MILLIS + 10_000;
@@ -233,5 +238,30 @@ class LiveClosingTest {
 
   private long runUntilAndGetSealed(long epochMillis) {
     return fixture.runAndGetSealed(epochMillis - fixture.scheduler.getEpochMillis());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a slow gateway delays a live close for a producer that does not hedge",
+      withExceptions = AssertionError.class)
+  void closesLiveWindowInTimeWhileSlowGatewayEncodesBatch() {
+    fixture.scheduler.runFor(19_000 - fixture.scheduler.getEpochMillis() % 10_000);
+    long nowMillis = fixture.scheduler.getEpochMillis();
+    fixture.postRows(createHeaders("a", 0), nowMillis, nowMillis, nowMillis, nowMillis);
+    BatchRequest request = new BatchRequest(createHeaders("a", 1), 1);
+    fixture.<Admission>awaitResult(
+        fixture.callGateway(
+            1,
+            (gateway, callback) ->
+                gateway
+                    .service()
+                    .admitBatch(
+                        JOB_ID,
+                        fixture.plan,
+                        request,
+                        new BatchExtent(nowMillis, nowMillis),
+                        callback)));
+
+    assertThat(fixture.runAndGetSealed(3_000)).isGreaterThan(nowMillis);
   }
 }

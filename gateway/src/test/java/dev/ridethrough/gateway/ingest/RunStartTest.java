@@ -233,4 +233,19 @@ class RunStartTest {
         createHeaders("a", sequence),
         LongStream.of(offsetSeconds).map(seconds -> baseMillis + seconds * 1_000).toArray());
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "a live producer's first batch is late if it follows its second and a due result",
+      withExceptions = AssertionError.class)
+  void acceptsFirstLiveBatchThatArrivesAfterWindowOfSecondIsDue() {
+    fixture.scheduler.runFor(19_000 - fixture.scheduler.getEpochMillis() % 10_000);
+    long nowMillis = fixture.scheduler.getEpochMillis();
+    fixture.postRows(createHeaders("a", 1), nowMillis, nowMillis, nowMillis, nowMillis);
+    fixture.scheduler.runFor(2_000);
+    fixture.postRows(createHeaders("a", 2), nowMillis + 2_000, nowMillis + 2_000);
+    fixture.scheduler.runFor(1_000);
+
+    assertThat(fixture.postRows(createHeaders("a", 0), nowMillis - 1_000)).isEmpty();
+  }
 }

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A batch that an earlier release answered is repeated, and this release parses it differently. */
-class StoredAnswerTest {
+class StoredResponseTest {
   static List<Path> listSamples() throws IOException {
     return StoredFormatsTest.listSamples();
   }

@@ -25,7 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * sent one invalid row, and then two valid rows. Producer {@code large} sent 102 rows, of which the
  * first 100 were invalid.
  */
-class KnownUpgradeBugsTest {
+class RepeatAcrossUpgradeTest {
   @Test
   @ExpectedToFail(
       value = "The repeat is refused if another body with its sequence had an invalid row",

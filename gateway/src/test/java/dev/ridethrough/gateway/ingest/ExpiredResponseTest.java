@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches that are repeated after the 10 minutes for which every answer is kept. */
-class ExpiredAnswerTest {
+class ExpiredResponseTest {
   private static final long OPEN_MILLIS = HISTORY_MILLIS + 3_601_000;
 
   private final IngestFixture fixture = new IngestFixture();
