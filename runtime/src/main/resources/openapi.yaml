@@ -589,15 +589,15 @@ components:
           items:
             type: object
             properties:
-              kind: {enum: [column_added, query_added, query_removed, query_discarded, error_budget, delay_target, retention]}
-              name: {type: [string, "null"], description: The query or column.}
+              kind: {enum: [column_added, query_added, query_removed, query_discarded, error_budget, delay_target, retention, setting, input_setting]}
+              name: {type: [string, "null"], description: "The query, column or setting."}
               previous_value: {type: [string, "null"]}
               value: {type: [string, "null"]}
               effective_at:
                 type: string
                 format: date-time
                 description: >
-                  The event time from which a column is read; the start of an added query's first window; the end of a removed
+                  The event time from which a column is read or an input setting applies; the start of an added query's first window; the end of a removed
                   query's last window; the time after which the windows of a new budget end; otherwise the time of the update.
     Query:
       type: object

@@ -2,6 +2,7 @@ package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +15,9 @@ import org.snakeyaml.engine.v2.nodes.SequenceNode;
 
 /** Refuses an update of the parts of a job file that a running job cannot change. */
 record FixedSettings(YamlValue currentFile, YamlValue file) {
-  private static final String SOURCE_KEYS = "source\\.(?!columns\\.|partitions$|log_partitions$).*";
+  private static final String SOURCE_KEYS =
+      "source\\.(?!columns\\.|(log_)?partitions$|optional_columns$"
+          + "|max_log_size$|kafka\\.(compacted|subject|unknown_schema)$).*";
 
   /** Runs before the file is planned, whose queries might fail for lack of the column. */
   void checkColumns(List<Column> currentColumns, List<Column> columns) {
@@ -42,7 +45,7 @@ record FixedSettings(YamlValue currentFile, YamlValue file) {
     int columnCount = current.source().columns().size();
     checkEqual(current.name(), plan.name(), "name");
     checkEqual(
-        current.source().selectColumns(columnCount),
+        current.source().withUpdatableSettings(plan.source()).selectColumns(columnCount),
         plan.source().selectColumns(columnCount),
         SOURCE_KEYS);
     checkEqual(current.layout(), plan.layout(), "source\\.(log_)?partitions|merge\\..*");
@@ -50,7 +53,16 @@ record FixedSettings(YamlValue currentFile, YamlValue file) {
         current.recovery().withDelayTarget(null),
         plan.recovery().withDelayTarget(null),
         "(backup|replay)\\..*");
-    checkEqual(current.resultSink(), plan.resultSink(), "results\\.kafka\\..*");
+    KafkaEndpoint currentSink = current.resultSink();
+    KafkaEndpoint sink = plan.resultSink();
+    if (currentSink == null || sink == null) {
+      checkEqual(currentSink, sink, "results\\.kafka\\..*");
+    } else {
+      checkEqual(
+          currentSink.bootstrapServers(),
+          sink.bootstrapServers(),
+          "results\\.kafka\\.bootstrap_servers");
+    }
     checkEqual(current.lifetime(), plan.lifetime(), "time_to_live|hidden");
   }
 
@@ -83,8 +95,10 @@ record FixedSettings(YamlValue currentFile, YamlValue file) {
             .findFirst()
             .orElse(file)
             .lineNumber(),
-        ("an update cannot change %s; it can change error_budget, recovery.delay_target and"
-                + " results.retention, add and remove queries, and add columns. Otherwise,"
+        ("an update cannot change %s; it can change error_budget, recovery.delay_target,"
+                + " results.retention, an existing results.kafka.topic, source.optional_columns,"
+                + " source.max_log_size, source.kafka.compacted, .subject and .unknown_schema,"
+                + " add and remove queries, and add columns. Otherwise,"
                 + " submit the file as a new job under another name")
             .formatted(differences));
   }

@@ -2,7 +2,6 @@ package dev.ridethrough.sql;
 
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.node.Log;
-import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Translates a job file to a plan. docs/job-file.md and docs/sql.md describe the input. */
 public final class JobPlanner {
@@ -44,7 +44,7 @@ public final class JobPlanner {
             root,
             new PartitionLayout(
                 partitionCount, chooseLogPartitionCount(size), DEFAULT_MERGE_FAN_IN),
-            List.of());
+            null);
     checkQueryTexts(root, plan.source());
     return plan;
   }
@@ -71,11 +71,11 @@ public final class JobPlanner {
             "queries");
   }
 
-  /** The source's columns start with those in {@code leadingColumns}. */
+  /** {@code runningSource} is null for a submission. */
   static JobPlan planJob(
-      YamlValue root, PartitionLayout defaultLayout, List<Column> leadingColumns) {
+      YamlValue root, PartitionLayout defaultLayout, @Nullable SourcePlan runningSource) {
     String name = Settings.checkName(root.getChild("name").readText(), root.getChild("name"));
-    SourcePlan source = SourceSection.readSource(root.getChild("source"), leadingColumns);
+    SourcePlan source = SourceSection.readSource(root.getChild("source"), runningSource);
     Optional<YamlValue> results = findSection(root, "results", "retention", "kafka");
     AggregationCatalog catalog = new AggregationCatalog(source);
     List<QueryPlan> queries = planQueries(root, source, catalog);

@@ -1,8 +1,10 @@
 package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.KafkaEnd;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.KafkaStart;
+import dev.ridethrough.core.plan.UnknownSchemaAction;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
@@ -19,6 +21,7 @@ public final class Settings {
   /** A unit of a quantity, as a multiple of the base unit. */
   private record Unit(String suffix, long factor) {}
 
+  private static final int MAX_SUBJECT_LENGTH = 1_000;
   private static final String NUMBER = "\\d{1,30}(?:\\.\\d{1,18})?";
   private static final Pattern QUANTITY = Pattern.compile("(" + NUMBER + ") ?([A-Za-z%]*)");
   private static final List<Unit> TIME_UNITS =
@@ -83,6 +86,10 @@ public final class Settings {
     return readQuantity(value, SIZE_UNITS, minimumBytes, maximumBytes);
   }
 
+  static String formatBytes(long byteCount) {
+    return formatQuantity(byteCount, SIZE_UNITS);
+  }
+
   static String formatMillis(long millis) {
     return formatQuantity(millis, TIME_UNITS);
   }
@@ -116,7 +123,16 @@ public final class Settings {
 
   static KafkaEndpoint readKafkaSource(YamlValue value) {
     return readKafkaKeys(
-        value.checkKeys("topic", "bootstrap_servers", "idle_timeout", "start", "schema_registry"));
+        value.checkKeys(
+            "topic",
+            "bootstrap_servers",
+            "idle_timeout",
+            "start",
+            "end",
+            "compacted",
+            "schema_registry",
+            "subject",
+            "unknown_schema"));
   }
 
   private static KafkaEndpoint readKafkaKeys(YamlValue value) {
@@ -133,6 +149,14 @@ public final class Settings {
           "'%s' collides with a topic that is internal, because Kafka equates '_' with '.'"
               .formatted(name));
     }
+    Optional<String> registryUrls =
+        value.findChild("schema_registry").map(Settings::readRegistryUrls);
+    for (String key : List.of("subject", "unknown_schema")) {
+      if (registryUrls.isEmpty() && value.findChild(key).isPresent()) {
+        throw value.getChild(key).createError("it needs schema_registry");
+      }
+    }
+    Optional<KafkaStart> start = value.findChild("start").flatMap(Settings::readKafkaStart);
     return new KafkaEndpoint(
         name,
         value.findChild("bootstrap_servers").map(Settings::readServers).orElse(null),
@@ -140,8 +164,25 @@ public final class Settings {
             .findChild("idle_timeout")
             .map(timeout -> readMillis(timeout, 100, Limits.MAX_WINDOW_MILLIS))
             .orElse(null),
-        value.findChild("start").flatMap(Settings::readKafkaStart).orElse(null),
-        value.findChild("schema_registry").map(Settings::readRegistryUrls).orElse(null));
+        start.orElse(null),
+        registryUrls.orElse(null),
+        registryUrls.isPresent() ? true : null,
+        value.findChild("end").map(end -> readKafkaEnd(end, start)).orElse(null),
+        value.findChild("subject").map(Settings::readSubject).orElse(null),
+        value.findChild("compacted").map(Settings::readBoolean).orElse(false),
+        value
+            .findChild("unknown_schema")
+            .map(action -> readChoice(action, UnknownSchemaAction.values()))
+            .orElse(UnknownSchemaAction.PAUSE));
+  }
+
+  private static String readSubject(YamlValue value) {
+    if (!value.readText().matches("\\P{Cc}{1," + MAX_SUBJECT_LENGTH + "}")) {
+      throw value.createError(
+          "a subject has at most %d characters, and no control character"
+              .formatted(MAX_SUBJECT_LENGTH));
+    }
+    return value.readText();
   }
 
   private static Optional<KafkaStart> readKafkaStart(YamlValue value) {
@@ -149,12 +190,32 @@ public final class Settings {
     if (text.equals("earliest") || text.equals("latest")) {
       return Optional.of(KafkaStart.LATEST).filter(_ -> text.equals("latest"));
     }
+    return Optional.of(new KafkaStart(readEpochMillis(value, "earliest, latest")));
+  }
+
+  private static KafkaEnd readKafkaEnd(YamlValue value, Optional<KafkaStart> start) {
+    KafkaEnd end =
+        value.readText().equals("latest")
+            ? KafkaEnd.LATEST
+            : new KafkaEnd(readEpochMillis(value, "latest"));
+    if (start.isPresent()) {
+      Long startMillis = start.get().timeMillis();
+      Long endMillis = end.timeMillis();
+      if (startMillis == null ? endMillis == null : endMillis != null && endMillis <= startMillis) {
+        throw value.createError(
+            "'%s' is not after start, so the job would read nothing".formatted(value.readText()));
+      }
+    }
+    return end;
+  }
+
+  private static long readEpochMillis(YamlValue value, String otherChoices) {
     try {
-      long timeMillis = OffsetDateTime.parse(text).toInstant().toEpochMilli();
-      return Optional.of(new KafkaStart(Math.max(0, timeMillis)));
+      return Math.max(0, OffsetDateTime.parse(value.readText()).toInstant().toEpochMilli());
     } catch (DateTimeException | ArithmeticException _) {
       throw value.createError(
-          "'%s' is not earliest, latest or a time such as 2027-01-06T18:00:00Z".formatted(text));
+          "'%s' is not %s or a time such as 2027-01-06T18:00:00Z"
+              .formatted(value.readText(), otherChoices));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.LatenessPlan;
+import dev.ridethrough.core.plan.SourceMode;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
 import java.time.Duration;
@@ -28,6 +29,7 @@ final class SourceSection {
   private static final long DEFAULT_WATERMARK_DELAY_MILLIS = 500;
   private static final long DEFAULT_PRODUCER_TIMEOUT_MILLIS = 10_000;
   private static final long DEFAULT_MAX_LOG_BYTES = 64L << 30;
+  private static final long DEFAULT_KAFKA_LATENESS_MILLIS = 120_000;
   private static final int DEFAULT_REVISION_COUNT = 4;
   private static final long MIN_REVISION_INTERVAL_MILLIS = 1_000;
   private static final long MAX_DEFAULT_REVISION_INTERVAL_MILLIS = 60_000;
@@ -37,13 +39,18 @@ final class SourceSection {
 
   private SourceSection() {}
 
-  /** The columns in {@code leadingColumns} come first, in that order. */
-  static SourcePlan readSource(YamlValue source, List<Column> leadingColumns) {
+  /**
+   * Reads the source of a submission, or of an update.
+   *
+   * @param running the source that is updated, whose columns come first, in their order
+   */
+  static SourcePlan readSource(YamlValue source, @Nullable SourcePlan running) {
     source.checkKeys(
         "name",
         "columns",
         "partition_key",
         "event_time",
+        "mode",
         "watermark_delay",
         "allowed_lateness",
         "revision_interval",
@@ -55,9 +62,11 @@ final class SourceSection {
         "csv_decimal_separator",
         "csv_event_time_fields",
         "rounded_columns",
+        "optional_columns",
         "timestamp_format",
         "time_zone",
         "kafka");
+    List<Column> leadingColumns = running == null ? List.of() : running.columns();
     List<Column> fileColumns = readColumns(source.getChild("columns"));
     List<Column> columns =
         Stream.concat(leadingColumns.stream().filter(fileColumns::contains), fileColumns.stream())
@@ -88,15 +97,53 @@ final class SourceSection {
             .orElse(DEFAULT_MAX_LOG_BYTES),
         readTextFormat(source, columns),
         source.findChild("kafka").map(Settings::readKafkaSource).orElse(null),
-        readLateness(source));
+        readLateness(source, running),
+        source
+            .findChild("mode")
+            .map(value -> Settings.readChoice(value, SourceMode.values()))
+            .orElse(null),
+        readOptionalColumns(source, columns));
   }
 
-  private static @Nullable LatenessPlan readLateness(YamlValue source) {
+  /** Returns the names in the order of the columns, so that the list's order is no change. */
+  private static List<String> readOptionalColumns(YamlValue source, List<Column> columns) {
+    Set<Integer> indexes = new TreeSet<>();
+    for (YamlValue element :
+        source.findChild("optional_columns").map(YamlValue::readElements).orElse(List.of())) {
+      int index = readColumnIndex(element, columns);
+      for (String key : List.of("partition_key", "event_time")) {
+        if (index == readColumnIndex(source.getChild(key), columns)) {
+          throw element.createError(
+              "the column %s is the %s, which every record needs"
+                  .formatted(columns.get(index).name(), key));
+        }
+      }
+      indexes.add(index);
+    }
+    return indexes.stream().map(index -> columns.get(index).name()).toList();
+  }
+
+  /**
+   * A Kafka producer never learns that its record was late, so a Kafka source has lateness by
+   * default. A running job keeps its value.
+   */
+  private static long getDefaultLatenessMillis(YamlValue source, @Nullable SourcePlan running) {
+    if (source.findChild("kafka").isEmpty()) {
+      return 0;
+    }
+    if (running == null) {
+      return DEFAULT_KAFKA_LATENESS_MILLIS;
+    }
+    return running.lateness() == null ? 0 : running.lateness().allowedMillis();
+  }
+
+  private static @Nullable LatenessPlan readLateness(
+      YamlValue source, @Nullable SourcePlan running) {
     long allowedMillis =
         source
             .findChild("allowed_lateness")
             .map(value -> Settings.readMillis(value, 0, Limits.MAX_WINDOW_MILLIS))
-            .orElse(0L);
+            .orElse(getDefaultLatenessMillis(source, running));
     Optional<YamlValue> interval = source.findChild("revision_interval");
     if (allowedMillis == 0) {
       if (interval.isPresent()) {

@@ -2,13 +2,16 @@ package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.Expression;
+import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobChange.Kind;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -40,9 +43,10 @@ public final class UpdatePlanner {
     FixedSettings fixed = new FixedSettings(currentFile, file);
     fixed.checkColumns(
         columns, SourceSection.readColumns(file.getChild("source").getChild("columns")));
-    target = JobPlanner.planJob(file, current.layout(), columns);
+    target = JobPlanner.planJob(file, current.layout(), current.source());
     JobPlanner.checkQueryTexts(file, target.source());
-    fixed.checkSettings(JobPlanner.planJob(currentFile, current.layout(), columns), target);
+    fixed.checkSettings(
+        JobPlanner.planJob(currentFile, current.layout(), current.source()), target);
     catalog = new AggregationCatalog(target.source(), current, discardedNames);
     queries = new ArrayList<>(current.queries());
     removedIndexes = new ArrayList<>(current.listCurrentQueryIndexes());
@@ -75,10 +79,14 @@ public final class UpdatePlanner {
         null,
         Settings.formatMillis(current.resultRetentionMillis()),
         Settings.formatMillis(target.resultRetentionMillis()));
+    compareSourceSettings();
+    compareSinkSettings();
     JobPlan plan =
         new JobPlan(
             current.name(),
-            target.source().withKafka(current.source().kafka()),
+            target
+                .source()
+                .withKafka(current.source().withUpdatableSettings(target.source()).kafka()),
             catalog.listDerivedColumns(),
             current.layout(),
             target.paneMillis(),
@@ -86,7 +94,7 @@ public final class UpdatePlanner {
             List.copyOf(queries),
             target.recovery(),
             target.resultRetentionMillis(),
-            current.resultSink(),
+            target.resultSink(),
             current.lifetime(),
             current.history());
     return new JobUpdate(
@@ -94,7 +102,53 @@ public final class UpdatePlanner {
         plan,
         List.copyOf(removedIndexes),
         List.copyOf(discardedIndexes),
-        List.copyOf(changes));
+        List.copyOf(changes),
+        InputEpoch.CURRENT_PARSER_VERSION);
+  }
+
+  private void compareSourceSettings() {
+    compareSetting(
+        Kind.INPUT_SETTING,
+        "parser_version",
+        current.history().epochs().getLast().parserVersion().toString(),
+        Integer.toString(InputEpoch.CURRENT_PARSER_VERSION));
+    compareSetting(
+        Kind.INPUT_SETTING,
+        "source.optional_columns",
+        current.source().optionalColumns().toString(),
+        target.source().optionalColumns().toString());
+    compareSetting(
+        Kind.SETTING,
+        "source.max_log_size",
+        Settings.formatBytes(current.source().maxLogBytes()),
+        Settings.formatBytes(target.source().maxLogBytes()));
+    KafkaEndpoint previous = current.source().kafka();
+    KafkaEndpoint kafka = target.source().kafka();
+    if (previous != null && kafka != null) {
+      compareSetting(
+          Kind.SETTING,
+          "source.kafka.compacted",
+          previous.compacted().toString(),
+          kafka.compacted().toString());
+      compareSetting(
+          Kind.SETTING,
+          "source.kafka.subject",
+          Objects.toString(previous.subject(), "its default"),
+          Objects.toString(kafka.subject(), "its default"));
+      compareSetting(
+          Kind.SETTING,
+          "source.kafka.unknown_schema",
+          Settings.formatChoice(previous.unknownSchema()),
+          Settings.formatChoice(kafka.unknownSchema()));
+    }
+  }
+
+  private void compareSinkSettings() {
+    KafkaEndpoint previous = current.resultSink();
+    KafkaEndpoint sink = target.resultSink();
+    if (previous != null && sink != null) {
+      compareSetting(Kind.SETTING, "results.kafka.topic", previous.topic(), sink.topic());
+    }
   }
 
   private void planQuery(QueryPlan query, boolean mayReplace) {

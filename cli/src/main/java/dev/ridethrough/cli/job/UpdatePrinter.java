@@ -27,7 +27,11 @@ record UpdatePrinter(PrintWriter output) {
     String name = change.path("name").asString("");
     String value = change.path("value").asString("");
     if (change.hasNonNull("previous_value")) {
-      String setting = name.isEmpty() ? kind : kind + " of " + name;
+      String setting =
+          switch (kind) {
+            case "setting", "input setting" -> name;
+            default -> name.isEmpty() ? kind : kind + " of " + name;
+          };
       return "%s: %s to %s".formatted(setting, change.path("previous_value").asString(), value);
     }
     return "%s: %s %s".formatted(kind, name, value).strip();
@@ -36,7 +40,7 @@ record UpdatePrinter(PrintWriter output) {
   private static String describeTime(JsonNode change) {
     String time = change.path("effective_at").asString();
     return switch (change.path("kind").asString()) {
-      case "column_added" -> "for records from " + time;
+      case "column_added", "input_setting" -> "for records from " + time;
       case "query_added" -> "first window starts " + time;
       case "query_removed" -> "last window ends " + time;
       case "error_budget" -> "for windows that end after " + time;

@@ -27,7 +27,7 @@ record ClusterSnapshot(
     List<UUID> retiredJobIds,
     RebalanceSchedule.Snapshot schedule,
     @Nullable DepartureExpiry departureExpiry) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** The first byte of a zlib stream. Version 1 is not compressed. */
   private static final byte ZLIB_HEADER = 0x78;

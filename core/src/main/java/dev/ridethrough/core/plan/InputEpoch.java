@@ -1,6 +1,7 @@
 package dev.ridethrough.core.plan;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * How the rows from an event time on, up to the next epoch, are parsed and stored. It depends on a
@@ -10,6 +11,8 @@ import java.util.List;
  * @param queryIndexes the queries whose window boundaries the panes respect
  * @param sourceColumnCount the leading source columns that are parsed
  * @param derivedColumnCount the leading derived columns that a block stores
+ * @param parserVersion the rules that decide whether a record is valid
+ * @param optionalColumns see {@link SourcePlan#optionalColumns}
  */
 public record InputEpoch(
     int planVersion,
@@ -17,4 +20,17 @@ public record InputEpoch(
     long paneMillis,
     List<Integer> queryIndexes,
     int sourceColumnCount,
-    int derivedColumnCount) {}
+    int derivedColumnCount,
+    Integer parserVersion,
+    List<String> optionalColumns) {
+  /** The rules of the plans before format version 4. Their next update replaces them. */
+  public static final int RELEASED_PARSER_VERSION = 1;
+
+  public static final int CURRENT_PARSER_VERSION = 2;
+
+  /** Applies the defaults of the fields that a plan before format version 4 lacks. */
+  public InputEpoch {
+    parserVersion = Objects.requireNonNullElse(parserVersion, RELEASED_PARSER_VERSION);
+    optionalColumns = Objects.requireNonNullElse(optionalColumns, List.of());
+  }
+}

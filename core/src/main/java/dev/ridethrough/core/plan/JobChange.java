@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One difference between two versions of a job, as users see it.
  *
- * @param subject the query or column; null for a setting of the job
+ * @param subject the query, column or job file key; null if {@code kind} names the setting
  * @param previousValue as a job file writes it; null for an addition or a removal
  * @param value the new setting, or the type of an added column
  * @param effectiveMillis see {@link Kind}; 0 until the ledger has applied the update
@@ -31,7 +31,11 @@ public record JobChange(
     /** The time of the update. */
     DELAY_TARGET,
     /** The time of the update. It also concerns the results that exist then. */
-    RETENTION
+    RETENTION,
+    /** Any other key of the job file; the time of the update. */
+    SETTING,
+    /** A setting that decides how records are parsed; the event time from which it applies. */
+    INPUT_SETTING
   }
 
   JobChange withEffectiveMillis(long timeMillis) {

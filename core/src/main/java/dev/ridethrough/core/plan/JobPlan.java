@@ -34,7 +34,14 @@ public record JobPlan(
   public JobPlan {
     history =
         Objects.requireNonNullElseGet(
-            history, () -> createHistory(source, derivedColumns, paneMillis, queries));
+            history,
+            () ->
+                PlanHistory.createInitial(
+                    source,
+                    derivedColumns.size(),
+                    paneMillis,
+                    queries.size(),
+                    InputEpoch.RELEASED_PARSER_VERSION));
   }
 
   /** Creates the plan of a submission. */
@@ -62,7 +69,12 @@ public record JobPlan(
         resultRetentionMillis,
         resultSink,
         lifetime,
-        createHistory(source, derivedColumns, paneMillis, queries));
+        PlanHistory.createInitial(
+            source,
+            derivedColumns.size(),
+            paneMillis,
+            queries.size(),
+            InputEpoch.CURRENT_PARSER_VERSION));
   }
 
   /** Returns the number of updates since the submission. */
@@ -177,11 +189,16 @@ public record JobPlan(
    * Returns {@link #paneMillis} as of an event time. It differs before and soon after an update.
    */
   public long estimatePaneMillis(long timeMillis) {
+    return findEpoch(timeMillis).paneMillis();
+  }
+
+  /** Returns the epoch of a row with that event time. */
+  public InputEpoch findEpoch(long timeMillis) {
     int index = history.epochs().size() - 1;
     while (index > 0 && history.epochs().get(index).fromMillis() > timeMillis) {
       index--;
     }
-    return history.epochs().get(index).paneMillis();
+    return history.epochs().get(index);
   }
 
   public PaneLayout createPaneLayout() {
@@ -271,13 +288,9 @@ public record JobPlan(
 
   /** Returns how many source columns are read from a record with that event time. */
   public int countReadColumns(long timeMillis) {
-    int columnCount = 0;
-    for (InputEpoch epoch : history.epochs()) {
-      if (epoch.fromMillis() <= timeMillis) {
-        columnCount = epoch.sourceColumnCount();
-      }
-    }
-    return Math.min(columnCount, source.columns().size());
+    return timeMillis < 0
+        ? 0
+        : Math.min(findEpoch(timeMillis).sourceColumnCount(), source.columns().size());
   }
 
   /** Returns the budget of one window, which an update after its close has not changed. */
@@ -309,14 +322,5 @@ public record JobPlan(
         resultSink,
         lifetime,
         newHistory);
-  }
-
-  private static PlanHistory createHistory(
-      SourcePlan source,
-      List<DerivedColumn> derivedColumns,
-      long paneMillis,
-      List<QueryPlan> queries) {
-    return PlanHistory.createInitial(
-        source.columns().size(), derivedColumns.size(), paneMillis, queries.size());
   }
 }

@@ -3,6 +3,7 @@ package dev.ridethrough.core.plan;
 import dev.ridethrough.core.codec.JsonCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -11,14 +12,16 @@ import java.util.stream.IntStream;
  *
  * @param plan the current plan with its history, new settings, and the additions appended
  * @param discardedQueryIndexes among the queries that this update or an earlier one removes
+ * @param parserVersion the {@link InputEpoch#parserVersion} from the boundary on
  */
 public record JobUpdate(
     String sourceText,
     JobPlan plan,
     List<Integer> removedQueryIndexes,
     List<Integer> discardedQueryIndexes,
-    List<JobChange> changes) {
-  private static final int FORMAT_VERSION = 2;
+    List<JobChange> changes,
+    Integer parserVersion) {
+  private static final int FORMAT_VERSION = 3;
   private static final int MAX_LISTED_UPDATE_COUNT = 10;
 
   /**
@@ -30,6 +33,11 @@ public record JobUpdate(
    */
   public record Position(
       long boundaryMillis, long closingMillis, long releasedMillis, long appendTimeMillis) {}
+
+  /** An update before format version 3 has no parserVersion. */
+  public JobUpdate {
+    parserVersion = Objects.requireNonNullElse(parserVersion, InputEpoch.RELEASED_PARSER_VERSION);
+  }
 
   public static JobUpdate decodeUpdate(byte[] bytes) {
     return JsonCodec.decodeValue(FORMAT_VERSION, bytes, JobUpdate.class);
@@ -58,7 +66,9 @@ public record JobUpdate(
     }
     boolean changesInput =
         !lifetimes.equals(current.history().lifetimes())
-            || plan.source().columns().size() > current.source().columns().size();
+            || plan.source().columns().size() > current.source().columns().size()
+            || !parserVersion.equals(current.history().epochs().getLast().parserVersion())
+            || !plan.source().optionalColumns().equals(current.source().optionalColumns());
     return plan.withHistory(
         new PlanHistory(
             lifetimes,
@@ -111,7 +121,9 @@ public record JobUpdate(
         PaneLayout.computePaneMillis(queryIndexes.stream().map(plan.queries()::get).toList()),
         queryIndexes,
         plan.source().columns().size(),
-        plan.derivedColumns().size());
+        plan.derivedColumns().size(),
+        parserVersion,
+        plan.source().optionalColumns());
   }
 
   private List<PlanHistory.PreviousBudget> listPreviousBudgets(JobPlan current, Position position) {
@@ -133,14 +145,14 @@ public record JobUpdate(
       JobChange change, List<QueryLifetime> lifetimes, Position position) {
     int index = plan.queries().stream().map(QueryPlan::name).toList().lastIndexOf(change.subject());
     return switch (change.kind()) {
-      case COLUMN_ADDED -> position.boundaryMillis;
+      case COLUMN_ADDED, INPUT_SETTING -> position.boundaryMillis;
       case QUERY_ADDED ->
           getWindow(index)
               .getFirstPaneStart(
                   getWindow(index).getFirstEnd(lifetimes.get(index).afterEndMillis()));
       case QUERY_REMOVED -> lifetimes.get(index).lastEndMillis();
       case ERROR_BUDGET -> position.closingMillis;
-      case QUERY_DISCARDED, DELAY_TARGET, RETENTION -> position.appendTimeMillis;
+      case QUERY_DISCARDED, DELAY_TARGET, RETENTION, SETTING -> position.appendTimeMillis;
     };
   }
 

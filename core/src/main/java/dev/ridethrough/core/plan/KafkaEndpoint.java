@@ -14,14 +14,28 @@ import org.jspecify.annotations.Nullable;
  * @param schemaRegistry the comma-separated URLs of the registry of a source's messages, if any
  * @param requiresTimeZone true if an Avro local time needs {@code time_zone}; null without a
  *     registry, and in a job of an earlier release, which reads such a time as UTC
+ * @param end null for an unbounded source
+ * @param subject the registry subject of a source's messages; null selects {@code TOPIC-value}
+ * @param compacted true if the job file declares that the source's offsets may have gaps
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 public record KafkaEndpoint(
     String topic,
     @Nullable String bootstrapServers,
     @Nullable Long idleTimeoutMillis,
     @Nullable KafkaStart start,
     @Nullable String schemaRegistry,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean requiresTimeZone) {
+    @Nullable Boolean requiresTimeZone,
+    @Nullable KafkaEnd end,
+    @Nullable String subject,
+    Boolean compacted,
+    UnknownSchemaAction unknownSchema) {
+  /** Applies the defaults of the fields that a plan before format version 4 lacks. */
+  public KafkaEndpoint {
+    compacted = Objects.requireNonNullElse(compacted, false);
+    unknownSchema = Objects.requireNonNullElse(unknownSchema, UnknownSchemaAction.PAUSE);
+  }
+
   public KafkaEndpoint(
       String topic,
       @Nullable String bootstrapServers,
@@ -34,11 +48,30 @@ public record KafkaEndpoint(
         idleTimeoutMillis,
         start,
         schemaRegistry,
-        schemaRegistry == null ? null : true);
+        schemaRegistry == null ? null : true,
+        null,
+        null,
+        false,
+        UnknownSchemaAction.PAUSE);
   }
 
   public KafkaEndpoint(String topic, @Nullable String bootstrapServers) {
     this(topic, bootstrapServers, null, null, null);
+  }
+
+  /** Returns this source with those settings of {@code updated} that an update may change. */
+  public KafkaEndpoint withUpdatableSettings(KafkaEndpoint updated) {
+    return new KafkaEndpoint(
+        topic,
+        bootstrapServers,
+        idleTimeoutMillis,
+        start,
+        schemaRegistry,
+        requiresTimeZone,
+        end,
+        updated.subject,
+        updated.compacted,
+        updated.unknownSchema);
   }
 
   public boolean isSameTopic(@Nullable KafkaEndpoint other) {

@@ -29,12 +29,24 @@ public record PlanHistory(
   public record AppliedUpdate(int version, long appliedAtMillis, List<JobChange> changes) {}
 
   static PlanHistory createInitial(
-      int sourceColumnCount, int derivedColumnCount, long paneMillis, int queryCount) {
+      SourcePlan source,
+      int derivedColumnCount,
+      long paneMillis,
+      int queryCount,
+      int parserVersion) {
     List<Integer> queryIndexes = IntStream.range(0, queryCount).boxed().toList();
     return new PlanHistory(
         Collections.nCopies(queryCount, QueryLifetime.SUBMITTED),
         List.of(
-            new InputEpoch(0, 0, paneMillis, queryIndexes, sourceColumnCount, derivedColumnCount)),
+            new InputEpoch(
+                0,
+                0,
+                paneMillis,
+                queryIndexes,
+                source.columns().size(),
+                derivedColumnCount,
+                parserVersion,
+                source.optionalColumns())),
         List.of(),
         List.of());
   }

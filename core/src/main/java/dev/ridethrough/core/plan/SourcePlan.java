@@ -1,6 +1,7 @@
 package dev.ridethrough.core.plan;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxLogBytes the size of one replica of the input log at which ingest answers 429
  * @param lateness null if a record is rejected once any of its windows has closed
+ * @param mode null if the first records decide it
+ * @param optionalColumns the columns that a record may lack although it has undeclared keys. A
+ *     parser takes them from the record's {@link InputEpoch}.
  */
 public record SourcePlan(
     String name,
@@ -19,7 +23,14 @@ public record SourcePlan(
     long maxLogBytes,
     TextFormat textFormat,
     @Nullable KafkaEndpoint kafka,
-    @Nullable LatenessPlan lateness) {
+    @Nullable LatenessPlan lateness,
+    @Nullable SourceMode mode,
+    List<String> optionalColumns) {
+  /** A plan before format version 4 has no optionalColumns. */
+  public SourcePlan {
+    optionalColumns = Objects.requireNonNullElse(optionalColumns, List.of());
+  }
+
   /** Creates a source without allowed lateness. */
   public SourcePlan(
       String name,
@@ -41,7 +52,9 @@ public record SourcePlan(
         maxLogBytes,
         textFormat,
         kafka,
-        null);
+        null,
+        null,
+        List.of());
   }
 
   public boolean allowsLateness() {
@@ -59,7 +72,26 @@ public record SourcePlan(
         maxLogBytes,
         textFormat,
         endpoint,
-        lateness);
+        lateness,
+        mode,
+        optionalColumns);
+  }
+
+  /** Returns this source with those settings of {@code updated} that an update may change. */
+  public SourcePlan withUpdatableSettings(SourcePlan updated) {
+    return new SourcePlan(
+        name,
+        columns,
+        partitionKeyIndex,
+        eventTimeIndex,
+        watermarkDelayMillis,
+        producerTimeoutMillis,
+        updated.maxLogBytes,
+        textFormat,
+        kafka == null || updated.kafka == null ? kafka : kafka.withUpdatableSettings(updated.kafka),
+        lateness,
+        mode,
+        updated.optionalColumns);
   }
 
   /** Returns this source with only its first {@code columnCount} columns. */
@@ -75,6 +107,8 @@ public record SourcePlan(
         maxLogBytes,
         textFormat.selectColumns(selected),
         kafka,
-        lateness);
+        lateness,
+        mode,
+        selected.stream().map(Column::name).filter(optionalColumns::contains).toList());
   }
 }

@@ -278,7 +278,19 @@ class ResultIndexTest {
   private static JobPlan createPlan(LatenessPlan lateness) {
     return new JobPlan(
         "job",
-        new SourcePlan("events", List.of(), 0, 0, 0, 0, 0, TextFormat.DEFAULT, null, lateness),
+        new SourcePlan(
+            "events",
+            List.of(),
+            0,
+            0,
+            0,
+            0,
+            0,
+            TextFormat.DEFAULT,
+            null,
+            lateness,
+            null,
+            List.of()),
         List.of(),
         null,
         10_000,

@@ -141,7 +141,7 @@ final class JobSession {
         case QUERY_REMOVED -> getScope(name).removeQuery(timeMillis);
         case QUERY_DISCARDED -> getScope(name).discardQuery();
         case ERROR_BUDGET -> getScope(name).changeBudget(timeMillis, version.budget());
-        case COLUMN_ADDED, DELAY_TARGET, RETENTION -> {}
+        case COLUMN_ADDED, DELAY_TARGET, RETENTION, SETTING, INPUT_SETTING -> {}
       }
     }
   }
