@@ -28,14 +28,15 @@ export function findHolderName(job) {
   return partition === null ? job.holding_producer : `source partition ${partition}`;
 }
 
+const CODES_WITH_OWN_ALERT = ["missing_input", "oversized_window"];
+
 /** Returns [status, title, text] for each reason why results may omit records, or not be delivered. */
 export function listInputAlerts(job, nowMillis) {
   const { last_gap: lastGap, hold_reason: holdReason, holding_since: holdingSince, holding_partition: holdingPartition } = job.kafka_source ?? {};
   const holdMillis = nowMillis - Date.parse(holdingSince);
   return [
     findMissingInputAlert(job.missing_input),
-    job.source_error && job.source_error !== lastGap && ["unavailable", "Source error", job.source_error],
-    job.sink_error && ["unavailable", "Sink error", job.sink_error],
+    ...job.problems.filter((problem) => !CODES_WITH_OWN_ALERT.includes(problem.code)).map(describeProblem),
     job.last_refusal && nowMillis - Date.parse(job.last_refusal.refused_at) < RECENT_REFUSAL_MILLIS &&
       ["unavailable", "Input refused", job.last_refusal.message],
     findRejectionAlert(job, nowMillis),
@@ -44,6 +45,10 @@ export function listInputAlerts(job, nowMillis) {
       ["stale", "Held", `Source partition ${holdingPartition} has held windows open since ${formatInstant(holdingSince)} (${formatDuration(holdMillis)}): ${HOLD_REASON_TEXTS[holdReason] ?? holdReason}.`],
     job.rejections === null && ["neutral", "Starting", "This gateway is still reading the job's ledger, so rejections and endpoint errors are unknown."],
   ].filter(Boolean);
+}
+
+function describeProblem({ code, cause, remedy }) {
+  return ["unavailable", code[0].toUpperCase() + code.slice(1).replaceAll("_", " "), `${cause}. Remedy: ${remedy}.`];
 }
 
 function findMissingInputAlert(ranges) {

@@ -58,6 +58,7 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
   }
 
   private void printErrors() {
+    status.path("problems").forEach(this::printProblem);
     for (JsonNode range : status.path("missing_input")) {
       printField(
           "Missing input",
@@ -67,12 +68,14 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
                   formatText(range, "to"),
                   joinStrings(range.path("partitions"))));
     }
-    JsonNode lastGap = status.at("/kafka_source/last_gap");
-    if (!status.path("source_error").equals(lastGap)) {
-      printOptionalField("Source error", status.path("source_error"));
-    }
-    printOptionalField("Source gap", lastGap);
-    printOptionalField("Sink error", status.path("sink_error"));
+    printOptionalField("Source gap", status.at("/kafka_source/last_gap"));
+  }
+
+  private void printProblem(JsonNode problem) {
+    String label = formatText(problem, "code").replace('_', ' ');
+    printField(
+        Character.toUpperCase(label.charAt(0)) + label.substring(1), formatText(problem, "cause"));
+    printField("  Remedy", formatText(problem, "remedy"));
   }
 
   private String describeHolder() {

@@ -22,20 +22,24 @@ class StatusPrinterTest {
   }
 
   @Test
-  void distinguishesAGapFromAPresentError() {
-    String template = "{\"source_error\": \"%s\", \"kafka_source\": {\"last_gap\": \"lost\"}}";
-
-    assertThat(printStatus(template.formatted("lost")))
+  void distinguishesAGapFromAPresentProblem() {
+    assertThat(printStatus("{\"problems\": [], \"kafka_source\": {\"last_gap\": \"lost\"}}"))
         .containsPattern("Source gap +lost")
         .doesNotContain("Source error");
-    assertThat(printStatus(template.formatted("denied")))
+    assertThat(
+            printStatus(
+                """
+                {"kafka_source": {"last_gap": "lost"},
+                 "problems": [{"code": "source_error", "cause": "denied", "remedy": "grant Read"}]}
+                """))
         .containsPattern("Source gap +lost")
-        .containsPattern("Source error +denied");
+        .containsPattern("Source error +denied\\R +Remedy +grant Read");
   }
 
   @Test
   void escapesControlCharactersInErrors() {
-    assertThat(printStatus("{\"sink_error\": \"\\u001b[2J\"}"))
+    assertThat(
+            printStatus("{\"problems\": [{\"code\": \"sink_error\", \"cause\": \"\\u001b[2J\"}]}"))
         .contains("Sink error")
         .doesNotContain("\033");
   }

@@ -9,16 +9,19 @@ import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.OperatorSummary;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.entry.SourceStatus;
+import dev.ridethrough.gateway.ingest.IngestProblems;
 import dev.ridethrough.gateway.ingest.IngestStatus;
 import dev.ridethrough.gateway.ledger.ClosedInput;
 import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.serving.ResultService.QuerySummary;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -33,6 +36,7 @@ record JobView(
     String name,
     UUID id,
     State state,
+    List<JobProblem> problems,
     @Nullable String suspensionReason,
     IngestStatus.@Nullable Mode mode,
     @Nullable Instant watermark,
@@ -67,9 +71,8 @@ record JobView(
     String definition) {
 
   /**
-   * DEGRADED means that input is missing, a window is too large or a Kafka endpoint fails, and
-   * WAITING that some partition has no worker; SUSPENDED, that one lacks memory or has had an
-   * exception.
+   * DEGRADED means that the job has {@code problems}, and WAITING that some partition has no
+   * worker; SUSPENDED, that one lacks memory or has had an exception.
    */
   enum State {
     RUNNING,
@@ -151,6 +154,7 @@ record JobView(
         plan.name(),
         job.getId(),
         getState(gateway, job, report),
+        listProblems(gateway, job),
         report.suspensionReason() == null
             ? job.getOversizedWindows().findReason()
             : report.suspensionReason(),
@@ -233,27 +237,37 @@ record JobView(
     if (recovering) {
       return State.RECOVERING;
     }
-    boolean degraded =
-        gateway
-            .getIngestService()
-            .findStatus(job.getId())
-            .filter(ingest -> isSourceFailing(ingest) || ingest.sinkError() != null)
-            .isPresent();
-    return degraded ? State.DEGRADED : State.RUNNING;
+    return listProblems(gateway, job).isEmpty() ? State.RUNNING : State.DEGRADED;
   }
 
-  /** A source that is being read reports its last gap as its error, which is no present failure. */
-  static boolean isSourceFailing(IngestStatus ingest) {
-    SourceStatus source = ingest.kafkaSource();
-    return source != null
-        && ingest.sourceError() != null
-        && !ingest.sourceError().equals(source.lastGap());
+  private static List<JobProblem> listProblems(GatewayNode gateway, JobState job) {
+    List<JobProblem> problems = new ArrayList<>();
+    if (job.findLostPanes().hasAny()) {
+      problems.add(
+          new JobProblem(
+              JobProblem.Code.MISSING_INPUT,
+              "acknowledged records of the time ranges in missing_input are on no replica of the"
+                  + " log",
+              "start the brokers that stored them, or send the records to a new job"));
+    }
+    if (job.getOversizedWindows().findReason() instanceof String reason) {
+      problems.add(
+          new JobProblem(
+              JobProblem.Code.OVERSIZED_WINDOW,
+              reason,
+              "restart the workers with a larger heap, or discard the query"));
+    }
+    gateway
+        .getIngestService()
+        .findStatus(job.getId())
+        .ifPresent(ingest -> problems.addAll(IngestProblems.listProblems(ingest)));
+    return problems;
   }
 
   /** A failing source's lag is unknown, because it dates from the last successful read. */
   private static @Nullable SourceStatus describeKafkaSource(IngestStatus ingest) {
     SourceStatus source = ingest.kafkaSource();
-    return source == null || !isSourceFailing(ingest)
+    return source == null || !IngestProblems.isSourceFailing(ingest)
         ? source
         : new SourceStatus(
             source.holdingPartition(),

@@ -1,0 +1,25 @@
+package dev.ridethrough.core.status;
+
+/**
+ * A present reason why a job is degraded. Both texts are written for the job's operator.
+ *
+ * @param cause what is wrong, with the names and values involved
+ * @param remedy what ends the problem, such as a command or a setting
+ */
+public record JobProblem(Code code, String cause, String remedy) {
+  /** Part of the HTTP API in lower case. The command line and dashboard derive a label from it. */
+  public enum Code {
+    /** Acknowledged blocks are on no replica of the log. */
+    MISSING_INPUT,
+    /** No worker has the heap to build a window's result. */
+    OVERSIZED_WINDOW,
+    /** The log accepts no input, and none of its input can be released. */
+    LOG_FULL,
+    /** The Kafka source cannot be read. */
+    SOURCE_ERROR,
+    /** The Kafka source has stopped at a discontinuity. */
+    SOURCE_PAUSED,
+    /** The Kafka sink is not being written. */
+    SINK_ERROR
+  }
+}

@@ -1,0 +1,39 @@
+package dev.ridethrough.gateway.ingest;
+
+import dev.ridethrough.core.status.JobProblem;
+import dev.ridethrough.gateway.entry.SourceStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Derives the problems that make a job's state {@code degraded} from its ingest status. */
+public final class IngestProblems {
+  private IngestProblems() {}
+
+  public static List<JobProblem> listProblems(IngestStatus status) {
+    List<JobProblem> problems = new ArrayList<>();
+    if (status.sourceError() instanceof String cause && isSourceFailing(status)) {
+      problems.add(
+          new JobProblem(
+              JobProblem.Code.SOURCE_ERROR,
+              cause,
+              "correct the cause; the source then resumes by itself"));
+    }
+    if (status.sinkError() instanceof String cause) {
+      problems.add(
+          new JobProblem(
+              JobProblem.Code.SINK_ERROR,
+              cause,
+              "correct the cause, or change results.kafka.topic with `job update`; the sink then"
+                  + " resumes by itself"));
+    }
+    return problems;
+  }
+
+  /** A source that is being read reports its last gap as its error, which is no present failure. */
+  public static boolean isSourceFailing(IngestStatus status) {
+    SourceStatus source = status.kafkaSource();
+    return source != null
+        && status.sourceError() != null
+        && !status.sourceError().equals(source.lastGap());
+  }
+}
