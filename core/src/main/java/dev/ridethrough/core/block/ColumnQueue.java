@@ -1,6 +1,7 @@
 package dev.ridethrough.core.block;
 
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -121,9 +122,9 @@ public final class ColumnQueue {
   }
 
   public long getRetainedBytes() {
-    return packedValues.getBuffer().length
-        + textBytes.getBuffer().length
-        + (long) Long.BYTES * headers.length;
+    return ArrayFootprint.computeBytes(packedValues.getBuffer())
+        + ArrayFootprint.computeBytes(textBytes.getBuffer())
+        + ArrayFootprint.computeBytes(headers);
   }
 
   private int getRowCount(int slice) {

@@ -1,6 +1,8 @@
 package dev.ridethrough.runtime.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.ridethrough.core.control.ClusterMember;
+import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.AgentCaller;
@@ -27,6 +29,7 @@ public final class WorkerServer {
   public static void startWorker(NodeConfig config, Duration minFailureTimeout, Future<?> warmUp) {
     NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.WORKER);
     runtime.getEnvironment().memory().setCapacityBytes(computePoolBytes());
+    ArrayFootprint.setRegionBytes(readRegionBytes());
     WorkerNode worker = new WorkerNode(runtime.getEnvironment());
     worker.getMember().setMinFailureTimeoutMillis(minFailureTimeout.toMillis());
     AgentCaller caller = new AgentCaller(runtime);
@@ -56,5 +59,14 @@ public final class WorkerServer {
             .anyMatch(collector -> collector.getName().equals("MarkSweepCompact"));
     double share = isSerial ? SERIAL_HEAP_SHARE : REGIONAL_HEAP_SHARE;
     return (long) (share * Runtime.getRuntime().maxMemory()) - BASE_HEAP_BYTES;
+  }
+
+  /** Returns 0 unless the collector is G1. */
+  private static long readRegionBytes() {
+    HotSpotDiagnosticMXBean options =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return Boolean.parseBoolean(options.getVMOption("UseG1GC").getValue())
+        ? Long.parseLong(options.getVMOption("G1HeapRegionSize").getValue())
+        : 0;
   }
 }

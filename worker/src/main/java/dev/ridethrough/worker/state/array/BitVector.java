@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.array;
 
+import dev.ridethrough.core.node.ArrayFootprint;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
@@ -122,6 +123,6 @@ public final class BitVector {
   }
 
   public long getRetainedBytes() {
-    return (long) Long.BYTES * words.length;
+    return ArrayFootprint.computeBytes(words);
   }
 }

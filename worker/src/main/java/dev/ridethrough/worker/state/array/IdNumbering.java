@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.array;
 
+import dev.ridethrough.core.node.ArrayFootprint;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -57,7 +58,8 @@ public final class IdNumbering {
 
   public long getRetainedBytes() {
     // A map entry has 8 bytes, at a load of about one half.
-    return (long) Integer.BYTES
-        * (ids.elements().length + numberArray.length + 4L * numberMap.size());
+    return ArrayFootprint.computeBytes(ids.elements())
+        + ArrayFootprint.computeBytes(numberArray)
+        + 16L * numberMap.size();
   }
 }

@@ -4,6 +4,7 @@ import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.array.Capacity;
@@ -292,7 +293,7 @@ public final class Accumulator {
   }
 
   long getRetainedBytes() {
-    return (long) Long.BYTES * lows.length * (hasCarries() ? 2 : 1)
+    return ArrayFootprint.computeBytes(lows) * (hasCarries() ? 2 : 1)
         + nonNullSlots.getRetainedBytes();
   }
 

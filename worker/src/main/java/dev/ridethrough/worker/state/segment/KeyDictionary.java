@@ -2,6 +2,7 @@ package dev.ridethrough.worker.state.segment;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.array.Capacity;
 import dev.ridethrough.worker.state.array.IdNumbering;
@@ -139,7 +140,8 @@ public final class KeyDictionary {
     return groups.getRetainedBytes()
         + members.getRetainedBytes()
         + (long) groupMasksByPhase.size() * getKeyCount() / Byte.SIZE
-        + (long) Integer.BYTES * (orderedGroups.elements().length + groupSizes.length);
+        + ArrayFootprint.computeBytes(orderedGroups.elements())
+        + ArrayFootprint.computeBytes(groupSizes);
   }
 
   public KeyTable getKeyTable() {

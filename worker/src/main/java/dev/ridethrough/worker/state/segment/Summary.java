@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.segment;
 
+import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.measure.MeasureColumn;
@@ -70,7 +71,7 @@ public record Summary(
   long getRetainedBytes() {
     return keys.getRetainedBytes()
         + omittedKeys.getRetainedBytes()
-        + (long) Integer.BYTES * keptIds.length
+        + ArrayFootprint.computeBytes(keptIds)
         + Arrays.stream(keptValues).mapToLong(MeasureColumn::getRetainedBytes).sum();
   }
 

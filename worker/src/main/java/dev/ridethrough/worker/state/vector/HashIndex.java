@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.vector;
 
+import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.worker.state.array.Capacity;
 import dev.ridethrough.worker.state.array.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -111,8 +112,9 @@ final class HashIndex {
   }
 
   long getRetainedBytes() {
-    return (long) Long.BYTES * (buckets.length + homeBuckets.length)
-        + (long) Integer.BYTES * pendingRows.length;
+    return ArrayFootprint.computeBytes(buckets)
+        + ArrayFootprint.computeBytes(homeBuckets)
+        + ArrayFootprint.computeBytes(pendingRows);
   }
 
   private static int computeCapacity(int bits) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.vector;
 
+import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.worker.state.array.Capacity;
 import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.array.Prefetcher;
@@ -144,7 +145,8 @@ public final class KeyTable {
   public long getRetainedBytes() {
     return keys.getRetainedBytes()
         + index.getRetainedBytes()
-        + (long) Integer.BYTES * (directIds.length + hashes.length);
+        + ArrayFootprint.computeBytes(directIds)
+        + ArrayFootprint.computeBytes(hashes);
   }
 
   /** Returns false if {@link #directIds} lacks any value. */

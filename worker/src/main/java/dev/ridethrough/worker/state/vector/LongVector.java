@@ -4,6 +4,7 @@ import dev.ridethrough.core.block.ColumnQueue;
 import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.worker.state.array.Capacity;
 import dev.ridethrough.worker.state.array.Prefetcher;
@@ -129,6 +130,6 @@ public final class LongVector extends ValueVector {
 
   @Override
   long getValueBytes() {
-    return (long) Long.BYTES * values.length;
+    return ArrayFootprint.computeBytes(values);
   }
 }

@@ -4,6 +4,7 @@ import dev.ridethrough.core.block.ColumnQueue;
 import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.worker.state.array.Capacity;
 import dev.ridethrough.worker.state.array.IntMapping;
@@ -221,7 +222,7 @@ public final class RowSet {
   }
 
   public long getRetainedBytes() {
-    return (long) Integer.BYTES * groupIds.length
+    return ArrayFootprint.computeBytes(groupIds)
         + Arrays.stream(columns).mapToLong(ValueVector::getRetainedBytes).sum();
   }
 

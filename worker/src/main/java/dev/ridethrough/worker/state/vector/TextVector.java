@@ -6,6 +6,7 @@ import dev.ridethrough.core.block.ColumnQueue;
 import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.worker.state.array.Capacity;
 import dev.ridethrough.worker.state.array.IntegerCodec;
 import dev.ridethrough.worker.state.array.Prefetcher;
@@ -158,7 +159,8 @@ final class TextVector extends ValueVector {
 
   @Override
   long getValueBytes() {
-    return (sharesBytes ? 0 : bytes.length) + (long) Integer.BYTES * offsets.length;
+    return (sharesBytes ? 0 : ArrayFootprint.computeBytes(bytes))
+        + ArrayFootprint.computeBytes(offsets);
   }
 
   /** Loads the first byte of each row in a loop short enough for the cache misses to overlap. */
