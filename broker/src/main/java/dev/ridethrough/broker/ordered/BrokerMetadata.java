@@ -8,10 +8,14 @@ import java.util.Optional;
  * The brokers and topics of a cluster, as Raft has committed them. A copy may be stale.
  *
  * @param version grows with every change
+ * @param mayLackSecondCopies is true in a cluster that was founded with format version 1, until all
+ *     stores have confirmed that they hold no only copy. That version added voters before it had
+ *     copied the first broker's input.
  */
-public record BrokerMetadata(long version, List<Broker> brokers, List<Topic> topics) {
+public record BrokerMetadata(
+    long version, List<Broker> brokers, List<Topic> topics, boolean mayLackSecondCopies) {
   /** What a client knows before a broker has answered. */
-  public static final BrokerMetadata EMPTY = new BrokerMetadata(0, List.of(), List.of());
+  public static final BrokerMetadata EMPTY = new BrokerMetadata(0, List.of(), List.of(), false);
 
   /** A broker registers as ACTIVE. An operator may then set any state. */
   public enum BrokerState {
@@ -68,9 +72,14 @@ public record BrokerMetadata(long version, List<Broker> brokers, List<Topic> top
     return findBroker(brokerId)
             .map(broker -> broker.state() != BrokerState.ACTIVE && !broker.isVoter())
             .orElse(true)
-        && topics.stream()
-            .flatMap(topic -> topic.partitions().stream())
-            .noneMatch(stores -> stores.hasStore(brokerId));
+        && !hasInput(brokerId);
+  }
+
+  /** Returns whether the broker is a current or earlier store of any input partition. */
+  boolean hasInput(String brokerId) {
+    return topics.stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .anyMatch(stores -> stores.hasStore(brokerId));
   }
 
   public Optional<Topic> findTopic(String name) {

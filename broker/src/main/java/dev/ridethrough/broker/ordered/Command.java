@@ -55,7 +55,8 @@ sealed interface Command
           RegisterBroker,
           SetAbsentBrokers,
           SetVoters,
-          DrainBroker {}
+          DrainBroker,
+          ConfirmRedundancy {}
 
   record ReadMetadata() implements MetadataCommand {}
 
@@ -77,6 +78,9 @@ sealed interface Command
 
   /** Sets the state DRAINING, unless that would lose one of three racks. */
   record DrainBroker(String brokerId) implements MetadataCommand {}
+
+  /** Clears {@link BrokerMetadata#mayLackSecondCopies}. */
+  record ConfirmRedundancy() implements MetadataCommand {}
 
   record RegisterBroker(String brokerId, String address, String rack) implements MetadataCommand {}
 

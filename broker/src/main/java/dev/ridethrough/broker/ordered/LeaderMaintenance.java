@@ -30,6 +30,7 @@ final class LeaderMaintenance {
 
   private final ServerContext context;
   private final RandomGenerator random;
+  private final boolean listsOtherBrokers;
   private final Supplier<Map<String, BrokerReport>> liveReportSupplier;
 
   /** How long each broker has been silent while there was a leader. Followers count it too. */
@@ -49,9 +50,11 @@ final class LeaderMaintenance {
   LeaderMaintenance(
       ServerContext context,
       RandomGenerator random,
+      boolean listsOtherBrokers,
       Supplier<Map<String, BrokerReport>> liveReportSupplier) {
     this.context = context;
     this.random = random;
+    this.listsOtherBrokers = listsOtherBrokers;
     this.liveReportSupplier = liveReportSupplier;
   }
 
@@ -75,7 +78,7 @@ final class LeaderMaintenance {
     return Math.max(proposedEpoch, context.state().getEpoch());
   }
 
-  void runDuties() {
+  void runMaintenance() {
     RaftReplica raft = context.raft();
     long nowMillis = raft.getPeers().getActiveMillis();
     if (!isWarm && context.state().getClusterId() != 0) {
@@ -138,7 +141,18 @@ final class LeaderMaintenance {
     registerBrokers(reports, commands);
     updateAbsentBrokers(reports, commands);
     updateVoters(planner, commands);
+    confirmRedundancy(planner, commands);
     return commands;
+  }
+
+  private void confirmRedundancy(VoterPlanner planner, List<Command> commands) {
+    BrokerMetadata metadata = context.state().getMetadata();
+    if (metadata.mayLackSecondCopies()
+        && metadata.brokers().stream()
+            .filter(broker -> metadata.hasInput(broker.id()))
+            .allMatch(broker -> planner.redundantAddresses().contains(broker.address()))) {
+      commands.add(new Command.ConfirmRedundancy());
+    }
   }
 
   private void changeMembers(VoterPlanner.Step step) {
@@ -220,6 +234,13 @@ final class LeaderMaintenance {
                   address,
                   report.brokerId());
             }
+          } else if (known == null && !address.equals(context.address()) && !canGrow()) {
+            if (refusedAddresses.add(address)) {
+              LOGGER.error(
+                  "The broker at {} cannot join until this broker is restarted with it in"
+                      + " --bootstrap-servers",
+                  address);
+            }
           } else if (known == null
               || !known.address().equals(address)
               || !known.rack().equals(report.rack())) {
@@ -228,6 +249,11 @@ final class LeaderMaintenance {
             commands.add(new Command.SetBrokerState(known.id(), BrokerState.ACTIVE));
           }
         });
+  }
+
+  /** On an empty or old disk, the first broker knows of later ones only from its options. */
+  private boolean canGrow() {
+    return listsOtherBrokers || context.state().getMetadata().brokers().size() > 1;
   }
 
   private void measureSilence(long elapsedMillis) {

@@ -32,6 +32,11 @@ final class MetadataState {
     absentAddresses = restoredAbsentAddresses;
   }
 
+  /** Keeps the version, from which the stored entries that follow derive their topic IDs. */
+  void markRedundancyUnconfirmed() {
+    metadata = new BrokerMetadata(metadata.version(), metadata.brokers(), metadata.topics(), true);
+  }
+
   Outcome applyCommand(Command.MetadataCommand command) {
     return switch (command) {
       case Command.ReadMetadata _ -> Outcome.fromValues(metadata.version());
@@ -41,6 +46,12 @@ final class MetadataState {
       case Command.ReleaseStores release -> releaseStores(release);
       case Command.SetBrokerState change -> setBrokerState(change.brokerId(), change.state());
       case Command.DrainBroker drain -> drainBroker(drain.brokerId());
+      case Command.ConfirmRedundancy _ -> {
+        metadata =
+            new BrokerMetadata(
+                metadata.version() + 1, metadata.brokers(), metadata.topics(), false);
+        yield Outcome.fromValues(metadata.version());
+      }
       case Command.RegisterBroker registration -> registerBroker(registration);
       case Command.SetAbsentBrokers(List<String> addresses) -> {
         absentAddresses = addresses;
@@ -65,7 +76,11 @@ final class MetadataState {
   private Outcome updateMetadata(List<Broker> brokers, List<Topic> topics) {
     if (!brokers.equals(metadata.brokers()) || !topics.equals(metadata.topics())) {
       metadata =
-          new BrokerMetadata(metadata.version() + 1, List.copyOf(brokers), List.copyOf(topics));
+          new BrokerMetadata(
+              metadata.version() + 1,
+              List.copyOf(brokers),
+              List.copyOf(topics),
+              metadata.mayLackSecondCopies());
     }
     return Outcome.fromValues(metadata.version());
   }

@@ -83,7 +83,7 @@ public final class OrderedServer implements Agent {
   private final FetchService fetches;
   private final StatusService statuses;
   private final RequestRouter router;
-  private final LeaderMaintenance duties;
+  private final LeaderMaintenance maintenance;
   private final ClientFilter clientFilter;
   private final BooleanSupplier mayHoldOnlyCopy;
   private final long processId;
@@ -122,7 +122,9 @@ public final class OrderedServer implements Agent {
     fetches = new FetchService(context, blobs, repair);
     statuses = new StatusService(context, this::collectLiveReports);
     router = new RequestRouter(context, () -> statuses.createStatus(0));
-    duties = new LeaderMaintenance(context, random, this::collectLiveReports);
+    maintenance =
+        new LeaderMaintenance(
+            context, random, config.bootstrapAddresses().size() > 1, this::collectLiveReports);
     clientFilter = new ClientFilter(context, statuses, this::handleMessage);
     link.setHandler(Transport.Channel.ORDERED, clientFilter, _ -> {});
     link.setHandler(Transport.Channel.ORDERED_BULK, clientFilter, _ -> {});
@@ -137,10 +139,10 @@ public final class OrderedServer implements Agent {
     stepMillis = nowMillis;
     raft.checkTimers(nowMillis);
     confirmedClusterId = raft.getConfirmedClusterId();
-    duties.runDuties();
+    maintenance.runMaintenance();
     wasAccepted = wasAccepted || isAccepted();
     clientFilter.releaseMessages(nowMillis);
-    router.routeRequests(nowMillis, appendClock, duties.getProposedEpoch());
+    router.routeRequests(nowMillis, appendClock, maintenance.getProposedEpoch());
     raft.writeJournal();
     int remainingCount = fetches.answerFetches(nowMillis);
     repair.repairBlobs(nowMillis);
@@ -209,7 +211,7 @@ public final class OrderedServer implements Agent {
   public ServerStatus getStatus() {
     boolean isVoter = isVoter();
     boolean isReady =
-        raft.findLeaderAddress().isPresent()
+        findLeaderAddress().isPresent()
             && stepMillis >= staleUntilMillis
             && clock.getMonotonicMillis() - stepMillis <= PAUSE_MILLIS
             && raft.isClusterIdStored()
@@ -229,6 +231,10 @@ public final class OrderedServer implements Agent {
         raft.getCommitIndex(),
         repair.getMissingCount(),
         repair.getRepairedCount());
+  }
+
+  Optional<String> findLeaderAddress() {
+    return raft.findLeaderAddress();
   }
 
   private void recheckFetches() {
@@ -277,8 +283,8 @@ public final class OrderedServer implements Agent {
             raft.hasNewDisk() && !wasAccepted,
             raft.isJournalHealthy(),
             mayHoldOnlyCopy.getAsBoolean(),
-            duties.listAcceptedProcessIds(),
-            duties.listSilences(),
+            maintenance.listAcceptedProcessIds(),
+            maintenance.listSilences(),
             appendClock.findAgreedEpochMillis(),
             appendClock.findRestoredEpochMillis()));
   }
@@ -313,7 +319,7 @@ public final class OrderedServer implements Agent {
       if (request.command() instanceof Command.TopicCommand command) {
         fetches.markChanged(command.topic());
       } else if (request.id().clientId() == Request.LEADER_CLIENT_ID) {
-        duties.handleOwnCommit();
+        maintenance.handleOwnCommit();
       }
     }
 

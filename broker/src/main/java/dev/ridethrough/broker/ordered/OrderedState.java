@@ -36,12 +36,15 @@ final class OrderedState implements ReplicatedState {
   private record Snapshot(
       long clusterId,
       long epoch,
-      BrokerMetadata metadata,
+      long metadataVersion,
+      List<BrokerMetadata.Broker> brokers,
+      List<BrokerMetadata.Topic> topicMetadata,
       List<String> absentAddresses,
       List<SessionTable.SessionSnapshot> sessions,
       List<OrderedTopic.Snapshot> topics,
       List<UnreleasedChunk> chunks,
-      Optional<List<HistoryPosition>> termStarts) {}
+      Optional<List<HistoryPosition>> termStarts,
+      Optional<Boolean> mayLackSecondCopies) {}
 
   /** Observes the state on one broker. It must not call Raft. */
   interface Listener {
@@ -50,8 +53,11 @@ final class OrderedState implements ReplicatedState {
     void handleRestore();
   }
 
-  /** Version 1 has no term IDs and no {@link Command.DrainBroker}. */
-  private static final int VERSION = 2;
+  /**
+   * Version 1 has no term IDs and no {@link Command.DrainBroker}, and version 2 no {@link
+   * Command.ConfirmRedundancy}.
+   */
+  private static final int VERSION = 3;
 
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int MAX_TOTAL_TAIL_BYTES = 2 << 20;
@@ -78,6 +84,12 @@ final class OrderedState implements ReplicatedState {
     return writer.toByteArray();
   }
 
+  private static Entry decodeEntry(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.readVersion("Raft entry", VERSION);
+    return ENTRIES.readValue(reader);
+  }
+
   @Override
   public long getClusterId() {
     return clusterId;
@@ -95,7 +107,12 @@ final class OrderedState implements ReplicatedState {
 
   @Override
   public long getTermId(long index) {
-    return history.getPosition(index).termId();
+    return history.isExpired(index) ? EXPIRED_TERM_ID : history.getPosition(index).termId();
+  }
+
+  @Override
+  public long decodeTermId(byte[] entry) {
+    return decodeEntry(entry).termId().orElse(0L);
   }
 
   TermHistory getHistory() {
@@ -140,9 +157,7 @@ final class OrderedState implements ReplicatedState {
 
   @Override
   public void applyEntry(long index, byte[] bytes) {
-    ByteReader reader = new ByteReader(bytes);
-    reader.readVersion("Raft entry", VERSION);
-    Entry entry = ENTRIES.readValue(reader);
+    Entry entry = decodeEntry(bytes);
     entryIndex = index;
     entry.termId().ifPresent(termId -> history.addTerm(new HistoryPosition(termId, index)));
     for (Request request : entry.requests()) {
@@ -164,7 +179,7 @@ final class OrderedState implements ReplicatedState {
         return applyMetadataCommand(metadataCommand);
       }
       case Command.InitializeCluster initialization ->
-          clusterId = clusterId == 0 ? initialization.clusterId() : clusterId;
+          initializeCluster(initialization.clusterId());
       case Command.AdvanceEpoch advance -> {
         epoch = Math.max(epoch, advance.epoch());
         sessions.removeSessionsBefore(epoch - 1);
@@ -172,6 +187,15 @@ final class OrderedState implements ReplicatedState {
       case Command.ReleaseChunk release -> unreleasedChunks.remove(release.chunk());
     }
     return Outcome.fromValues();
+  }
+
+  private void initializeCluster(long newClusterId) {
+    if (clusterId == 0) {
+      clusterId = newClusterId;
+      if (!history.hasFirstTerm()) {
+        metadata.markRedundancyUnconfirmed();
+      }
+    }
   }
 
   private Outcome applyTopicCommand(Command.TopicCommand command, long timeMillis) {
@@ -225,14 +249,17 @@ final class OrderedState implements ReplicatedState {
         new Snapshot(
             clusterId,
             epoch,
-            getMetadata(),
+            getMetadata().version(),
+            getMetadata().brokers(),
+            getMetadata().topics(),
             listAbsentAddresses(),
             sessions.createSnapshot(),
             topics.values().stream().map(OrderedTopic::createSnapshot).toList(),
             unreleasedChunks.entrySet().stream()
                 .map(entry -> new UnreleasedChunk(entry.getKey(), entry.getValue()))
                 .toList(),
-            Optional.of(history.createSnapshot())));
+            Optional.of(history.createSnapshot()),
+            Optional.of(getMetadata().mayLackSecondCopies())));
     return writer.toByteArray();
   }
 
@@ -243,9 +270,15 @@ final class OrderedState implements ReplicatedState {
     Snapshot snapshot = SNAPSHOTS.readValue(reader);
     clusterId = snapshot.clusterId();
     epoch = snapshot.epoch();
-    metadata.restoreSnapshot(snapshot.metadata(), snapshot.absentAddresses());
     sessions.restoreSnapshot(snapshot.sessions());
     history.restoreSnapshot(snapshot.termStarts().orElse(List.of()));
+    metadata.restoreSnapshot(
+        new BrokerMetadata(
+            snapshot.metadataVersion(),
+            snapshot.brokers(),
+            snapshot.topicMetadata(),
+            snapshot.mayLackSecondCopies().orElse(!history.hasFirstTerm())),
+        snapshot.absentAddresses());
     topics.clear();
     snapshot.topics().forEach(topic -> topics.put(topic.name(), new OrderedTopic(topic)));
     unreleasedChunks.clear();

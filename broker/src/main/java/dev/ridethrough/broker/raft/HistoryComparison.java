@@ -9,31 +9,44 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Detects peers that have committed other entries than this broker, as on a disk from before a
- * restore. Raft cannot, because a restore uses terms and indexes a second time.
+ * restore. Raft cannot, because a restore uses terms and indexes a second time. {@link
+ * UncommittedTerms} covers the rest of the log. See {@code journal/disk-from-before-restore.md}.
  */
 final class HistoryComparison {
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryComparison.class);
 
+  /** One of the sender's committed entries, and the ID of its term. */
+  record CommittedEntry(long index, long termId) {}
+
   /**
-   * Accompanies each report.
+   * Accompanies each report. Each entry is the sender's last committed one if the receiver's index
+   * is higher or unknown.
    *
-   * @param sharedIndex the lower of the sender's commit index and the receiver's, if that is known
-   * @param sharedTermId the ID of the term of the sender's entry at {@code sharedIndex}, or 0
+   * @param atCommitIndex the entry at the receiver's commit index
+   * @param atLastIndex the entry at the receiver's last index
    */
-  record Sample(long commitIndex, long sharedIndex, long sharedTermId) {}
+  record Sample(
+      long commitIndex, long lastIndex, CommittedEntry atCommitIndex, CommittedEntry atLastIndex) {}
 
   private final ReplicatedState state;
   private final Map<String, Long> commitIndexesByAddress = new HashMap<>();
+  private final Map<String, Long> lastIndexesByAddress = new HashMap<>();
   private final Set<String> divergedAddresses = new HashSet<>();
 
   HistoryComparison(ReplicatedState state) {
     this.state = state;
   }
 
-  Sample createSample(String address, long commitIndex) {
-    long sharedIndex =
-        Math.min(commitIndex, commitIndexesByAddress.getOrDefault(address, commitIndex));
-    return new Sample(commitIndex, sharedIndex, state.getTermId(sharedIndex));
+  Sample createSample(String address, long commitIndex, long lastIndex) {
+    return new Sample(
+        commitIndex,
+        lastIndex,
+        getEntry(Math.min(commitIndex, commitIndexesByAddress.getOrDefault(address, commitIndex))),
+        getEntry(Math.min(commitIndex, lastIndexesByAddress.getOrDefault(address, commitIndex))));
+  }
+
+  private CommittedEntry getEntry(long index) {
+    return new CommittedEntry(index, index == 0 ? 0 : state.getTermId(index));
   }
 
   /** Call it for each new process at {@code address}, which may have another disk. */
@@ -44,21 +57,32 @@ final class HistoryComparison {
   /**
    * Returns false if this broker, at {@code commitIndex}, lacks the entry that {@code sample}
    * names.
+   *
+   * @param areDisksCurrent whether both disks are known to be current, so that an expired term ID
+   *     hides no difference
    */
-  boolean compareSample(String address, Sample sample, long commitIndex) {
+  boolean compareSample(String address, Sample sample, long commitIndex, boolean areDisksCurrent) {
     commitIndexesByAddress.merge(address, sample.commitIndex, Math::max);
-    if (sample.sharedIndex > commitIndex) {
+    lastIndexesByAddress.put(address, sample.lastIndex);
+    CommittedEntry peerEntry = sample.atCommitIndex;
+    if (peerEntry.index > commitIndex) {
       return commitIndex == 0;
     }
-    long termId = state.getTermId(sample.sharedIndex);
-    if (termId == 0 || sample.sharedTermId == 0 || termId == sample.sharedTermId) {
+    long termId = getEntry(peerEntry.index).termId;
+    boolean isExpired =
+        termId == ReplicatedState.EXPIRED_TERM_ID
+            || peerEntry.termId == ReplicatedState.EXPIRED_TERM_ID;
+    if (isExpired ? areDisksCurrent : termId == peerEntry.termId) {
       divergedAddresses.remove(address);
     } else if (divergedAddresses.add(address)) {
       LOGGER.error(
-          "Ignoring the broker at {}: it has committed another entry at index={}, as on a disk from"
-              + " before a restore. Delete the data directory of the broker that all others ignore",
+          "Ignoring the broker at {}: {} at index={}, as on a disk from before a restore. Delete"
+              + " the data directory of the broker that all others ignore",
           address,
-          sample.sharedIndex);
+          isExpired
+              ? "too many elections separate the two logs to compare them"
+              : "it has committed another entry",
+          peerEntry.index);
     }
     return true;
   }

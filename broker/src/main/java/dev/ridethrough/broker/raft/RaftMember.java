@@ -6,6 +6,7 @@ import io.microraft.MembershipChangeMode;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
@@ -62,7 +63,7 @@ final class RaftMember implements io.microraft.transport.Transport {
   private final RaftJournal journal;
   private final InlineExecutor executor;
   private final ElectionTimer timer;
-  private final StateMachineAdapter machine;
+  private final FailureLatch failures = new FailureLatch();
   private final RaftNodeImpl node;
   private final RaftState state;
   private final Map<RaftEndpoint, Long> nextSnapshotSendMillis = new HashMap<>();
@@ -83,7 +84,8 @@ final class RaftMember implements io.microraft.transport.Transport {
             this::handleSync);
     executor = new InlineExecutor(context.clock());
     timer = new ElectionTimer(context.peers(), context.random(), restored.term());
-    machine = new StateMachineAdapter(context.state(), context.random());
+    StateMachineAdapter machine =
+        new StateMachineAdapter(context.state(), context.random(), failures);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -169,14 +171,33 @@ final class RaftMember implements io.microraft.transport.Transport {
   }
 
   void proposeEntry(byte[] entry) {
-    node.replicate(entry);
+    replicateOperation(entry);
   }
 
   /** The library's own method refuses to add a learner that was ever an initial member. */
   void changeMembers(String address, MembershipChangeMode mode) {
-    node.replicate(
+    replicateOperation(
         RaftCodec.createMemberChange(
             address, Members.fromGroup(state.committedGroupMembers()).changeMember(address, mode)));
+  }
+
+  /** The library reports a refusal only in the future, which is complete by now in that case. */
+  private void replicateOperation(Object operation) {
+    node.replicate(operation).getNow(null);
+  }
+
+  private void checkFailure() {
+    failures.checkFailure();
+    if (RaftNodeStatus.isTerminal(node.getStatus())) {
+      throw new IllegalStateException(
+          "the Raft member has stopped with status=" + node.getStatus());
+    }
+  }
+
+  /** See {@link UncommittedTerms#reconcileWithSample}. */
+  boolean reconcileWithSample(HistoryComparison.Sample sample) {
+    return fence.isAdmitted()
+        || new UncommittedTerms(state, context.state()).reconcileWithSample(sample);
   }
 
   void resignLeadership() {
@@ -184,7 +205,7 @@ final class RaftMember implements io.microraft.transport.Transport {
   }
 
   void checkTimers(long nowMillis) {
-    machine.checkFailure();
+    checkFailure();
     if (!fence.isAdmitted()) {
       return;
     }
@@ -200,7 +221,7 @@ final class RaftMember implements io.microraft.transport.Transport {
   }
 
   void writeJournal() {
-    machine.checkFailure();
+    checkFailure();
     if (fence.isAdmitted()) {
       journal.setIdentity(context.identity().getIdentity());
       journal.writeChanges(state, fence.isCurrent());
@@ -330,6 +351,10 @@ final class RaftMember implements io.microraft.transport.Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
+    failures.runChecked(() -> sendWhenDurable(target, message));
+  }
+
+  private void sendWhenDurable(RaftEndpoint target, RaftMessage message) {
     if (!fence.isAdmitted() || isRepeatedSnapshot(target, message) || isRepeatedSuccess(message)) {
       return;
     }

@@ -124,6 +124,7 @@ public final class RaftReplica {
       identity.setIdentity(restored.identity());
       restoredTerm = restored.term();
       member = restored.hasEmptyLog() ? null : new RaftMember(context, fence, restored);
+      fence.checkBootstrapAddresses(getEffectiveMembers());
     }
   }
 
@@ -205,7 +206,9 @@ public final class RaftReplica {
         context
             .link()
             .sendReport(
-                entry.getKey(), report, histories.createSample(entry.getKey(), getCommitIndex()));
+                entry.getKey(),
+                report,
+                histories.createSample(entry.getKey(), getCommitIndex(), getLastIndex()));
       }
     }
   }
@@ -410,15 +413,17 @@ public final class RaftReplica {
         long incarnation,
         PeerReport report,
         HistoryComparison.Sample sample) {
+      boolean areDisksCurrent = isCurrent() && report.diskState() == PeerReport.DiskState.CURRENT;
       // Until the journal is read, this broker's own history is unknown.
       boolean isCompared =
-          fence != null && histories.compareSample(address, sample, getCommitIndex());
-      boolean areDisksCurrent = isCurrent() && report.diskState() == PeerReport.DiskState.CURRENT;
+          fence != null
+              && histories.compareSample(address, sample, getCommitIndex(), areDisksCurrent);
       if (histories.hasDiverged(address)) {
         handleForeignReport(report);
         return;
       }
-      if (!isCompared && !areDisksCurrent) {
+      if ((!isCompared && !areDisksCurrent)
+          || (member != null && !member.reconcileWithSample(sample))) {
         return;
       }
 

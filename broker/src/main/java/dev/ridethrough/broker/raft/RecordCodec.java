@@ -48,29 +48,30 @@ public final class RecordCodec<T> {
     }
   }
 
+  private static final Coder LONG_CODER =
+      new Coder(
+          (writer, value) -> writer.writeSignedVarLong((long) value),
+          ByteReader::readSignedVarLong);
+  private static final Coder BOOLEAN_CODER =
+      new Coder((writer, value) -> writer.writeBoolean((boolean) value), ByteReader::readBoolean);
   private static final Map<Type, Coder> SCALAR_CODERS =
       Map.of(
           long.class,
-              new Coder(
-                  (writer, value) -> writer.writeSignedVarLong((long) value),
-                  ByteReader::readSignedVarLong),
+          LONG_CODER,
           Long.class,
-              new Coder(
-                  (writer, value) -> writer.writeSignedVarLong((long) value),
-                  ByteReader::readSignedVarLong),
+          LONG_CODER,
           int.class,
-              new Coder(
-                  (writer, value) -> writer.writeSignedVarLong((int) value),
-                  reader -> (int) reader.readSignedVarLong()),
+          new Coder(
+              (writer, value) -> writer.writeSignedVarLong((int) value),
+              reader -> (int) reader.readSignedVarLong()),
           boolean.class,
-              new Coder(
-                  (writer, value) -> writer.writeBoolean((boolean) value), ByteReader::readBoolean),
+          BOOLEAN_CODER,
+          Boolean.class,
+          BOOLEAN_CODER,
           String.class,
-              new Coder(
-                  (writer, value) -> writer.writeString((String) value), ByteReader::readString),
+          new Coder((writer, value) -> writer.writeString((String) value), ByteReader::readString),
           byte[].class,
-              new Coder(
-                  (writer, value) -> writer.writeBytes((byte[]) value), ByteReader::readBytes));
+          new Coder((writer, value) -> writer.writeBytes((byte[]) value), ByteReader::readBytes));
 
   private final Class<T> type;
   private final Coder coder;

@@ -75,6 +75,15 @@ final class RecoveryFence {
     return isAdmitted;
   }
 
+  /** Throws if this broker would act as a cluster of one after the loss of its disk. */
+  void checkBootstrapAddresses(Members storedMembers) {
+    if (bootstrapAddresses.equals(List.of(address)) && storedMembers.listAddresses().size() > 1) {
+      throw new IllegalStateException(
+          "--bootstrap-servers lists only this broker, but its cluster has the members %s; list the other brokers too"
+              .formatted(storedMembers.listAddresses()));
+    }
+  }
+
   /** Admits the member if the reports suffice. Throws if they never can. */
   @Nullable Admission tryAdmission(PeerReport own) {
     PeerReport best = own;

@@ -6,25 +6,19 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Presents a {@link ReplicatedState} to MicroRaft, which would log its failures and continue. */
+/** Presents a {@link ReplicatedState} to MicroRaft. */
 final class StateMachineAdapter implements StateMachine {
   private static final byte[] EMPTY_ENTRY = {};
 
   private final ReplicatedState state;
   private final RandomGenerator random;
-  private @Nullable Throwable failure;
+  private final FailureLatch failures;
   private boolean hasStarted;
 
-  StateMachineAdapter(ReplicatedState state, RandomGenerator random) {
+  StateMachineAdapter(ReplicatedState state, RandomGenerator random, FailureLatch failures) {
+    this.failures = failures;
     this.state = state;
     this.random = random;
-  }
-
-  /** Throws if any call has failed, since the state may then differ from that of the others. */
-  void checkFailure() {
-    if (failure != null) {
-      throw new IllegalStateException("the replicated state machine failed", failure);
-    }
   }
 
   /** Until this call, a term has no entry, so its leader commits nothing. */
@@ -32,32 +26,22 @@ final class StateMachineAdapter implements StateMachine {
     hasStarted = true;
   }
 
-  private void runChecked(Runnable action) {
-    checkFailure();
-    try {
-      action.run();
-    } catch (RuntimeException | Error cause) {
-      failure = cause;
-      throw cause;
-    }
-  }
-
   @Override
   public Object runOperation(long commitIndex, Object operation) {
     if (operation instanceof byte[] entry && entry.length > 0) {
-      runChecked(() -> state.applyEntry(commitIndex, entry));
+      failures.runChecked(() -> state.applyEntry(commitIndex, entry));
     }
     return EMPTY_ENTRY;
   }
 
   @Override
   public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
-    runChecked(() -> chunkConsumer.accept(state.encodeSnapshot()));
+    failures.runChecked(() -> chunkConsumer.accept(state.encodeSnapshot()));
   }
 
   @Override
   public void installSnapshot(long commitIndex, List<Object> chunks) {
-    runChecked(() -> state.restoreSnapshot((byte[]) chunks.getFirst()));
+    failures.runChecked(() -> state.restoreSnapshot((byte[]) chunks.getFirst()));
   }
 
   @Override

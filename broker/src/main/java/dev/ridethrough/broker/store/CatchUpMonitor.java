@@ -104,7 +104,7 @@ final class CatchUpMonitor {
 
   /**
    * A store that is not caught up needs every live peer, since another one may be empty too. It
-   * also needs each of fewer than three voters, which may hold the only copy.
+   * also needs each broker that may hold the only copy.
    */
   private boolean holdsAllEntries(long nowMillis) {
     boolean isCaughtUp = isCaughtUp(nowMillis);
@@ -113,9 +113,7 @@ final class CatchUpMonitor {
       return false;
     }
     Set<String> requiredIds = new HashSet<>(liveIds);
-    if (!metadata.hasAllVoters()) {
-      requiredIds.addAll(metadata.listVoterIds());
-    }
+    requiredIds.addAll(metadata.listIrreplaceableBrokerIds());
     creationMillisByPartition
         .values()
         .removeIf(millis -> !isCaughtUp || nowMillis - millis >= VALIDITY_MILLIS);

@@ -98,15 +98,22 @@ final class MetadataView {
   }
 
   /**
-   * Returns whether the cluster has three voters. Only then does every acknowledged entry have a
-   * second copy; see {@link SecondCopyMonitor}.
+   * Returns whether every acknowledged entry is known to have a second copy. A third voter shows
+   * that; see {@link SecondCopyMonitor}.
    */
-  boolean hasAllVoters() {
-    return listVoterIds().size() >= Members.MAX_VOTER_COUNT;
+  boolean hasRedundantInput() {
+    return !metadata.mayLackSecondCopies()
+        && metadata.brokers().stream().filter(Broker::isVoter).count() >= Members.MAX_VOTER_COUNT;
   }
 
-  List<String> listVoterIds() {
-    return metadata.brokers().stream().filter(Broker::isVoter).map(Broker::id).toList();
+  /** Returns the brokers that may hold the only copy of an acknowledged entry. */
+  List<String> listIrreplaceableBrokerIds() {
+    return hasRedundantInput()
+        ? List.of()
+        : metadata.brokers().stream()
+            .filter(broker -> broker.isVoter() || metadata.mayLackSecondCopies())
+            .map(Broker::id)
+            .toList();
   }
 
   List<Broker> findBrokers(List<String> ids) {

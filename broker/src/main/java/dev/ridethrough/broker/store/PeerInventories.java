@@ -222,7 +222,7 @@ final class PeerInventories {
             .count();
     boolean toleratesSilence =
         stores.currentStores().size() >= 3
-            && metadata.hasAllVoters()
+            && metadata.hasRedundantInput()
             && nowMillis - handover.startMillis >= EXPIRY_MILLIS;
     if (!idsByStore.keySet().containsAll(stores.currentStores())
         || silentCount > (toleratesSilence ? 1 : 0)) {

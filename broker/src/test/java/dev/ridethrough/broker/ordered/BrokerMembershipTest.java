@@ -25,6 +25,9 @@ class BrokerMembershipTest {
 
   private void startCluster(int brokerCount) {
     cluster = new OrderedCluster(brokerCount, brokerCount);
+    if (brokerCount == 1) {
+      cluster.prepareGrowth(3);
+    }
     writer = cluster.startClients(history).getFirst();
     client = writer.client;
     cluster.<Integer>awaitCall(

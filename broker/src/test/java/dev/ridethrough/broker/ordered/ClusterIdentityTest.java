@@ -11,12 +11,12 @@ import dev.ridethrough.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No node acts on another cluster's state, or on a history that the brokers no longer have. */
 class ClusterIdentityTest extends OrderedScenario {
@@ -95,6 +95,7 @@ class ClusterIdentityTest extends OrderedScenario {
   private void restartFirstBrokerOnDiskFromBeforeGrowth(int bootstrapCount) {
     startCluster(4, 1);
     SimulatedDisk oldDisk = getMachine(0).disk.copyDisk();
+    cluster.prepareGrowth(3);
     List<Machine> added = List.of(cluster.addBroker(), cluster.addBroker());
     cluster.waitUntil(
         "three voters", () -> added.stream().allMatch(machine -> machine.getStatus().isVoter()));
@@ -102,6 +103,7 @@ class ClusterIdentityTest extends OrderedScenario {
     writer.cutPower();
     cluster.machines.forEach(cluster::cutPower);
     cluster.setBootstrapCount(bootstrapCount);
+    getMachine(0).bootstrapAddresses = Optional.empty();
     restartOnDisk(getMachine(0), oldDisk);
     cluster.scheduler.runFor(10_000);
   }
@@ -116,12 +118,29 @@ class ClusterIdentityTest extends OrderedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "neither its disk nor its options name another broker",
-      withExceptions = AssertionError.class)
-  void firstBrokerOnAnOldDiskDoesNotLeadWithItsOriginalOptions() {
-    restartFirstBrokerOnDiskFromBeforeGrowth(1);
-    assertThat(cluster.findLeader()).isEmpty();
+  void clusterDoesNotGrowWhileTheFirstBrokerListsOnlyItself() {
+    startCluster(4, 1);
+    Machine added = cluster.addBroker();
+    cluster.scheduler.runFor(10_000);
+    appendRecord();
+
+    assertThat(getClient().getMetadata().brokers()).hasSize(1);
+    assertThat(added.getStatus().isReady()).isFalse();
+
+    cluster.prepareGrowth(2);
+    assertThat(added.getStatus().isVoter()).isTrue();
+    appendRecord();
+    cluster.readHistory(history);
+  }
+
+  @Test
+  void brokerOfAGrownClusterRefusesToListOnlyItself() {
+    startCluster(4, 3);
+    cluster.setBootstrapCount(1);
+    restartOnDisk(getMachine(0), getMachine(0).disk);
+
+    assertThatThrownBy(() -> cluster.scheduler.runFor(5_000))
+        .hasMessageContaining("--bootstrap-servers lists only this broker");
   }
 
   @ParameterizedTest
@@ -245,16 +264,5 @@ class ClusterIdentityTest extends OrderedScenario {
     revertBothCopiesOfARecord();
     assertThatThrownBy(() -> cluster.scheduler.runFor(10_000))
         .hasMessageContaining("the brokers no longer have");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "no disk or process has a trace of the lost record",
-      withExceptions = AssertionError.class)
-  void votersDetectTwoOldDisksAfterAllNodesHaveRebooted() {
-    revertBothCopiesOfARecord();
-    writer.cutPower();
-    cluster.scheduler.runFor(10_000);
-    assertThat(cluster.findLeader()).isEmpty();
   }
 }

@@ -39,6 +39,9 @@ final class OrderedCluster {
     SimulatedProcess<OrderedServer> process;
     boolean trustsDisk;
 
+    /** Replaces the cluster's bootstrap addresses for this machine. */
+    Optional<List<String>> bootstrapAddresses = Optional.empty();
+
     /** The clock of a process since the last reboot. */
     Optional<SimulatedClock> bootClock = Optional.empty();
 
@@ -82,11 +85,23 @@ final class OrderedCluster {
     setBootstrapRange(0, brokerCount);
   }
 
+  /** Restarts the only broker with {@code brokerCount} bootstrap addresses, which allows growth. */
+  void prepareGrowth(int brokerCount) {
+    Machine first = machines.getFirst();
+    first.process.killProcess();
+    first.bootstrapAddresses = Optional.of(listAddresses(0, brokerCount));
+    startBroker(first);
+    waitUntilHealthy();
+  }
+
   void setBootstrapRange(int startIndex, int endIndex) {
-    bootstrapAddresses =
-        IntStream.range(startIndex, endIndex)
-            .mapToObj(index -> "broker" + index + ".invalid:1")
-            .toList();
+    bootstrapAddresses = listAddresses(startIndex, endIndex);
+  }
+
+  static List<String> listAddresses(int startIndex, int endIndex) {
+    return IntStream.range(startIndex, endIndex)
+        .mapToObj(index -> "broker" + index + ".invalid:1")
+        .toList();
   }
 
   /** Gives the machine's next process another address, and lists that as a bootstrap address. */
@@ -129,7 +144,7 @@ final class OrderedCluster {
                         machine.id,
                         environment.identity().address(),
                         getRack(machine.id),
-                        bootstrapAddresses,
+                        machine.bootstrapAddresses.orElse(bootstrapAddresses),
                         machine.trustsDisk),
                     continueClock(machine, (SimulatedClock) environment.clock()),
                     environment.random(),

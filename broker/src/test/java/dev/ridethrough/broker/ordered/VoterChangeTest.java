@@ -61,6 +61,7 @@ class VoterChangeTest extends OrderedScenario {
   @Test
   void absentFirstBrokerIsNotDrainedWhileItHasTheOnlyCopyOfABlob() {
     startCluster(1, 1);
+    cluster.prepareGrowth(4);
     for (int index = 0; index < 100; index++) {
       writer.getAgent().appendValue(100_000);
       appendRecord();

@@ -160,7 +160,7 @@ final class StoreCluster {
   void publishMetadata(List<Broker> brokers, List<Topic> topics) {
     metadataByTime.put(
         scheduler.getElapsedMillis(),
-        new BrokerMetadata(getMetadata().version() + 1, brokers, topics));
+        new BrokerMetadata(getMetadata().version() + 1, brokers, topics, false));
   }
 
   /** Returns an action that discards the Raft commits from now on, as a restore does. */
@@ -268,6 +268,7 @@ final class StoreCluster {
         ids.stream()
             .map(id -> new Broker(id, id + ".invalid:1", id, BrokerState.ACTIVE, true))
             .toList(),
-        List.of(new Topic(TOPIC, 1, partitions, 0), new Topic(OTHER_TOPIC, 2, partitions, 0)));
+        List.of(new Topic(TOPIC, 1, partitions, 0), new Topic(OTHER_TOPIC, 2, partitions, 0)),
+        false);
   }
 }

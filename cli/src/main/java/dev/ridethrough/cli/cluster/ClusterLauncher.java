@@ -58,6 +58,11 @@ public final class ClusterLauncher {
           ClusterDescriptor cluster = stored.orElseThrow();
           return cluster.withNodes(NodeProcesses.resolveProcessIds(cluster.nodes()));
         });
+    startDeadNodes(nodes);
+    restartFirstBrokerForGrowth(nodes);
+  }
+
+  private void startDeadNodes(List<NodeEntry> nodes) throws InterruptedException {
     List<NodeEntry> deadNodes =
         refreshNodes(nodes).stream()
             .filter(node -> NodeProcesses.findProcess(node).isEmpty())
@@ -70,6 +75,18 @@ public final class ClusterLauncher {
     } catch (RuntimeException | InterruptedException e) {
       processes.forEach(Process::destroyForcibly);
       throw e;
+    }
+  }
+
+  /** A broker admits no second one while its options list only itself. */
+  private void restartFirstBrokerForGrowth(List<NodeEntry> nodes) throws InterruptedException {
+    if (directory.readDescriptor().listBootstrapServers().size() > 1) {
+      for (NodeEntry node : refreshNodes(nodes)) {
+        if (node.role() == NodeRole.BROKER && NodeProcesses.runsWithOneBootstrapServer(node)) {
+          killNodes(List.of(node));
+          startDeadNodes(List.of(node));
+        }
+      }
     }
   }
 

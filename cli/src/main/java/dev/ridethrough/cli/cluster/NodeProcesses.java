@@ -196,6 +196,13 @@ final class NodeProcesses {
     }
   }
 
+  static boolean runsWithOneBootstrapServer(NodeEntry node) {
+    return findProcess(node).stream()
+        .flatMap(process -> listArguments(process).stream())
+        .anyMatch(
+            argument -> argument.startsWith("--bootstrap-servers=") && !argument.contains(","));
+  }
+
   /** Returns whether a signal has stopped the process. Only Linux tells. */
   static boolean isPaused(ProcessHandle process) {
     return readProcessFile(process, "status").contains("State:\tT");

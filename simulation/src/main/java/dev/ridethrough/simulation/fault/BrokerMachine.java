@@ -49,7 +49,7 @@ final class BrokerMachine {
   private final String id;
   private final String brokerId;
   private final String rack;
-  private final List<String> bootstrapAddresses;
+  private List<String> bootstrapAddresses;
   private Disks disks;
   private SimulatedDisk volatileMemory;
   private SimulatedProcess<Servers> process;
@@ -117,6 +117,12 @@ final class BrokerMachine {
   void replaceDisks(Disks newDisks) {
     cutPower();
     disks = newDisks;
+  }
+
+  void restartWithBootstrapAddresses(List<String> addresses) {
+    process.killProcess();
+    bootstrapAddresses = addresses;
+    restartIfDead();
   }
 
   void restartIfDead() {

@@ -14,6 +14,8 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +23,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +45,33 @@ final class BrokerGrowthTest {
   @ValueSource(ints = {3, 4, 6})
   void noBrokerIsReadyOrDrainedWhileTheOnlyCopyIsAway(int brokerCount) {
     growWithoutCopying(1, brokerCount);
+    assertBrokersWaitForTheOnlyCopy();
+  }
+
+  /** Commit 37541fa wrote the sample after {@code growWithoutCopying(1, 4)}, with three voters. */
+  @Test
+  void upgradeDuringGrowthKeepsTheOnlyCopy() throws IOException {
+    addBrokers(4);
+    try (ZipInputStream zip =
+        new ZipInputStream(getClass().getResourceAsStream("/growing-brokers-v1.zip"))) {
+      brokers.forEach(broker -> broker.replaceDisks(BrokerMachine.Disks.createEmpty(scheduler)));
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        String[] path = entry.getName().split("/");
+        BrokerMachine.Disks disks =
+            brokers.get(Integer.parseInt(path[0].substring("broker-".length()))).getDisks();
+        (path[1].equals("ordered") ? disks.ordered() : disks.blocks())
+            .writeBytes(path[2], 0, ByteBuffer.wrap(zip.readAllBytes()));
+      }
+    }
+    brokers.stream().skip(1).forEach(broker -> broker.getDisks().blocks().setCapacityBytes(0));
+    brokers.forEach(BrokerMachine::restartIfDead);
+    scheduler.runFor(10_000);
+
+    assertBrokersWaitForTheOnlyCopy();
+    waitUntil(this::isFirstBrokerDrained);
+  }
+
+  private void assertBrokersWaitForTheOnlyCopy() {
     BrokerMachine first = brokers.getFirst();
     first.getProcess().killProcess();
     setInputCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
@@ -126,6 +157,9 @@ final class BrokerGrowthTest {
             .mapToObj(index -> SimulatedCluster.formatAddress("broker-" + index))
             .toList();
     BrokerFleet.connectClients(cluster, addresses);
+    if (brokers.size() == 1) {
+      brokers.getFirst().restartWithBootstrapAddresses(addresses);
+    }
     for (int index = brokers.size(); index < brokerCount; index++) {
       brokers.add(new BrokerMachine(cluster, "broker-" + index, "rack-" + index % 3, addresses));
     }
