@@ -38,6 +38,7 @@ public final class Simulation {
    */
   public record Outcome(
       long seed,
+      LogKind logKind,
       int workerCount,
       long traceHash,
       Map<RunReport.Counter, Long> counts,
@@ -53,7 +54,8 @@ public final class Simulation {
   private final Fleet fleet;
   private final List<JobDriver> jobs = new ArrayList<>();
 
-  private Simulation(long seed, @Nullable Integer fixedWorkerCount, @Nullable PrintWriter trace) {
+  private Simulation(
+      long seed, LogKind logKind, @Nullable Integer fixedWorkerCount, @Nullable PrintWriter trace) {
     cluster = new SimulatedCluster(seed);
     allowsLateness = allowsLateness(seed);
     scheduler = cluster.getScheduler();
@@ -63,18 +65,12 @@ public final class Simulation {
     int rackCount = Math.max(workerCount / RACK_SIZE, random.nextInt(1, 5));
     brokers =
         new BrokerFleet(
-            cluster, usesBrokers(seed) ? Draws.drawElement(random, 1, 3, 3, 3, 3, 3, 4, 5) : 0);
+            cluster,
+            logKind == LogKind.BROKERS ? Draws.drawElement(random, 1, 3, 3, 3, 3, 3, 4, 5) : 0);
     fleet = new Fleet(cluster, rackCount, random.nextInt(1, 4), workerCount);
     report.traceEvent(
         () -> "%s in %d racks, brokers=%s".formatted(fleet.listMachines(), rackCount, brokers));
     cluster.getBroker().addAppendListener(this::traceControlRecord);
-  }
-
-  /**
-   * Returns whether {@code seed} runs on the production brokers instead of the model of the log.
-   */
-  public static boolean usesBrokers(long seed) {
-    return Math.floorMod(seed, 4) == 2;
   }
 
   /** Returns whether the jobs of {@code seed} have an allowed lateness. */
@@ -84,8 +80,8 @@ public final class Simulation {
 
   /** Runs {@code seed}, with a random number of workers unless {@code workerCount} is given. */
   public static Outcome runSeed(
-      long seed, @Nullable Integer workerCount, @Nullable PrintWriter trace) {
-    Simulation simulation = new Simulation(seed, workerCount, trace);
+      long seed, LogKind logKind, @Nullable Integer workerCount, @Nullable PrintWriter trace) {
+    Simulation simulation = new Simulation(seed, logKind, workerCount, trace);
     Throwable failure = null;
     try {
       simulation.runFaults();
@@ -99,6 +95,7 @@ public final class Simulation {
         RunReport.Counter.SIMULATED_SECOND, simulation.scheduler.getElapsedMillis() / 1_000);
     return new Outcome(
         seed,
+        logKind,
         simulation.workerCount,
         simulation.scheduler.getTraceHash(),
         report.getCounts(),

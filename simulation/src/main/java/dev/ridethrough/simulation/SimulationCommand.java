@@ -48,8 +48,10 @@ public final class SimulationCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Runs only this seed, and prints its trace.")
   private @Nullable Long tracedSeed;
 
-  @Option(names = "--brokers-only", description = "Skips the seeds that use the model of the log.")
-  private boolean skipsModelSeeds;
+  @Option(
+      names = "--log",
+      description = "BROKERS or MODEL. By default, every fourth seed uses the model.")
+  private @Nullable LogKind logKind;
 
   @Option(names = "--workers", description = "The number of workers. By default it is random.")
   private @Nullable Integer workerCount;
@@ -80,7 +82,7 @@ public final class SimulationCommand implements Callable<Integer> {
     if (tracedSeed == null) {
       runSeeds(output);
     } else {
-      addOutcome(Simulation.runSeed(tracedSeed, workerCount, output), output);
+      addOutcome(runSeed(tracedSeed, output), output);
     }
     Map<String, Object> summary = new LinkedHashMap<>();
     summary.put("seed_count", completedSeedCount);
@@ -99,15 +101,13 @@ public final class SimulationCommand implements Callable<Integer> {
 
   private void runSeeds(PrintWriter output) throws InterruptedException, ExecutionException {
     Queue<Long> seeds =
-        LongStream.iterate(firstSeed, seed -> seed + 1)
-            .filter(seed -> !skipsModelSeeds || Simulation.usesBrokers(seed))
-            .limit(seedCount)
+        LongStream.range(firstSeed, firstSeed + seedCount)
             .boxed()
             .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
     Runnable runner =
         () -> {
           Long seed = seeds.poll();
-          while (seed != null && addOutcome(Simulation.runSeed(seed, workerCount, null), output)) {
+          while (seed != null && addOutcome(runSeed(seed, null), output)) {
             seed = seeds.poll();
           }
         };
@@ -117,6 +117,11 @@ public final class SimulationCommand implements Callable<Integer> {
         future.get();
       }
     }
+  }
+
+  private Simulation.Outcome runSeed(long seed, @Nullable PrintWriter trace) {
+    return Simulation.runSeed(
+        seed, logKind == null ? LogKind.selectDefault(seed) : logKind, workerCount, trace);
   }
 
   /** Returns whether more seeds should run. */

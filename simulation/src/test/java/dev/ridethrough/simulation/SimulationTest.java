@@ -8,9 +8,11 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -21,7 +23,11 @@ class SimulationTest {
     List<Outcome> outcomes =
         LongStream.range(0, 200)
             .parallel()
-            .mapToObj(seed -> Simulation.runSeed(seed, null, null))
+            .boxed()
+            .flatMap(
+                seed ->
+                    Stream.of(LogKind.values())
+                        .map(logKind -> Simulation.runSeed(seed, logKind, null, null)))
             .toList();
 
     outcomes.forEach(SimulationTest::assertPassed);
@@ -32,23 +38,30 @@ class SimulationTest {
 
   /** The journal describes how each of these seeds failed. */
   @ParameterizedTest
-  @ValueSource(longs = {132_085, 6_210_734, 19_005_935, 81_204_657, 91_100_560})
-  void keepsPromisesInRegressionSeed(long seed) {
-    assertPassed(Simulation.runSeed(seed, null, null));
+  @CsvSource({
+    "132085,MODEL",
+    "6210734,BROKERS",
+    "19005935,MODEL",
+    "81204657,MODEL",
+    "91100560,MODEL"
+  })
+  void keepsPromisesInRegressionSeed(long seed, LogKind logKind) {
+    assertPassed(Simulation.runSeed(seed, logKind, null, null));
   }
 
-  @Test
-  void keepsPromisesWithOneHundredWorkers() {
-    assertPassed(Simulation.runSeed(1, 100, null));
+  @ParameterizedTest
+  @EnumSource
+  void keepsPromisesWithOneHundredWorkers(LogKind logKind) {
+    assertPassed(Simulation.runSeed(1, logKind, 100, null));
   }
 
   @Test
   void repeatsEveryMessageAndRecordForSameSeed() {
     for (long seed = 1_000; seed < 1_020; seed++) {
-      assertThat(Simulation.runSeed(seed, null, null).traceHash())
+      assertThat(Simulation.runSeed(seed, LogKind.selectDefault(seed), null, null).traceHash())
           .as("--seed %d", seed)
-          .isEqualTo(Simulation.runSeed(seed, null, null).traceHash())
-          .isNotEqualTo(Simulation.runSeed(0, 1, null).traceHash());
+          .isEqualTo(Simulation.runSeed(seed, LogKind.selectDefault(seed), null, null).traceHash())
+          .isNotEqualTo(Simulation.runSeed(0, LogKind.MODEL, 1, null).traceHash());
     }
   }
 
@@ -70,7 +83,9 @@ class SimulationTest {
 
   private static void assertPassed(Outcome outcome) {
     if (outcome.failure() != null) {
-      throw new AssertionError("--seed %d failed".formatted(outcome.seed()), outcome.failure());
+      throw new AssertionError(
+          "--seed %d --log %s failed".formatted(outcome.seed(), outcome.logKind()),
+          outcome.failure());
     }
   }
 }
