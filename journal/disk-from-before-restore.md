@@ -13,4 +13,20 @@ Unless both disks are known to be current, a report counts only once it has been
 
 **Cost.** A start may take one more report interval. If the other two reboot meanwhile, they wait until that directory is deleted.
 
-**Limit.** By the code, the comparison misses a disk that diverged only in entries that it did not know as committed, or before the last 1,024 terms, or under an earlier release.
+## The rest of the log
+
+That comparison missed three cases. `DiscardedDiskTest` reproduced the first two.
+
+| case | without the fix | fix |
+| --- | --- | --- |
+| The disk differs only in an uncommitted entry of a higher term. | It won the election in 3 of 3 seeds, and the library then failed an assertion. | Before its admission, a member drops uncommitted terms that contradict a peer's committed entry (`UncommittedTerms`). |
+| Over 1,024 terms follow the backup, so the ID at the shared index is gone. | An unknown ID counted as a match, and the brokers elected a leader with that disk. | An expired ID is a mismatch unless both disks are known to be current. The history has 16,384 terms, about 200 KB at most, so that this is rare for a disk that is merely old. |
+| Only one side has a term ID, because the other entry is of format version 1. | A match. | A mismatch: one entry has one ID. |
+
+If neither has an ID, [nothing can be compared](proof-reverted-brokers.md#a-disk-that-was-discarded-without-term-ids).
+
+**Rejected.**
+
+- Ignoring a peer whose last term is at least our committed term, but lacks that term's ID. An entry can be committed in a later term than its own, so a healthy peer can look like that, and two healthy voters could then ignore each other.
+- Dropping every uncommitted term at a start. If two voters do so together, they can undo a commit, and with it the commit of earlier entries.
+- Keeping every term's ID. With an election every 150 ms, a snapshot would grow by about 8 MB a day.

@@ -17,5 +17,19 @@ a cluster with a new ID, for whose report the returning voters waited for good. 
 
 **Cost.** A node that lists brokers which have yet to join a cluster of one waits for the first of them.
 
-**Still open.** If the starting gateways list only that broker too, no running process has a trace of the growth.
-`firstBrokerOnAnOldDiskDoesNotLeadWithItsOriginalOptions` is expected to fail.
+## Growth needs the options first
+
+If the starting gateways listed only that broker too, no running process had a trace of the growth. The cause was that a cluster could grow while the first broker's
+options still described a cluster of one. The leader now registers no second broker until its own list has another (`LeaderMaintenance.canGrow`), and a broker with several
+members on its disk refuses a list of only itself. `cluster start` restarts the first broker when it adds others.
+
+| option | verdict |
+| --- | --- |
+| A note in the manual | Was there, and a default still lost records. |
+| A trace in the witness file | It is lost with the machine, which is the case in question. |
+| Refuse only the later start | Too late: an empty disk has no members to compare. Kept for clusters that grew earlier. |
+| Refuse the growth | Chosen. It costs one restart of a broker that has no redundancy anyway. |
+
+`clusterDoesNotGrowWhileTheFirstBrokerListsOnlyItself` and `brokerOfAGrownClusterRefusesToListOnlyItself` failed without it. The tests that grow a cluster now restart
+the first broker beforehand, and keep their limits. The reproduction script `durability/first-broker-leads-alone` grows without that restart, so it stops at its precondition.
+Reverting the disk and the options together [has no fix](proof-reverted-brokers.md), and its expected failure is deleted.

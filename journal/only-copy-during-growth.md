@@ -22,8 +22,16 @@ Two brokers acknowledge on both, so growth from two was safe, and a drain never 
 - Delaying the second voter too. The loss of the first disk during the copy would then lose the whole log.
 
 **Cost.** The cluster has two voters while it copies, so a crash of either stops the log until that broker runs again, on an empty disk if need be. In any cluster with two voters,
-the third waits until both have loaded their input and compared it once. The store protocol has version 2; no stored format changes. A cluster that was stopped for the upgrade in the middle of its
-growth already has three voters, and is not protected.
+the third waits until both have loaded their input and compared it once. The store protocol has version 2; no stored format changes.
 
 **Tests.** `BrokerGrowthTest`, `StoreClientTest.failsAppendsOfAClientThatKnowsOnlyTheFirstStore` and `VoterChangeTest.absentFirstBrokerIsNotDrainedWhileItHasTheOnlyCopyOfABlob`.
 On real processes, with the first broker killed after 10 MB of the copy, the old code lost a window of 12,000 rows. The new code refused the removal, and the window was exact after the first broker's restart and removal.
+
+## An upgrade in the middle of a growth
+
+Commit 37541fa gave the votes at once, so its three voters prove nothing. `BrokerGrowthTest.upgradeDuringGrowthKeepsTheOnlyCopy` starts on disks that it wrote, and the new
+brokers were ready without any input. The metadata now has `mayLackSecondCopies`. It is true if the log's first entry has no term ID, and the leader clears it once every
+broker with input reports a second copy.
+
+The first idea was to ask only the voters. That fails: a silent first broker loses its vote after 2 minutes. A flag that starts false in every cluster was rejected too,
+since a broker that fails in a new cluster's first second would then block all drains. The cost is that such a cluster needs all its brokers once after the upgrade.

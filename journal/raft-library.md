@@ -55,3 +55,9 @@ The price is that we supply storage and timers, and call public methods of its `
   Now it also ignores pre-votes until the votes are due, and takes one term.
 - The random simulation passed while no founding voter could ever be added again, because the refusal only failed a future. A directed test found that.
 - A leader stayed leader beside two emptied voters, since their reports counted as a quorum. A report now counts only with the leader's term.
+
+## Failures inside the library
+
+MicroRaft 0.9 logs an exception of a handler and continues (`RaftNodeStatusAwareTask`), and reports a refused `replicate` only in its future. `RaftMember` now stops the broker at an
+exception of the state machine or of `send` (`FailureLatch`), at a refused proposal, and at a terminal status. No trigger is known. An exception that arises in the library's own
+code, outside a proposal, is still only logged.

@@ -1,0 +1,33 @@
+# Reverted brokers that no protocol can detect
+
+Each proof gives two runs in which every running process has the same disk, options and messages. The promises require one behaviour in the first run, so the second gets it too.
+Clocks cannot separate the runs, since any node may be down for any time.
+
+## Two old disks
+
+Brokers A, B and C run, and C is cut off.
+
+1. All machines lose power. All start again. The log must resume, since this is a plain power loss.
+2. A and B acknowledge a record. All machines lose power, and A and B get back their disks from before the record. All start again.
+
+Gateways and workers store nothing, so all disks are equal in both runs, and the second resumes without the record. Acknowledging only on three brokers would stop ingest whenever one fails,
+and three old disks would defeat it in the same way. A node that keeps running does detect the loss (`ClusterIdentityTest.runningClientDetectsTwoOldDisks`).
+
+## A first broker with its old disk and options
+
+1. A cluster of one broker reboots, with gateways that list that broker. It must resume.
+2. The same cluster grows to three and stops. The first broker gets back its disk and its `--bootstrap-servers` from before the growth, and the gateways their old list. The two others stay down.
+
+No running process has anything that was written during or after the growth. The same holds for an empty disk, with a new cluster of one as the first run.
+A broker that [kept its options](first-broker-leads-alone.md#growth-needs-the-options-first) waits for the others, and so does a gateway.
+
+## A disk that was discarded without term IDs
+
+Commit 37541fa identifies an entry only by its term and index, and a restore uses both again. Let disk D end at term t and index i, and let the other brokers have compacted
+their logs past i, with those records trimmed.
+
+1. D is an old disk of the present history. Its broker must catch up.
+2. D is of a history that a restore discarded, and the restored cluster passed index i before it was upgraded.
+
+The other brokers have kept nothing of index i, so they can have equal disks in both runs. While they still have the entry, its content could be compared; that covers
+at most the last 1,024 or so entries, which is seconds under load, and is not built. Restores under later releases are [detected](disk-from-before-restore.md).
