@@ -29,6 +29,7 @@ final class SourceCursor {
   private List<Truncation> truncations;
   private @Nullable String gap;
   private @Nullable String failure;
+  private boolean mayHaveBacklog = true;
   private Duration retryDelay = MIN_RETRY_DELAY;
   private long retryNanos = System.nanoTime();
   private long progressNanos = System.nanoTime();
@@ -59,6 +60,10 @@ final class SourceCursor {
     return truncations;
   }
 
+  boolean mayHaveBacklog() {
+    return mayHaveBacklog;
+  }
+
   long getProgressNanos() {
     return progressNanos;
   }
@@ -81,7 +86,12 @@ final class SourceCursor {
                 != Math.floorDiv(caughtUpNanos, intervalNanos));
   }
 
-  void addRead(SourceBatch.Part part, SourcePosition next, @Nullable Long newCaughtUpNanos) {
+  void addRead(
+      SourceBatch.Part part,
+      SourcePosition next,
+      boolean isAtEnd,
+      @Nullable Long newCaughtUpNanos) {
+    mayHaveBacklog = !isAtEnd;
     if (part.rows().getRowCount() > 0) {
       pendingParts.add(part);
     }

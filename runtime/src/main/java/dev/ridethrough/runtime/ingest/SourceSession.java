@@ -64,7 +64,6 @@ final class SourceSession implements AutoCloseable {
 
   private static final long MAX_CLOSE_WAIT_MILLIS = 500;
 
-  /** What a fetch has asked for. */
   record Fetch(
       SourceSession session,
       Map<SourceCursor, SourcePosition> positions,
@@ -73,7 +72,6 @@ final class SourceSession implements AutoCloseable {
       int maxBytes,
       long sendNanos) {}
 
-  /** The parts of a reader that outlast a session. */
   record Resources(
       UUID jobId,
       KafkaClientSettings settings,
@@ -95,10 +93,7 @@ final class SourceSession implements AutoCloseable {
   /** The partitions that have been read up to the end of the format 1 committed offset's range. */
   private final Set<SourceCursor> finishedCursors = new HashSet<>();
 
-  /** By partition index, for each cursor while {@link #copiedOrigin} is not null. */
   private final Map<Integer, SourceCopyCheck> copyChecks = new HashMap<>();
-
-  /** Null unless the topic may have copies of committed messages in windows that are not final. */
   private @Nullable SourceOrigin copiedOrigin;
 
   /** Covers the responses and the rows that await the next commit. */
@@ -145,7 +140,7 @@ final class SourceSession implements AutoCloseable {
 
   void handleResponse(SourceClient.Response<Fetch> response) {
     Fetch fetch = response.context();
-    limits.handleResponse(response, fetch.maxBytes);
+    limits.handleResponse(response, fetch.maxBytes, System.nanoTime());
     String failure = response.failure();
     if (failure != null) {
       fetch.positions.keySet().forEach(cursor -> cursor.handleFetchFailure(failure));
@@ -358,8 +353,6 @@ final class SourceSession implements AutoCloseable {
     long totalBytes =
         Math.min(limits.getFetchBytes(), pendingMemory.getLimitBytes() / ROW_TO_FETCH_RATIO);
     int maxBytes = (int) Math.max(MIN_FETCH_BYTES, totalBytes / topic.leaderCount());
-    // A backlog would close windows before the periodic metadata shows an added partition.
-    Integer maxPartitionCount = progress.isBehindClock() ? progress.partitions().size() : null;
     cursorsByLeader.forEach(
         (leader, dueCursors) -> {
           dueCursors.sort(
@@ -382,7 +375,16 @@ final class SourceSession implements AutoCloseable {
             fetch.positions.put(cursor, cursor.getPosition());
           }
           resources.kafka.sendFetch(
-              leader, topic, positions, maxBytes, limits.getTimeout(), maxPartitionCount, fetch);
+              leader,
+              topic,
+              positions,
+              new SourceClient.FetchOptions(
+                  maxBytes,
+                  limits.getTimeout(),
+                  dueCursors.stream().anyMatch(SourceCursor::mayHaveBacklog),
+                  progress.partitions().size(),
+                  progress.isBehindClock()),
+              fetch);
         });
   }
 
@@ -425,7 +427,8 @@ final class SourceSession implements AutoCloseable {
       long nextOffset = output.next().offset();
       boolean isAtEnd =
           nextOffset >= Math.min(data.lastStableOffset(), getEndOffset(data.partitionIndex()));
-      cursor.addRead(output.part(), output.next(), isAtEnd || !hasRecords ? fetch.sendNanos : null);
+      cursor.addRead(
+          output.part(), output.next(), isAtEnd, isAtEnd || !hasRecords ? fetch.sendNanos : null);
       if (isAtEnd
           && format1SourceOffset != null
           && hasReadRange(data.partitionIndex(), nextOffset)) {
@@ -450,7 +453,6 @@ final class SourceSession implements AutoCloseable {
     return endRow == rows.toRow() ? output : output.truncateRows(endRow, null);
   }
 
-  /** Pauses the partition before a message that could count twice. */
   private SourceDecoder.Output stopAtCopy(SourceDecoder.Output output, Observation observation) {
     SourceBatch.Part part = output.part();
     SourceCopyCheck check = copyChecks.get(part.partitionIndex());

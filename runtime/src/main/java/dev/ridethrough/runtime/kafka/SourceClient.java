@@ -27,6 +27,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ChannelBuilder;
@@ -49,8 +50,36 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what the caller attaches to a fetch
  */
 public final class SourceClient<T> implements AutoCloseable {
+  private static final short LAST_FETCH_VERSION_WITH_NAMES = 12;
+
   /** A new partition holds no window until it is known. */
   private static final int METADATA_MAX_AGE_MILLIS = 200;
+
+  /** After this long, a response counts only once its broker has confirmed the partitions. */
+  private static final int METADATA_EXPIRY_MILLIS = 2 * METADATA_MAX_AGE_MILLIS;
+
+  /** Correct results depend on these, so they replace the values of a properties file. */
+  private static final Map<String, Object> REQUIRED_PROPERTIES =
+      Map.of(
+          ConsumerConfig.METADATA_MAX_AGE_CONFIG, METADATA_MAX_AGE_MILLIS,
+          // These two are also the minimum interval between metadata requests.
+          ConsumerConfig.RETRY_BACKOFF_MS_CONFIG, METADATA_MAX_AGE_MILLIS / 4,
+          ConsumerConfig.RETRY_BACKOFF_MAX_MS_CONFIG, METADATA_MAX_AGE_MILLIS / 2);
+
+  /**
+   * The parameters of one fetch.
+   *
+   * @param mayHaveBacklog whether the broker may have to read from tiered storage
+   * @param maxPartitionCount the response has no partitions if the topic has more than this many
+   * @param isBehindClock whether records need metadata that is newer than they are, because they
+   *     can advance the event time faster than the clock
+   */
+  public record FetchOptions(
+      int maxBytes,
+      Duration timeout,
+      boolean mayHaveBacklog,
+      int maxPartitionCount,
+      boolean isBehindClock) {}
 
   /** {@code id} distinguishes the topic from an earlier one of the same name. */
   public record Topic(String id, int partitionCount, int leaderCount, @Nullable String clusterId) {}
@@ -61,33 +90,41 @@ public final class SourceClient<T> implements AutoCloseable {
       List<PartitionData> partitions,
       @Nullable String failure,
       boolean hasTimedOut,
-      Duration latency) {
+      Duration latency,
+      Duration throttleTime) {
     public long sumRecordBytes() {
       return partitions.stream().mapToLong(FetchResponse::recordsSize).sum();
     }
 
     private Response<T> dropPartitions() {
-      return new Response<>(context, List.of(), null, false, latency);
+      return new Response<>(context, List.of(), null, false, latency, throttleTime);
     }
   }
 
-  /** A fetch in flight. {@code maxPartitionCount} is as in {@link #sendFetch}. */
+  /** A fetch in flight. */
   private static final class PendingFetch<T> {
     final Node broker;
+    final Topic topic;
+    final FetchOptions options;
     final T context;
-    final int timeoutMillis;
-    final @Nullable Integer maxPartitionCount;
 
     /** The fetch's response, while it awaits the broker's partition count. */
     @Nullable Response<T> response;
 
     boolean hasRequestedMetadata;
 
-    PendingFetch(Node broker, T context, int timeoutMillis, @Nullable Integer maxPartitionCount) {
+    PendingFetch(Node broker, Topic topic, FetchOptions options, T context) {
       this.broker = broker;
+      this.topic = topic;
+      this.options = options;
       this.context = context;
-      this.timeoutMillis = timeoutMillis;
-      this.maxPartitionCount = maxPartitionCount;
+    }
+
+    boolean appliesTo(@Nullable Topic current) {
+      return current != null
+          && current.id.equals(topic.id)
+          && Objects.equals(current.clusterId, topic.clusterId)
+          && current.partitionCount <= options.maxPartitionCount;
     }
   }
 
@@ -106,10 +143,9 @@ public final class SourceClient<T> implements AutoCloseable {
     this.topicName = topicName;
     this.reservation = reservation;
     responseMemory = new ResponseMemory(reservation);
-    ConsumerConfig config =
-        new ConsumerConfig(
-            settings.createConsumerProperties(
-                Map.of(ConsumerConfig.METADATA_MAX_AGE_CONFIG, METADATA_MAX_AGE_MILLIS)));
+    Map<String, Object> properties = new HashMap<>(settings.createConsumerProperties());
+    properties.putAll(REQUIRED_PROPERTIES);
+    ConsumerConfig config = new ConsumerConfig(properties);
     minTimeoutMillis = config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
     List<String> bootstrapServers = config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
     metadata = new ReplicaMetadata(config);
@@ -136,7 +172,10 @@ public final class SourceClient<T> implements AutoCloseable {
 
   /** Returns null if the metadata does not have the topic. */
   public @Nullable Topic findTopic() {
-    Cluster cluster = metadata.fetch();
+    return findTopic(metadata.fetch());
+  }
+
+  private @Nullable Topic findTopic(Cluster cluster) {
     List<PartitionInfo> partitions = cluster.partitionsForTopic(topicName);
     return partitions.isEmpty()
         ? null
@@ -175,20 +214,20 @@ public final class SourceClient<T> implements AutoCloseable {
         && client.isReady(broker, Time.SYSTEM.milliseconds());
   }
 
-  /**
-   * The broker responds at once, and fills its response in the order of {@code positions}.
-   *
-   * @param maxPartitionCount unless null, a response with records is followed by a metadata
-   *     request, and is returned without its partitions if the topic then has more than this many
-   */
+  /** The broker awaits no new message, and fills its response in the order of {@code positions}. */
   public void sendFetch(
       Node broker,
       Topic topic,
       SequencedMap<Integer, SourcePosition> positions,
-      int maxBytes,
-      Duration timeout,
-      @Nullable Integer maxPartitionCount,
+      FetchOptions options,
       T context) {
+    var fetch = new PendingFetch<T>(broker, topic, options, context);
+    fetchesByBrokerId.put(broker.idString(), fetch);
+    sendRequest(fetch, buildFetch(topic, positions, options));
+  }
+
+  FetchRequest.Builder buildFetch(
+      Topic topic, SequencedMap<Integer, SourcePosition> positions, FetchOptions options) {
     Uuid topicId = Uuid.fromString(topic.id);
     Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
     positions.forEach(
@@ -199,21 +238,18 @@ public final class SourceClient<T> implements AutoCloseable {
                     topicId,
                     position.offset(),
                     FetchRequest.INVALID_LOG_START_OFFSET,
-                    maxBytes / Math.min(positions.size(), 4),
+                    options.maxBytes / Math.min(positions.size(), 4),
                     getLeadership(index).epoch,
                     Optional.ofNullable(position.leaderEpoch()))));
     short maxVersion =
         topicId.equals(Uuid.ZERO_UUID)
-            ? FetchClient.MAX_FETCH_VERSION
+            ? LAST_FETCH_VERSION_WITH_NAMES
             : ApiKeys.FETCH.latestVersion(false);
-    FetchRequest.Builder request =
-        FetchRequest.Builder.forConsumer(maxVersion, 0, 0, partitions)
-            .isolationLevel(IsolationLevel.READ_COMMITTED)
-            .setMaxBytes(maxBytes);
-    int timeoutMillis = (int) Math.max(minTimeoutMillis, timeout.toMillis());
-    var fetch = new PendingFetch<T>(broker, context, timeoutMillis, maxPartitionCount);
-    fetchesByBrokerId.put(broker.idString(), fetch);
-    sendRequest(fetch, request);
+    // With minBytes=0, this is only the timeout of a read from tiered storage before Kafka 3.8.
+    int maxWaitMillis = options.mayHaveBacklog ? (int) options.timeout.toMillis() / 2 : 0;
+    return FetchRequest.Builder.forConsumer(maxVersion, maxWaitMillis, 0, partitions)
+        .isolationLevel(IsolationLevel.READ_COMMITTED)
+        .setMaxBytes(options.maxBytes);
   }
 
   /** Blocks until a response arrives, {@link #wakeUp} is called, or {@code timeout} expires. */
@@ -255,9 +291,10 @@ public final class SourceClient<T> implements AutoCloseable {
 
   private void sendRequest(PendingFetch<T> fetch, AbstractRequest.Builder<?> request) {
     long nowMillis = Time.SYSTEM.milliseconds();
+    int timeoutMillis = (int) Math.max(minTimeoutMillis, fetch.options.timeout.toMillis());
     client.send(
         client.newClientRequest(
-            fetch.broker.idString(), request, nowMillis, true, fetch.timeoutMillis, null),
+            fetch.broker.idString(), request, nowMillis, true, timeoutMillis, null),
         nowMillis);
   }
 
@@ -265,20 +302,34 @@ public final class SourceClient<T> implements AutoCloseable {
   private @Nullable Response<T> handleResponse(PendingFetch<T> fetch, ClientResponse response) {
     Response<T> fetched = fetch.response;
     if (fetched != null && response.responseBody() instanceof MetadataResponse topics) {
-      int partitionCount =
-          topics.data().topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
-      if (partitionCount <= Objects.requireNonNull(fetch.maxPartitionCount)) {
+      if (fetch.appliesTo(findTopic(topics.buildCluster()))) {
         return fetched;
       }
       metadata.requestUpdate(true);
       return fetched.dropPartitions();
     }
     Response<T> outcome = convertResponse(fetch.context, response);
-    if (fetch.maxPartitionCount == null || outcome.sumRecordBytes() == 0) {
+    if (outcome.partitions.stream().anyMatch(SourceClient::hasMetadataError)) {
+      metadata.requestUpdate(false);
+    }
+    if (outcome.partitions.isEmpty()) {
+      return outcome;
+    }
+    // An empty partition advances the watermark too, once it is idle.
+    long metadataAgeMillis = Time.SYSTEM.milliseconds() - metadata.lastSuccessfulUpdate();
+    if (metadataAgeMillis <= METADATA_EXPIRY_MILLIS
+        && fetch.appliesTo(findTopic())
+        && !(fetch.options.isBehindClock && outcome.sumRecordBytes() > 0)) {
       return outcome;
     }
     fetch.response = outcome;
     return null;
+  }
+
+  private static boolean hasMetadataError(PartitionData data) {
+    Errors error = Errors.forCode(data.errorCode());
+    return error == Errors.UNKNOWN_LEADER_EPOCH
+        || error.exception() instanceof InvalidMetadataException;
   }
 
   /** Adds to {@code responses} the fetches whose connection has closed since their response. */
@@ -320,12 +371,14 @@ public final class SourceClient<T> implements AutoCloseable {
               : Objects.requireNonNullElse(
                   responseMemory.takeRefusal(),
                   "the connection to brokerId=%s was closed".formatted(response.destination()));
-      return new Response<>(context, List.of(), failure, response.wasTimedOut(), latency);
+      return new Response<>(
+          context, List.of(), failure, response.wasTimedOut(), latency, Duration.ZERO);
     }
     List<PartitionData> partitions =
         fetch.data().responses().stream().flatMap(topic -> topic.partitions().stream()).toList();
     String failure = fetch.error() == Errors.NONE ? null : fetch.error().message();
-    return new Response<>(context, partitions, failure, false, latency);
+    return new Response<>(
+        context, partitions, failure, false, latency, Duration.ofMillis(fetch.throttleTimeMs()));
   }
 
   /** Differs from {@link ClientUtils#createNetworkClient} in its memory pool. */
