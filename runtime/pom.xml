@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>ridethrough-runtime</artifactId>
-  <description>Runs workers and gateways on Kafka, TCP and HTTP.</description>
+  <description>Runs the nodes on TCP and HTTP, with their Kafka sources and sinks.</description>
 
   <dependencies>
     <dependency>

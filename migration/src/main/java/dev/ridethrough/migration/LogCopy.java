@@ -319,7 +319,7 @@ final class LogCopy {
   }
 
   private OrderedClient getClient() {
-    return Objects.requireNonNull(runtime.findBrokerLog()).getOrderedClient();
+    return runtime.getBrokerLog().getOrderedClient();
   }
 
   private <T> T callUntilSuccess(Consumer<Callback<T>> call) throws InterruptedException {

@@ -30,7 +30,7 @@ final class MigrationStartTest {
         listen = advertise.withPort(unused.getLocalPort() - 3);
       }
       NodeConfig broker =
-          new NodeConfig("broker", "rack", listen, advertise, 0, advertise.toString(), null, null);
+          new NodeConfig("broker", "rack", listen, advertise, 0, advertise.toString(), null);
       try (NodeRuntime runtime = LogCopy.createRuntime(broker)) {
         assertThat(runtime.getEnvironment().identity().address())
             .isEqualTo(BrokerPorts.getMigrationEndpoint(advertise).toString());

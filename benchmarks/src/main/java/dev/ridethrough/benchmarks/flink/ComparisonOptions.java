@@ -89,10 +89,10 @@ final class ComparisonOptions {
     return startCluster(workerCount, arguments, KafkaUse.NONE);
   }
 
-  /** Starts a cluster whose broker is Kafka, for Flink. */
+  /** Starts a cluster with a Kafka broker, which is the only node that Flink needs. */
   LocalCluster startKafkaCluster() {
     releaseHarness();
-    return startCluster(1, List.of(), KafkaUse.LOG);
+    return startCluster(1, List.of(), KafkaUse.ENDPOINTS);
   }
 
   private LocalCluster startCluster(int workerCount, List<String> arguments, KafkaUse kafkaUse) {
@@ -102,6 +102,7 @@ final class ComparisonOptions {
                 workerCount, workerCount, 1, 1, basePort, parentDirectory, arguments, kafkaUse));
     releaseHarness();
     getSupportCpus().confineNodes(cluster.listNodes(Role.BROKER));
+    getSupportCpus().confineNodes(cluster.listNodes(Role.KAFKA));
     getEngineCpus().confineNodes(cluster.listNodes(Role.GATEWAY));
     getEngineCpus().confineNodes(cluster.listNodes(Role.WORKER));
     return cluster;

@@ -41,7 +41,7 @@ final class FlinkRun implements EngineRun {
     this.expected = expected;
     broker = options.startKafkaCluster();
     broker.killNodes(
-        broker.listNodes().stream().filter(node -> node.role() != Role.BROKER).toList());
+        broker.listNodes().stream().filter(node -> node.role() != Role.KAFKA).toList());
     input =
         new FlinkInput(
             KafkaTopic.createTopic(broker, "readings", BaselineReadings.PARTITION_COUNT), readings);
@@ -140,7 +140,7 @@ final class FlinkRun implements EngineRun {
 
   private FlinkCluster createCluster(FlinkJob job, Map<String, Object> jobProperties) {
     Map<String, Object> properties = new HashMap<>(jobProperties);
-    properties.put("bootstrapServers", broker.getBootstrapServers());
+    properties.put("bootstrapServers", broker.getKafkaServers());
     properties.put("inputTopic", input.topic().name());
     properties.put("outputTopic", outputTopic.name());
     options.confineHarness();

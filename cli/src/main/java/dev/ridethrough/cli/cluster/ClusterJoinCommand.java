@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "join",
     description = {
-      "Starts this machine's nodes of a cluster that spans machines or uses your own Kafka.",
+      "Starts this machine's nodes of a cluster that spans machines.",
       "By default that is one worker. It returns once the nodes listen, so machines may start in"
           + " any order; `cluster status` tells when they are ready."
     })

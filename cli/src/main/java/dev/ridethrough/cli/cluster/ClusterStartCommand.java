@@ -28,17 +28,14 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(names = "--racks", paramLabel = "N", description = "Racks to deal each role to.")
   private @Nullable Integer rackCount;
 
-  @Option(
-      names = "--brokers",
-      paramLabel = "N",
-      description = "Brokers to run; may grow later. 0 for your own Kafka.")
+  @Option(names = "--brokers", paramLabel = "N", description = "Brokers to run; may grow later.")
   private @Nullable Integer brokerCount;
 
   @Option(
       names = "--bootstrap-servers",
       paramLabel = "HOST:PORT",
       split = ",",
-      description = "With --brokers 0, the Kafka cluster that holds the log.")
+      description = "With --brokers 0, the brokers, which run elsewhere.")
   private @Nullable List<Endpoint> bootstrapServers;
 
   /**
@@ -94,7 +91,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     } else if (bootstrapServers != null
         && !brokers.listBootstrapServers().containsAll(bootstrapServers)) {
       throw new ConfigurationException(
-          "bootstrap-servers=%s names a Kafka for the log, which requires --brokers 0; omit it for built-in brokers"
+          "bootstrap-servers=%s names other brokers, which requires --brokers 0; omit it to run the brokers here"
               .formatted(Endpoint.joinEndpoints(bootstrapServers)));
     }
     return launchOptions.addNodes(brokers, 2, 3);

@@ -3,6 +3,8 @@ package dev.ridethrough.cli.cluster;
 import dev.ridethrough.cli.config.ExternalKafkaOption;
 import dev.ridethrough.cli.config.SecurityOptions;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.Endpoint;
+import dev.ridethrough.runtime.node.KafkaLogCheck;
 import dev.ridethrough.runtime.node.ServerProbe;
 import dev.ridethrough.runtime.security.Credentials;
 import java.util.Map;
@@ -47,12 +49,13 @@ final class LaunchOptions {
   }
 
   LaunchSettings createSettings(String host, String listenHost) {
+    security.refuseKafkaConfig();
     Credentials credentials = security.loadCredentials();
     return new LaunchSettings(
         host,
         listenHost,
         credentials == null ? null : credentials.getDirectory().toString(),
-        Objects.toString(security.getKafkaConfigFile(), null),
+        null,
         externalKafka.formatFiles(),
         mergeJavaOptions(Map.of()));
   }
@@ -60,11 +63,7 @@ final class LaunchOptions {
   /** Adds the gateways and workers to a new cluster. */
   ClusterDescriptor addNodes(
       ClusterDescriptor cluster, int defaultGatewayCount, int defaultWorkerCount) {
-    if (security.getKafkaConfigFile() != null && usesBuiltInBrokers(cluster)) {
-      throw new ConfigurationException(
-          "--kafka-config is for Kafka as the log, and this cluster has built-in brokers; for a"
-              + " job's Kafka source or sink, use --external-kafka-config");
-    }
+    refuseKafkaLog(cluster);
     ClusterDescriptor grown =
         new ClusterLayout(cluster)
             .growRole(
@@ -88,41 +87,46 @@ final class LaunchOptions {
     ClusterDescriptor grown = addNodes(cluster, 0, 0);
     warnIfIgnored("gateways", gatewayCount, grown.listNodes(NodeRole.GATEWAY).size());
     warnIfIgnored("workers", workerCount, grown.listNodes(NodeRole.WORKER).size());
-    // An earlier release, or a join before the brokers ran, stored a file that stops every node.
-    String storedKafkaFile = stored.kafkaConfigFile();
-    if (storedKafkaFile != null && given.kafkaConfigFile() == null && usesBuiltInBrokers(cluster)) {
+    if (stored.kafkaConfigFile() != null) {
       System.err.printf(
           "warning: dropped the stored kafka-config=%s, because this cluster has built-in"
               + " brokers%n",
-          storedKafkaFile);
-      storedKafkaFile = null;
+          stored.kafkaConfigFile());
     }
     return grown.withSettings(
         new LaunchSettings(
             stored.host(),
             stored.listenHost(),
             given.credentialsDir() == null ? stored.credentialsDir() : given.credentialsDir(),
-            given.kafkaConfigFile() == null ? storedKafkaFile : given.kafkaConfigFile(),
+            null,
             externalKafka.isGiven()
                 ? given.externalKafkaConfigFiles()
                 : stored.externalKafkaConfigFiles(),
             mergeJavaOptions(stored.javaOptions())));
   }
 
-  private static boolean hasBrokers(ClusterDescriptor cluster) {
-    return !cluster.listNodes(NodeRole.BROKER).isEmpty();
-  }
-
-  private boolean usesBuiltInBrokers(ClusterDescriptor cluster) {
+  /** Throws before cluster.json is rewritten, so the earlier release can still open it. */
+  private void refuseKafkaLog(ClusterDescriptor cluster) {
+    if (!cluster.listNodes(NodeRole.BROKER).isEmpty()) {
+      return;
+    }
     // The stored directory may be gone if another one is given.
     Credentials givenCredentials = security.loadCredentials();
     Credentials credentials =
         givenCredentials == null ? cluster.settings().loadCredentials() : givenCredentials;
-    return hasBrokers(cluster)
-        || cluster.listBootstrapServers().stream()
-            .anyMatch(
-                server ->
-                    ServerProbe.detectProtocol(server, credentials) == ServerProbe.Protocol.HTTP);
+    for (Endpoint server : cluster.listBootstrapServers()) {
+      ServerProbe.Protocol protocol = ServerProbe.detectProtocol(server, credentials);
+      if (protocol == ServerProbe.Protocol.HTTP) {
+        return;
+      }
+      if (protocol == ServerProbe.Protocol.KAFKA) {
+        throw KafkaLogCheck.createRefusal(server);
+      }
+    }
+    if (cluster.settings().kafkaConfigFile() instanceof String file) {
+      throw KafkaLogCheck.createRefusal(
+          "the stored kafka-config=%s selects Kafka as the log".formatted(file));
+    }
   }
 
   static void warnIfIgnored(String optionName, @Nullable Object givenValue, Object storedValue) {

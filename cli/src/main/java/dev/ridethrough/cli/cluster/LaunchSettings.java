@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host the name under which other nodes and clients reach this machine
  * @param listenHost the address that the nodes bind
+ * @param kafkaConfigFile stored only by an earlier release whose log was in Kafka
  * @param externalKafkaConfigFiles the comma-separated files for the gateways
  * @param javaOptions the user's JVM options, by the role's command name
  */
@@ -43,7 +44,6 @@ public record LaunchSettings(
   /** Throws if a node of {@code cluster} would refuse one of the Kafka properties files. */
   void checkKafkaFiles(ClusterDescriptor cluster) {
     EndpointSettings.checkConfigFiles(
-        kafkaConfigFile == null ? null : Path.of(kafkaConfigFile),
         externalKafkaConfigFiles == null || cluster.listNodes(NodeRole.GATEWAY).isEmpty()
             ? List.of()
             : Stream.of(externalKafkaConfigFiles.split(",")).map(Path::of).toList());

@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.config;
 
+import dev.ridethrough.runtime.node.KafkaLogCheck;
 import dev.ridethrough.runtime.security.Credentials;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -13,17 +14,19 @@ public final class SecurityOptions {
       description = "Directory from `credentials create`. Enables TLS; required off loopback.")
   private @Nullable Path credentialsDirectory;
 
-  @Option(
-      names = "--kafka-config",
-      paramLabel = "FILE",
-      description = "Client properties for your own Kafka cluster, such as its SASL settings.")
+  /** Earlier releases took the client properties of a Kafka that held the log. */
+  @Option(names = "--kafka-config", hidden = true)
   private @Nullable Path kafkaConfigFile;
 
   public @Nullable Credentials loadCredentials() {
     return credentialsDirectory == null ? null : Credentials.loadCredentials(credentialsDirectory);
   }
 
-  public @Nullable Path getKafkaConfigFile() {
-    return kafkaConfigFile == null ? null : kafkaConfigFile.toAbsolutePath();
+  /** Throws if the command was given the properties of a Kafka that holds the log. */
+  public void refuseKafkaConfig() {
+    if (kafkaConfigFile != null) {
+      throw KafkaLogCheck.createRefusal(
+          "kafka-config=%s selects Kafka as the log".formatted(kafkaConfigFile));
+    }
   }
 }

@@ -17,7 +17,7 @@ public final class GatewayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     GatewayServer.startGateway(
-        options.createConfig(),
+        options.createClientConfig(),
         externalKafka.listFiles(),
         CompletableFuture.runAsync(GatewayWarmUp::runWarmUp));
     return Foreground.waitForSignal();

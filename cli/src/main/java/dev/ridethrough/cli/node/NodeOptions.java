@@ -4,6 +4,7 @@ import dev.ridethrough.cli.config.SecurityOptions;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.node.KafkaLogCheck;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -48,9 +49,7 @@ public final class NodeOptions {
       paramLabel = "HOST:PORT",
       split = ",",
       required = true,
-      description =
-          "The brokers, or your own Kafka. The first three found a new cluster, so they need the"
-              + " same list.")
+      description = "The brokers. The first three found a new cluster, so they need the same list.")
   private List<Endpoint> bootstrapServers;
 
   @Option(
@@ -62,6 +61,7 @@ public final class NodeOptions {
   @Mixin private SecurityOptions security;
 
   public NodeConfig createConfig() {
+    security.refuseKafkaConfig();
     Endpoint advertised = Objects.requireNonNullElse(advertise, listen);
     NodeConfig config =
         new NodeConfig(
@@ -71,12 +71,18 @@ public final class NodeOptions {
             advertised,
             transportPort,
             Endpoint.joinEndpoints(bootstrapServers),
-            security.loadCredentials(),
-            security.getKafkaConfigFile());
+            security.loadCredentials());
     if (advertise == null && listen.resolveAddress().getAddress().isAnyLocalAddress()) {
       throw new ConfigurationException(
           "listen=%s is a wildcard address, so --advertise is required".formatted(listen));
     }
+    return config;
+  }
+
+  /** As {@link #createConfig}, for a worker or gateway, which exits if its brokers are Kafka. */
+  NodeConfig createClientConfig() {
+    NodeConfig config = createConfig();
+    KafkaLogCheck.startProbes(config);
     return config;
   }
 

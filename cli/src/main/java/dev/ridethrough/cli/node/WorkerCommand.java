@@ -31,7 +31,7 @@ public final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     CompilerPriority.lowerPriority(Integer.getInteger("ridethrough.compiler-nice", 0));
     WorkerServer.startWorker(
-        options.createConfig(),
+        options.createClientConfig(),
         minFailureTimeout,
         CompletableFuture.runAsync(WorkerWarmUp::runWarmUp));
     return Foreground.waitForSignal();

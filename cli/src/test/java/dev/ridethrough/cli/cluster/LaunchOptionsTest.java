@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.runtime.config.Endpoint;
-import dev.ridethrough.runtime.security.CredentialsGenerator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -17,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class LaunchOptionsTest {
@@ -33,53 +30,26 @@ class LaunchOptionsTest {
   }
 
   @Test
-  void keepsAStoredKafkaConfigurationOnlyWithoutBrokers() {
+  void refusesAStoredKafkaConfigurationOnlyWithoutBrokers() {
     LaunchOptions options = CommandLine.populateCommand(new LaunchOptions());
 
     assertThat(options.updateCluster(createCluster(3, "file")).settings().kafkaConfigFile())
         .isNull();
-    assertThat(options.updateCluster(createCluster(0, "file")).settings().kafkaConfigFile())
-        .isEqualTo("file");
+    assertThatThrownBy(() -> options.updateCluster(createCluster(0, "file")))
+        .hasMessageContaining("log import");
   }
 
   @Test
-  void acceptsMovedCredentialsWithKafkaAsTheLog(@TempDir Path directory) throws Exception {
-    Path file = Files.createFile(directory.resolve("kafka.properties"));
-    Path movedDirectory = directory.resolve("moved");
-    String host = LaunchSettings.LOOPBACK_HOST;
-    CredentialsGenerator.createCredentials(movedDirectory, List.of(host));
-    LaunchOptions options =
-        CommandLine.populateCommand(
-            new LaunchOptions(), "--kafka-config=" + file, "--credentials=" + movedDirectory);
-    ClusterDescriptor cluster =
-        createCluster(0, null)
-            .withSettings(
-                new LaunchSettings(
-                    host,
-                    host,
-                    directory.resolve("deleted").toString(),
-                    file.toString(),
-                    null,
-                    Map.of()));
-
-    assertThat(options.updateCluster(cluster).settings().credentialsDir())
-        .isEqualTo(movedDirectory.toString());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"HTTP/1.1 400 Bad Request,", "another protocol,file"})
-  void dropsAStoredKafkaConfigurationIfABootstrapServerIsABroker(String reply, String expectedFile)
-      throws Exception {
+  void dropsAStoredKafkaConfigurationIfABootstrapServerIsABroker() throws Exception {
     LaunchOptions options = CommandLine.populateCommand(new LaunchOptions());
     String host = LaunchSettings.LOOPBACK_HOST;
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName(host))) {
-      Thread.startVirtualThread(() -> sendReply(server, reply));
+      Thread.startVirtualThread(() -> sendReply(server, "HTTP/1.1 400 Bad Request"));
       ClusterDescriptor cluster =
           createCluster(0, "file")
               .withBootstrapServers(List.of(new Endpoint(host, server.getLocalPort())));
 
-      assertThat(options.updateCluster(cluster).settings().kafkaConfigFile())
-          .isEqualTo(expectedFile);
+      assertThat(options.updateCluster(cluster).settings().kafkaConfigFile()).isNull();
     }
   }
 

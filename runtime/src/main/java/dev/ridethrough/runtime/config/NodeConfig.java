@@ -1,7 +1,6 @@
 package dev.ridethrough.runtime.config;
 
 import dev.ridethrough.runtime.security.Credentials;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param advertise that endpoint as other machines reach it
  * @param transportPort the port for messages from other nodes, or 0 for any free port
  * @param credentials enables TLS and authentication; required off loopback
- * @param kafkaConfigFile client properties for an external Kafka cluster
  */
 public record NodeConfig(
     String id,
@@ -20,8 +18,7 @@ public record NodeConfig(
     Endpoint advertise,
     int transportPort,
     String bootstrapServers,
-    @Nullable Credentials credentials,
-    @Nullable Path kafkaConfigFile) {
+    @Nullable Credentials credentials) {
 
   public NodeConfig {
     checkExposure(listen, credentials);
@@ -48,7 +45,6 @@ public record NodeConfig(
   }
 
   public NodeConfig withTransportPort(int port) {
-    return new NodeConfig(
-        id, rack, listen, advertise, port, bootstrapServers, credentials, kafkaConfigFile);
+    return new NodeConfig(id, rack, listen, advertise, port, bootstrapServers, credentials);
   }
 }

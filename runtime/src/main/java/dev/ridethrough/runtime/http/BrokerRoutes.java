@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.broker.BrokerLog;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.broker.ordered.RefusedCommandException;
@@ -14,7 +13,6 @@ import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /** Lists, drains and removes brokers, under {@code /v1/brokers}. */
@@ -40,10 +38,9 @@ final class BrokerRoutes implements HttpService {
         .delete("/{broker}", this::removeBroker);
   }
 
-  /** Returns none on a user's Kafka. Call it on the event loop. */
+  /** Call it on the event loop. */
   List<BrokerView> listBrokers() {
-    BrokerLog log = runtime.findBrokerLog();
-    return log == null ? List.of() : BrokerView.listBrokers(log.getOrderedClient(), config);
+    return BrokerView.listBrokers(runtime.getBrokerLog().getOrderedClient(), config);
   }
 
   /** Needs no barrier, so it names the failed brokers while the log has no quorum. */
@@ -66,7 +63,7 @@ final class BrokerRoutes implements HttpService {
   }
 
   private void setState(BrokerView broker, BrokerState state, ServerResponse response) {
-    OrderedClient client = Objects.requireNonNull(runtime.findBrokerLog()).getOrderedClient();
+    OrderedClient client = runtime.getBrokerLog().getOrderedClient();
     Optional<String> refusal =
         caller.callAgent(
             callback -> {

@@ -43,8 +43,7 @@ public final class GatewayServer {
     this.config = config;
     this.runtime = new NodeRuntime(config, NodeIdentity.Role.GATEWAY);
     this.endpointSettings =
-        new EndpointSettings(
-            config, externalKafkaConfigFiles, () -> runtime.findBrokerLog() != null);
+        new EndpointSettings(config.bootstrapServers(), externalKafkaConfigFiles);
     this.gateway = new GatewayNode(runtime.getEnvironment());
     this.caller = new AgentCaller(runtime);
     this.brokerRoutes = new BrokerRoutes(config, runtime);

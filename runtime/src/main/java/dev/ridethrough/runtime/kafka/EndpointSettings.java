@@ -3,7 +3,6 @@ package dev.ridethrough.runtime.kafka;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.runtime.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -33,25 +31,28 @@ public final class EndpointSettings {
       boolean isDefault,
       RegistryConnection registry) {}
 
-  private final NodeConfig config;
+  private final Set<String> brokers;
   private final List<ExternalCluster> clusters;
-  private final BooleanSupplier hasBrokerLog;
   private final RegistryConnection anonymousRegistry = new RegistryConnection(Map.of());
 
-  /** Each file holds the client properties of one cluster, with its {@code bootstrap.servers}. */
-  public EndpointSettings(
-      NodeConfig config, List<Path> externalConfigFiles, BooleanSupplier hasBrokerLog) {
-    this.hasBrokerLog = hasBrokerLog;
-    this.config = config;
+  /**
+   * @param bootstrapServers this cluster's own brokers
+   * @param externalConfigFiles each has the client properties of one Kafka cluster, with its {@code
+   *     bootstrap.servers}
+   */
+  public EndpointSettings(String bootstrapServers, List<Path> externalConfigFiles) {
+    this.brokers = parseServers(bootstrapServers);
     this.clusters = readClusters(externalConfigFiles);
   }
 
+  /** For a caller without brokers. */
+  public EndpointSettings(
+      @Nullable Void config, List<Path> files, java.util.function.BooleanSupplier hasBrokerLog) {
+    this("", files);
+  }
+
   /** Throws {@link ConfigurationException} if a gateway would refuse these files at its start. */
-  public static void checkConfigFiles(
-      @Nullable Path kafkaConfigFile, List<Path> externalConfigFiles) {
-    if (kafkaConfigFile != null) {
-      KafkaClientSettings.readProperties(kafkaConfigFile);
-    }
+  public static void checkConfigFiles(List<Path> externalConfigFiles) {
     readClusters(externalConfigFiles);
   }
 
@@ -99,8 +100,7 @@ public final class EndpointSettings {
 
   /** The brokers of release 0.1.0 were Kafka, so a job may name them. */
   private boolean namesOurBrokers(String servers) {
-    return hasBrokerLog.getAsBoolean()
-        && parseServers(config.bootstrapServers()).containsAll(parseServers(servers));
+    return brokers.containsAll(parseServers(servers));
   }
 
   private KafkaClientSettings chooseDefaultSettings(KafkaEndpoint endpoint) {
@@ -108,9 +108,6 @@ public final class EndpointSettings {
         clusters.stream().filter(ExternalCluster::isDefault).findFirst();
     if (cluster.isPresent()) {
       return new KafkaClientSettings(cluster.get().properties);
-    }
-    if (!hasBrokerLog.getAsBoolean()) {
-      return KafkaClientSettings.fromNodeConfig(config);
     }
     throw new ConfigurationException(
         ("topic=%s has no bootstrap_servers, or names this cluster's brokers, which are not Kafka;"

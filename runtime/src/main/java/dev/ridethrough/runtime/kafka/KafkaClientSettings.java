@@ -1,26 +1,22 @@
 package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.runtime.config.NodeConfig;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.SaslConfigs;
@@ -80,11 +76,7 @@ public final class KafkaClientSettings {
     this.connectionProperties = Map.copyOf(connectionProperties);
   }
 
-  public static KafkaClientSettings fromNodeConfig(NodeConfig config) {
-    return fromConnection(config.bootstrapServers(), config.kafkaConfigFile());
-  }
-
-  static KafkaClientSettings fromConnection(
+  public static KafkaClientSettings fromConnection(
       String bootstrapServers, @Nullable Path kafkaConfigFile) {
     Map<String, Object> properties = new HashMap<>();
     if (kafkaConfigFile != null) {
@@ -92,20 +84,6 @@ public final class KafkaClientSettings {
     }
     properties.put("bootstrap.servers", bootstrapServers);
     return new KafkaClientSettings(properties);
-  }
-
-  /**
-   * Returns {@code bootstrap.servers} without those missing from {@code brokers}, unless all are.
-   */
-  String filterBootstrapServers(Collection<Node> brokers) {
-    String servers = String.valueOf(connectionProperties.get("bootstrap.servers"));
-    List<String> configuredAddresses = List.of(servers.split(","));
-    List<String> addresses =
-        brokers.stream()
-            .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
-            .filter(configuredAddresses::contains)
-            .toList();
-    return addresses.isEmpty() ? servers : String.join(",", addresses);
   }
 
   /**
@@ -153,12 +131,6 @@ public final class KafkaClientSettings {
               return new KafkaClientSettings(properties);
             })
         .toList();
-  }
-
-  int countBootstrapServers() {
-    return Set.copyOf(
-            List.of(String.valueOf(connectionProperties.get("bootstrap.servers")).split(",")))
-        .size();
   }
 
   public Duration getRequestTimeout() {

@@ -6,6 +6,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.transport.NettyTransport;
 import java.security.SecureRandom;
@@ -13,13 +14,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Connects one agent to the log, TCP and the system clock, and runs it on an event loop. */
 public final class NodeRuntime implements AutoCloseable {
   private final EventLoop eventLoop = new EventLoop("event-loop");
   private final NettyTransport transport;
-  private final LogConnection log;
+  private final BrokerLog log;
   private final NodeEnvironment environment;
 
   /** Binds the transport's port. The log need not be reachable yet. */
@@ -47,13 +47,20 @@ public final class NodeRuntime implements AutoCloseable {
             config.getUrl());
     MemoryPool memory =
         new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory()));
-    log = new LogConnection(config, role, eventLoop, transport, memory);
+    log =
+        new BrokerLog(
+            BrokerPorts.listTransportAddresses(config),
+            config.rack(),
+            new SystemClock(),
+            new SplittableRandom(seeds.nextLong()),
+            transport,
+            memory);
     environment =
         new NodeEnvironment(
             identity,
             new SystemClock(),
             new SplittableRandom(seeds.nextLong()),
-            log.getLog(),
+            log,
             transport,
             new BackgroundTaskRunner(eventLoop),
             memory);
@@ -64,9 +71,9 @@ public final class NodeRuntime implements AutoCloseable {
     return environment;
   }
 
-  /** Returns null on Kafka, and until a bootstrap server has answered. Callable from any thread. */
-  public @Nullable BrokerLog findBrokerLog() {
-    return log.findBrokerLog();
+  /** Returns the log client, which is confined to the event loop. */
+  public BrokerLog getBrokerLog() {
+    return log;
   }
 
   /** Runs {@code agent} on the event loop. An uncaught exception there halts the process. */
@@ -102,6 +109,5 @@ public final class NodeRuntime implements AutoCloseable {
   public void close() {
     eventLoop.stopAgent();
     transport.close();
-    log.close();
   }
 }

@@ -30,6 +30,6 @@ class NodeConfigTest {
 
   private static NodeConfig createConfig(String address) {
     Endpoint endpoint = Endpoint.parseEndpoint(address);
-    return new NodeConfig("node", "rack", endpoint, endpoint, 0, "127.0.0.1:1", null, null);
+    return new NodeConfig("node", "rack", endpoint, endpoint, 0, "127.0.0.1:1", null);
   }
 }

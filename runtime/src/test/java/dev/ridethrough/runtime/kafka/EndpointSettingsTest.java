@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.plan.KafkaEndpoint;
-import dev.ridethrough.runtime.config.Endpoint;
-import dev.ridethrough.runtime.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No test opens a connection. */
 class EndpointSettingsTest {
   @TempDir private Path directory;
-  private boolean hasKafkaLog = true;
 
   @ParameterizedTest
   @CsvSource(
@@ -32,7 +29,6 @@ class EndpointSettingsTest {
           B.invalid:1,a.invalid:1 | B.invalid:1,a.invalid:1 | SASL_SSL
           a.invalid:1,c.invalid:1 | a.invalid:1,c.invalid:1 |
           a.invalid:2             | a.invalid:2             |
-                                  | log.invalid:1           | SSL
           """)
   void usesCredentialsOnlyForTheirOwnServers(
       String jobServers, String expectedServers, String expectedProtocol) throws IOException {
@@ -53,8 +49,7 @@ class EndpointSettingsTest {
   @ParameterizedTest
   @NullSource
   @ValueSource(strings = "log.invalid:1")
-  void usesOnlyAMarkedFileAsTheDefaultWithoutAKafkaLog(String jobServers) throws IOException {
-    hasKafkaLog = false;
+  void usesOnlyAMarkedFileAsTheDefault(String jobServers) throws IOException {
     KafkaEndpoint endpoint = new KafkaEndpoint("topic", jobServers);
     assertThatThrownBy(
             () -> createSettings("bootstrap.servers=a.invalid:1").chooseSettings(endpoint))
@@ -67,11 +62,8 @@ class EndpointSettingsTest {
   }
 
   private EndpointSettings createSettings(String externalProperties) throws IOException {
-    Endpoint listen = Endpoint.parseEndpoint("127.0.0.1:1");
-    Path logFile = Files.writeString(directory.resolve("log"), "security.protocol=SSL");
     return new EndpointSettings(
-        new NodeConfig("node", "rack", listen, listen, 0, "log.invalid:1", null, logFile),
-        List.of(Files.writeString(directory.resolve("external"), externalProperties)),
-        () -> !hasKafkaLog);
+        "log.invalid:1",
+        List.of(Files.writeString(directory.resolve("external"), externalProperties)));
   }
 }

@@ -15,7 +15,6 @@ import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,12 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KafkaClientSettingsTest {
   private final KafkaClientSettings settings =
       new KafkaClientSettings(Map.of("bootstrap.servers", "a:1,b:1,[::1]:1"));
-
-  @Test
-  void omitsBootstrapServersThatAreNotLiveBrokers() {
-    List<Node> brokers = List.of(new Node(1, "b", 1), new Node(2, "::1", 1), new Node(3, "d", 1));
-    assertThat(settings.filterBootstrapServers(brokers)).isEqualTo("b:1,[::1]:1");
-  }
 
   /** Otherwise a client asks a frozen leader for metadata; see journal/controller-loss.md. */
   @Test
@@ -70,12 +63,6 @@ class KafkaClientSettingsTest {
     assertThatThrownBy(() -> KafkaClientSettings.fromConnection("a.invalid:1", file))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll(file.toString(), property.substring(0, property.indexOf('=')));
-  }
-
-  @Test
-  void keepsAllBootstrapServersWhenNoneIsABrokerAddress() {
-    assertThat(settings.filterBootstrapServers(List.of(new Node(3, "d", 1))))
-        .isEqualTo("a:1,b:1,[::1]:1");
   }
 
   @ParameterizedTest

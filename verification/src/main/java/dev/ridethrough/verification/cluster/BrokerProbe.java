@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
-/** Reads the state of the log's brokers, ours or Kafka's. Failures are UncheckedIOExceptions. */
+/** Reads the state of the brokers. Failures are UncheckedIOExceptions. */
 public record BrokerProbe(LocalCluster cluster) {
   private static final int REPLICA_COUNT = 3;
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
@@ -19,11 +19,8 @@ public record BrokerProbe(LocalCluster cluster) {
         .toList();
   }
 
-  /** Returns the rack of the Raft leader, or of Kafka's active controller. */
+  /** Returns the rack of the Raft leader. */
   public String findControllerRack() {
-    if (usesKafka()) {
-      return new KafkaProbe(cluster).findControllerRack();
-    }
     return Waits.waitForValue(
         "a Raft leader",
         ELECTION_TIMEOUT,
@@ -36,9 +33,6 @@ public record BrokerProbe(LocalCluster cluster) {
 
   /** Returns whether all voters and replicas are current, so that one broker may be lost. */
   public boolean isFullyReplicated() {
-    if (usesKafka()) {
-      return new KafkaProbe(cluster).isFullyReplicated();
-    }
     return sumMetric("ready") == listBrokers().size()
         && sumMetric("raft_voter") == countReplicas()
         && sumMetric("under_replicated_entries") == 0;
@@ -46,13 +40,7 @@ public record BrokerProbe(LocalCluster cluster) {
 
   /** Returns the size of one replica of the largest topic, which under load is the input log. */
   public long measureLargestTopicBytes() {
-    return usesKafka()
-        ? new KafkaProbe(cluster).measureLargestTopicBytes()
-        : Math.round(sumMetric("input_bytes") / countReplicas());
-  }
-
-  public boolean usesKafka() {
-    return !listBrokers().getFirst().url().toString().startsWith("http");
+    return Math.round(sumMetric("input_bytes") / countReplicas());
   }
 
   private List<Node> listBrokers() {

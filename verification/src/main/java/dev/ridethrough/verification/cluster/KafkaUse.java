@@ -4,7 +4,5 @@ package dev.ridethrough.verification.cluster;
 public enum KafkaUse {
   NONE,
   /** One Kafka broker is the default cluster of the jobs' sources and sinks. */
-  ENDPOINTS,
-  /** Kafka's brokers replace ours, and hold the log. */
-  LOG
+  ENDPOINTS
 }

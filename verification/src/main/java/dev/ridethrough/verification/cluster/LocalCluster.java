@@ -42,12 +42,7 @@ public final class LocalCluster implements AutoCloseable {
     this.options = options;
     this.dataDirectory = Directories.createTemporaryDirectory(options.parentDirectory());
     basePort = Objects.requireNonNullElse(options.basePort(), ports.getBasePort());
-    int kafkaBrokerCount =
-        switch (options.kafkaUse()) {
-          case NONE -> 0;
-          case ENDPOINTS -> 1;
-          case LOG -> options.brokerCount();
-        };
+    int kafkaBrokerCount = options.kafkaUse() == KafkaUse.ENDPOINTS ? 1 : 0;
     kafkaDirectory =
         kafkaParentDirectory == null
             ? dataDirectory
@@ -82,11 +77,9 @@ public final class LocalCluster implements AutoCloseable {
     arguments.add("--workers=" + options.workerCount());
     arguments.add("--racks=" + options.rackCount());
     arguments.add("--gateways=" + options.gatewayCount());
-    arguments.add("--brokers=" + (hasKafkaLog() ? 0 : options.brokerCount()));
+    arguments.add("--brokers=" + options.brokerCount());
     arguments.add("--base-port=" + basePort);
-    if (hasKafkaLog()) {
-      arguments.add("--bootstrap-servers=" + getKafkaServers());
-    } else if (options.kafkaUse() == KafkaUse.ENDPOINTS) {
+    if (options.kafkaUse() == KafkaUse.ENDPOINTS) {
       arguments.add("--external-kafka-config=" + writeExternalKafkaConfig());
     }
     runClusterCommand("start", arguments, Map.of()).requireSuccess();
@@ -100,7 +93,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Runs {@code cluster start-node}. */
   public void startNode(String nodeId) {
-    int kafkaIndex = listKafkaNodes().stream().map(Node::id).toList().indexOf(nodeId);
+    int kafkaIndex = kafka.listNodes().stream().map(Node::id).toList().indexOf(nodeId);
     if (kafkaIndex >= 0) {
       kafka.startBroker(kafkaIndex);
     } else {
@@ -161,7 +154,7 @@ public final class LocalCluster implements AutoCloseable {
 
   public List<Node> listNodes() {
     return Stream.concat(
-            listKafkaNodes().stream(),
+            kafka.listNodes().stream(),
             readDescriptor().get("nodes").valueStream().map(Node::parseNode))
         .toList();
   }
@@ -221,10 +214,6 @@ public final class LocalCluster implements AutoCloseable {
     return Directories.findLogLines(dataDirectory.resolve("logs"), text);
   }
 
-  public boolean hasKafkaLog() {
-    return options.kafkaUse() == KafkaUse.LOG;
-  }
-
   public Path getDataDirectory() {
     return dataDirectory;
   }
@@ -244,10 +233,6 @@ public final class LocalCluster implements AutoCloseable {
     } finally {
       Stream.of(dataDirectory, kafkaDirectory).distinct().forEach(Directories::deleteTree);
     }
-  }
-
-  private List<Node> listKafkaNodes() {
-    return kafka.listNodes(hasKafkaLog() ? Role.BROKER : Role.KAFKA);
   }
 
   private Path writeExternalKafkaConfig() {

@@ -5,6 +5,6 @@ public enum Role {
   BROKER,
   GATEWAY,
   WORKER,
-  /** A Kafka broker that holds sources and sinks, but not the log. */
+  /** A Kafka broker that holds sources and sinks. */
   KAFKA
 }

@@ -70,14 +70,14 @@ public final class StockKafka implements AutoCloseable {
   }
 
   /** Returns the brokers, each in a rack of its own. */
-  public List<Node> listNodes(Role role) {
+  public List<Node> listNodes() {
     return IntStream.range(0, brokerCount)
         .mapToObj(
             index -> {
               Process process = processes.get(index);
               return new Node(
                   formatId(index),
-                  role,
+                  Role.KAFKA,
                   "rack-" + index,
                   process == null ? 0 : process.pid(),
                   URI.create("kafka://" + formatAddress(index)),

@@ -216,7 +216,7 @@ final class FaultInjector {
         NetworkFaults::healNetwork);
   }
 
-  /** A node may exit on a full disk, as Kafka does, but must start again once there is space. */
+  /** A node may exit on a full disk, but must start again once there is space. */
   private void fillDisk(List<Node> victims, Duration duration) {
     Node victim = victims.getFirst();
     // Workers and gateways write only their logs, and may have nothing to log.
@@ -258,27 +258,18 @@ final class FaultInjector {
   }
 
   /**
-   * A rack of workers dies, so that the corrupt batches are read. Our broker must repair its files,
-   * and then restart on them. Kafka repairs nothing, so its bits are restored after the recovery.
+   * A rack of workers dies, so that the corrupt batches are read. The broker must repair its files,
+   * and then restart on them.
    */
   private void corruptFiles(Node broker, Duration duration) {
     List<Node> workers = selectVictims(Target.RACK_WORKERS);
-    boolean usesKafka = new BrokerProbe(cluster).usesKafka();
-    Random bitRandom = new Random(random.nextLong());
-    BitFlips flips =
-        usesKafka
-            ? BitFlips.chooseKafkaBits(broker, bitRandom)
-            : BitFlips.chooseBits(broker, bitRandom);
-    flips.flipBits();
+    BitFlips.flipRandomBits(broker, new Random(random.nextLong()));
     holdFault(() -> cluster.killNodes(workers), duration, () -> cluster.startNodes(workers));
     testbed.waitForRecovery(run);
-    if (usesKafka) {
-      flips.flipBits();
-    } else {
-      restartCrashedNodes();
-      cluster.killNode(broker.id());
-      cluster.startNode(broker.id());
-    }
+
+    restartCrashedNodes();
+    cluster.killNode(broker.id());
+    cluster.startNode(broker.id());
   }
 
   /** Kills one of the workers that have just taken over. */

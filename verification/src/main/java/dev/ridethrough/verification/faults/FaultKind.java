@@ -22,9 +22,7 @@ enum FaultKind {
   STALLED_SUBSCRIBERS(List.of(Target.GATEWAY)),
   OVERSIZED_JOB(List.of(Target.GATEWAY));
 
-  /**
-   * The nodes that a fault strikes. CONTROLLER is the Raft leader, or Kafka's active controller.
-   */
+  /** The nodes that a fault strikes. CONTROLLER is the Raft leader. */
   enum Target {
     WORKER,
     GATEWAY,

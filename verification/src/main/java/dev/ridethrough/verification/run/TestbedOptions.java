@@ -35,9 +35,6 @@ public final class TestbedOptions {
   @Option(names = "--brokers", description = "Number of brokers.")
   public int brokerCount = 3;
 
-  @Option(names = "--kafka", description = "Keep the log in an unmodified Apache Kafka.")
-  public boolean usesKafka;
-
   @Option(
       names = "--source",
       description = "http, or kafka: JSON messages in a broker that is in no rack.")
@@ -80,9 +77,6 @@ public final class TestbedOptions {
   }
 
   ClusterOptions createClusterOptions() {
-    if (usesKafka && usesKafkaSource()) {
-      throw new IllegalArgumentException("--source=kafka does not go with --kafka");
-    }
     return new ClusterOptions(
         workerCount,
         rackCount,
@@ -93,6 +87,6 @@ public final class TestbedOptions {
         workerJavaOptions == null
             ? List.of()
             : List.of("--worker-java-options=" + workerJavaOptions),
-        usesKafka ? KafkaUse.LOG : usesKafkaSource() ? KafkaUse.ENDPOINTS : KafkaUse.NONE);
+        usesKafkaSource() ? KafkaUse.ENDPOINTS : KafkaUse.NONE);
   }
 }

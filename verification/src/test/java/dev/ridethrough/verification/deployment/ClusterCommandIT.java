@@ -17,9 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,63 +76,22 @@ class ClusterCommandIT {
   }
 
   @Test
-  void checksAndUsesExternalKafkaOfOneBroker(@TempDir Path directory) throws Exception {
+  void refusesKafkaAsTheLogAndNamesTheImport(@TempDir Path directory) {
     try (PortRange ports = PortRange.reserveRange();
-        StockKafka kafka = new StockKafka(directory, ports.getBasePort() + 100, 1, Map.of());
-        Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers()))) {
+        StockKafka kafka = new StockKafka(directory, ports.getBasePort() + 100, 1, Map.of())) {
       kafka.startAllBrokers();
-      String bootstrapOption = "--bootstrap-servers=" + kafka.getBootstrapServers();
-      admin.createTopics(List.of(new NewTopic("ridethrough.control", 1, (short) 1))).all().get();
+      String servers = "--bootstrap-servers=" + kafka.getBootstrapServers();
+      String listen = "--listen=127.0.0.1:" + ports.getBasePort();
+      String dataDirectory = "--data-dir=" + directory.resolve("cluster");
 
-      Commands.Result refused =
-          Commands.runCli("worker", "--listen=127.0.0.1:" + ports.getBasePort(), bootstrapOption);
-      assertThat(refused.exitCode()).isEqualTo(1);
-      assertThat(refused.stderr()).containsPattern("topic ridethrough.control has .*but requires");
-
-      admin.deleteTopics(List.of("ridethrough.control")).all().get();
-      List<String> joinArguments =
+      for (Commands.Result result :
           List.of(
-              "--host=127.0.0.1",
-              "--rack=rack-0",
-              "--gateways=1",
-              "--base-port=" + ports.getBasePort(),
-              bootstrapOption);
-      try (Machine machine = new Machine(directory.resolve("machine"), joinArguments)) {
-        machine.joinCluster();
-        Waits.waitUntil("the nodes", Duration.ofMinutes(1), machine::isReady);
-        ApiClient gateway = new ApiClient(machine.getUrl("gateway"));
-        CountingJob job = new CountingJob();
-        gateway.submitJob(CountingJob.YAML).requireStatus(201);
-        job.sendBatch(gateway);
-        job.closeWindow(gateway);
-        job.assertCountedOnce(gateway);
-      }
-    }
-  }
-
-  @Test
-  void reportsADeletedControlTopic(@TempDir Path directory) throws Exception {
-    try (PortRange ports = PortRange.reserveRange();
-        StockKafka kafka = new StockKafka(directory, ports.getBasePort() + 100, 1, Map.of());
-        Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers()))) {
-      kafka.startAllBrokers();
-      String ledgerTopic = "ridethrough.%s.ledger".formatted(new UUID(0, 1));
-      admin.createTopics(List.of(new NewTopic(ledgerTopic, 1, (short) 1))).all().get();
-      List<String> joinArguments =
-          List.of(
-              "--host=127.0.0.1",
-              "--rack=rack-0",
-              "--base-port=" + ports.getBasePort(),
-              "--bootstrap-servers=" + kafka.getBootstrapServers());
-      try (Machine machine = new Machine(directory.resolve("machine"), joinArguments)) {
-        machine.joinCluster();
-        Waits.waitUntil("the worker", Duration.ofMinutes(1), machine::isReady);
-
-        assertThat(
-                directory.resolve(
-                    "machine/logs/127.0.0.1-%d-worker-0.log".formatted(ports.getBasePort())))
-            .content()
-            .contains("but not topic=ridethrough.control");
+              Commands.runCli("worker", listen, servers),
+              Commands.runCli("gateway", listen, servers),
+              Commands.runCli("gateway", listen, servers, "--kafka-config=kafka.properties"),
+              Commands.runCli("cluster", "start", dataDirectory, "--brokers=0", servers))) {
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("`ridethrough log import`");
       }
     }
   }

@@ -56,7 +56,7 @@ class KafkaSourceIT {
     cluster =
         LocalCluster.startCluster(
             ClusterOptions.ofSize(1, 1, 2, 1)
-                .withKafka(KafkaUse.LOG)
+                .withKafka(KafkaUse.ENDPOINTS)
                 .withExtraArguments("--gateway-java-options=-Xmx512m"));
   }
 
@@ -160,7 +160,7 @@ class KafkaSourceIT {
   void countsEachMessageOnceAfterAPartitionIsTruncated(boolean restartsReaders, int regrownCount)
       throws Exception {
     try (CountingJob job = startReadingJob("truncated_" + restartsReaders + regrownCount, 100)) {
-      List<Node> brokers = cluster.listNodes(Role.BROKER);
+      List<Node> brokers = cluster.listNodes(Role.KAFKA);
       Path segment = getFirstSegment(job.name());
       long retainedBytes = Files.size(segment);
       produceAndWait(job, 50);
@@ -247,21 +247,24 @@ class KafkaSourceIT {
     }
   }
 
-  /** The input topic refuses the batch's large blocks until compaction has changed its range. */
+  /** The log is unavailable from the batch's fetch until compaction has changed its range. */
   @Test
   void countsWhatRemainsOfABatchThatIsCompactedBeforeItsCommit() throws Exception {
-    try (CountingJob job = submitJob("compacted", "");
+    try (CountingJob job = startReadingJob("compacted", 0);
         var producer = createProducer(Map.of())) {
-      String inputTopic = "ridethrough.%s.input".formatted(job.getStatus().get("id").asString());
-      setConfig(ConfigResource.Type.TOPIC, inputTopic, "max.message.bytes", "100");
-      createTopic("compacted");
+      waitForCommit(job);
+      List<Node> brokers = cluster.listNodes(Role.BROKER);
+      cluster.killNodes(brokers);
       List<String> messages = createHistory(1_000);
       for (int index = 0; index < messages.size(); index++) {
         producer.send(
             new ProducerRecord<>("compacted", 0, "key" + index % 10, messages.get(index)));
       }
       producer.flush();
-      waitForSourceError(job, "the outcome is unknown");
+      Waits.waitUntil(
+          "a failed commit",
+          TIMEOUT,
+          () -> cluster.findLogLines("job=compacted").toString().contains("outcome is unknown"));
       setConfig(ConfigResource.Type.TOPIC, "compacted", "max.compaction.lag.ms", "1");
       setConfig(ConfigResource.Type.TOPIC, "compacted", "cleanup.policy", "compact");
       setConfig(ConfigResource.Type.BROKER, "", "log.cleaner.backoff.ms", "200");
@@ -274,7 +277,9 @@ class KafkaSourceIT {
             producer.send(new ProducerRecord<>("compacted", 0, "tombstone", null));
             return segment.toFile().length() < 10_000;
           });
-      setConfig(ConfigResource.Type.TOPIC, inputTopic, "max.message.bytes", "4000000");
+      // Exceeds the timeout of an append that was fetched before the compaction.
+      Waits.sleepFor(Duration.ofSeconds(11));
+      cluster.startNodes(brokers);
 
       waitUntilRead(job);
       assertThat(closeAndCountRows(job)).isEqualTo(10);
@@ -399,7 +404,7 @@ class KafkaSourceIT {
   }
 
   private static Path getFirstSegment(String topic) {
-    Node broker = cluster.listNodes(Role.BROKER).getFirst();
+    Node broker = cluster.listNodes(Role.KAFKA).getFirst();
     return broker.dataDirectory().resolve("log/" + topic + "-0/00000000000000000000.log");
   }
 

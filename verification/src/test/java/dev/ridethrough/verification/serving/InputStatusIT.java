@@ -6,8 +6,9 @@ import dev.ridethrough.verification.SharedCluster;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.Commands;
-import dev.ridethrough.verification.cluster.KafkaUse;
+import dev.ridethrough.verification.cluster.Directories;
 import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.http.ApiClient;
 import java.time.Duration;
@@ -18,8 +19,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -105,13 +104,12 @@ class InputStatusIT {
 
   @Test
   void showsInputThatIsOnNoReplica() throws Exception {
-    try (LocalCluster cluster =
-            LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1).withKafka(KafkaUse.LOG));
+    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1));
         SalesJob job = SalesJob.submitJob(cluster.getGateway(0), "missing", "");
         Browser browser = new Browser(job.gateway().getBaseUrl().toString())) {
       cluster.killNodes(cluster.listNodes(Role.WORKER));
       job.postLines(SalesJob.formatItems(SalesJob.getStartMillis(0), 1));
-      deleteInput(cluster, job);
+      deleteInput(cluster);
       job.gateway().postWatermark(job.name(), SalesJob.getStartMillis(1)).requireStatus(200);
       cluster.startNodes(cluster.listNodes(Role.WORKER));
 
@@ -123,23 +121,11 @@ class InputStatusIT {
     }
   }
 
-  private static void deleteInput(LocalCluster cluster, SalesJob job) throws Exception {
-    String topic =
-        "ridethrough.%s.input"
-            .formatted(job.gateway().getJobStatus(job.name()).get("id").asString());
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()))) {
-      for (var partition :
-          admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions()) {
-        // Offset -1 selects the high watermark.
-        admin
-            .deleteRecords(
-                Map.of(
-                    new TopicPartition(topic, partition.partition()),
-                    RecordsToDelete.beforeOffset(-1)))
-            .all()
-            .get();
-      }
-    }
+  private static void deleteInput(LocalCluster cluster) {
+    Node broker = cluster.listNodes(Role.BROKER).getFirst();
+    cluster.killNode(broker.id());
+    Directories.deleteTree(broker.dataDirectory().resolve("blocks"));
+    cluster.startNode(broker.id());
   }
 
   private void assertDegraded(SalesJob job, Browser browser) {
