@@ -1,6 +1,7 @@
 package dev.ridethrough.gateway.source;
 
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.batch.EventTimeTracker;
@@ -32,7 +33,7 @@ final class SourcePartition {
   private final long busyTimeoutMillis;
   private final EventTimeTracker tracker = new EventTimeTracker();
 
-  private final FastClockFilter fastClocks;
+  private final BacklogTimeLimit backlogLimit = new BacklogTimeLimit();
 
   /** Unaffected by when the messages are read. */
   private final MessageRate eventTimeRate = new MessageRate();
@@ -40,19 +41,14 @@ final class SourcePartition {
   /** Recognizes a fast replay of sparse event times. */
   private final MessageRate arrivalRate = new MessageRate();
 
-  private final MessageSchedule schedule = new MessageSchedule();
-
   /** The previous reader's report, which applies until the first read. */
   private final @Nullable SourceReport inheritedReport;
 
   /** Earlier offsets were written at unknown times, so {@link #arrivalRate} omits them. */
   private long firstObservedOffset = Long.MAX_VALUE;
 
-  /** The tracker's time, as far as {@link #fastClocks} has let it pass. */
+  /** The tracker's time, as far as {@link #backlogLimit} has let it pass. */
   private long reachedMillis;
-
-  /** The time of the first read after a pause. It counts if no backlog follows that read. */
-  private long deferredMillis;
 
   /** The time for which the partition still awaits its producers' retries. */
   private long retryWaitMillis;
@@ -79,16 +75,8 @@ final class SourcePartition {
     SourceProgress.Partition stored = progress.partitions().get(index);
     reachedMillis = stored.committedOffset().reachedMillis();
     tracker.resetReachedTime(reachedMillis);
-    fastClocks = new FastClockFilter(source.watermarkDelayMillis(), reachedMillis);
     inheritedReport = stored.report();
     if (inheritedReport != null) {
-      if (progress.isLive()) {
-        fastClocks.compareClocks(
-            inheritedReport.times().maxInlierTimeMillis(), inheritedReport.times().reachedMillis());
-      }
-      if (inheritedReport.cycle() != null) {
-        schedule.restoreCycle(inheritedReport.cycle());
-      }
       pattern = inheritedReport.pattern();
       delayedMillis = inheritedReport.times().delayedMillis();
       silentMillis = inheritedReport.silentMillis();
@@ -118,16 +106,14 @@ final class SourcePartition {
             lastRead.endOffset(),
             new EventTimes(
                 reachedMillis,
-                // This tells the next reader of the fast clocks.
-                Math.max(tracker.getLeadingMillis(), fastClocks.getFastMillis()),
+                tracker.getLeadingMillis(),
                 delayedMillis,
                 Math.min(pendingMillis, committingMillis)),
             silentMillis,
             pattern,
             idleTime,
             holdReason,
-            holdSinceMillis,
-            pattern == WritePattern.BUSY ? null : schedule.findCycle());
+            holdSinceMillis);
   }
 
   void addRead(RowBatch rows, SourceRead read, Observation observation) {
@@ -146,34 +132,22 @@ final class SourcePartition {
         EventTimeSummary.fromRows(
             rows, read.fromRow(), read.toRow(), untilMillis, read.nextOffset());
     boolean isCaughtUp = summary == null && read.countUnreadOffsets() == 0;
-    long previousMillis = tracker.getReachedMillis();
     if (summary != null) {
       silentMillis = 0;
       scanRows(rows, read, observation, untilMillis);
       tracker.addSummary(summary, clockMillis);
       pattern = selectPattern();
-      deferredMillis = 0;
-      if (observation.isLive()) {
-        fastClocks.compareClocks(summary.maxInlierTimeMillis(), clockMillis);
-        if (fastClocks.followsPause(clockMillis)) {
-          // These messages may come from an unknown clock that is fast by up to the pause.
-          deferredMillis = tracker.getReachedMillis();
-          tracker.resetReachedTime(previousMillis);
-        }
-      }
     } else if (isCaughtUp) {
       silentMillis += SourceTopicTime.limitObservedInterval(intervalMillis);
-      if (silentMillis >= SourceTopicTime.PARTITION_SKEW_MILLIS) {
-        tracker.resetReachedTime(Math.max(previousMillis, deferredMillis));
-      }
     }
-    fastClocks.addRead(rows, read, observation, previousMillis, tracker.getReachedMillis());
     reachedMillis =
-        Math.max(reachedMillis, fastClocks.limitTime(tracker.getReachedMillis(), observation));
+        Math.max(
+            reachedMillis,
+            backlogLimit.limitTime(tracker.getReachedMillis(), rows, read, observation));
     boolean isIdle =
         isCaughtUp
             && silentMillis >= getTimeoutMillis(observation.isLive())
-            && !isMessageExpected(observation);
+            && !isAwaitingRetries(observation);
     idleTime = isIdle ? observation.idleTime() : null;
     HoldReason reason = selectHoldReason(read);
     boolean isCurrent = clockMillis - reachedMillis <= SourceState.MIN_REPORTED_LAG_MILLIS;
@@ -203,25 +177,24 @@ final class SourcePartition {
     }
   }
 
-  /** A producer's exponential backoff can last about as long as the outage that it follows. */
+  /**
+   * A producer's exponential backoff can last about as long as the outage that it follows. The
+   * lateness covers both only for a short outage.
+   */
   private void awaitRetries(long unreadMillis) {
-    if (unreadMillis > MIN_INTERRUPTION_MILLIS) {
+    LatenessPlan lateness = source.lateness();
+    long coveredMillis = lateness == null ? 0 : lateness.allowedMillis() / 2;
+    if (unreadMillis > Math.max(MIN_INTERRUPTION_MILLIS, coveredMillis)) {
       retryWaitMillis =
           Math.max(retryWaitMillis, Math.min(unreadMillis, source.producerTimeoutMillis()));
     }
   }
 
-  /** Returns whether there is evidence that a message for an open window is delayed. */
-  private boolean isMessageExpected(Observation observation) {
-    if (!observation.isLive()
-        || pattern == WritePattern.NEVER
-        || silentMillis >= busyTimeoutMillis) {
-      return false;
-    }
-    long nextMillis = schedule.predictNextMillis();
+  private boolean isAwaitingRetries(Observation observation) {
     return retryWaitMillis > 0
-        || (nextMillis >= observation.closingMillis()
-            && nextMillis <= observation.idleTime().timeMillis());
+        && observation.isLive()
+        && pattern != WritePattern.NEVER
+        && silentMillis < busyTimeoutMillis;
   }
 
   private long getTimeoutMillis(boolean isLive) {
@@ -247,19 +220,12 @@ final class SourcePartition {
     long delayedEndMillis =
         observation.clockMillis()
             - Math.max(source.watermarkDelayMillis(), SourceTopicTime.PARTITION_SKEW_MILLIS);
-    // Earlier messages start no schedule, but they continue a known one.
-    boolean isObserved =
-        observation.isLive()
-            && (read.nextOffset() > firstObservedOffset || schedule.findCycle() != null);
     int validRowCount = 0;
     for (int row = read.fromRow(); row < read.toRow(); row++) {
       long timeMillis = rows.getEventTimeMillis(row);
       if (!rows.isRejected(row) && timeMillis <= untilMillis) {
         eventTimeRate.addMessages(timeMillis, 1);
         validRowCount++;
-        if (isObserved) {
-          schedule.addMessage(timeMillis);
-        }
         if (timeMillis < pendingMillis && timeMillis >= closingMillis) {
           pendingMillis = timeMillis;
         }

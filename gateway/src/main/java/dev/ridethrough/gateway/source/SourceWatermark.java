@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One reader's part of the watermark of a Kafka source, which is the lowest event time that the
@@ -38,17 +37,13 @@ public final class SourceWatermark {
       boolean isLogNearLimit,
       IdleTime idleTime) {}
 
-  /**
-   * The parts of a report whose change may move a close. With an outdated {@code cycle}, the next
-   * reader would wait for a message that is already committed.
-   */
+  /** The parts of a report whose change may move a close. */
   private record Significance(
       long watermarkEndMillis,
       long reachedEndMillis,
       long leadingEndMillis,
       boolean isIdle,
-      boolean followsClock,
-      SourceReport.@Nullable MessageCycle cycle) {}
+      boolean followsClock) {}
 
   private final JobPlan plan;
   private final long delayMillis;
@@ -207,8 +202,7 @@ public final class SourceWatermark {
         findWindowEnd(report.times().reachedMillis() - delayMillis),
         findWindowEnd(report.times().maxInlierTimeMillis() - delayMillis),
         idleTime != null,
-        idleTime != null && idleTime.isClock(),
-        report.cycle());
+        idleTime != null && idleTime.isClock());
   }
 
   private long findWindowEnd(long timeMillis) {

@@ -29,7 +29,8 @@ class SourceRejectionsTest {
   private static final long INVALID_TIME_MILLIS = -1;
 
   private final IngestFixture fixture =
-      new IngestFixture(1, IngestFixture.planJob("kafka: {topic: input}", 10));
+      new IngestFixture(
+          1, IngestFixture.planJob("kafka: {topic: input}\n  allowed_lateness: 0s", 10));
   private long nextVersion = 1;
 
   @BeforeEach

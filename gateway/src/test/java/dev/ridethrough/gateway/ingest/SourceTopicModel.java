@@ -5,6 +5,7 @@ import static dev.ridethrough.simulator.Scheduler.START_EPOCH_MILLIS;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.RowSlice;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.entry.Format1SourceOffset;
@@ -45,6 +46,7 @@ final class SourceTopicModel {
   private long maxWatermarkMillis;
   private long closingMillis;
   private long lateCount;
+  private long rejectedCount;
   private long reportClockMillis;
   private boolean sendsPeriodicReports = true;
   private boolean isLive = true;
@@ -160,6 +162,9 @@ final class SourceTopicModel {
         index, RowBatch.fromRows(plan, rows), read, observations[index % readers.length]);
     sendReports(reader);
     lateCount += rows.stream().filter(row -> row.getLast() < maxWatermarkMillis).count();
+    LatenessPlan lateness = plan.source().lateness();
+    long finalMillis = maxWatermarkMillis - (lateness == null ? 0 : lateness.allowedMillis());
+    rejectedCount += rows.stream().filter(row -> row.getLast() < finalMillis).count();
     var committedOffset =
         new CommittedSourceOffset(0, partition.nextOffset, null, reader.startCommit(index));
     state.applyAdvance(
@@ -245,6 +250,11 @@ final class SourceTopicModel {
   /** Returns the number of messages that a watermark had passed before they were stored. */
   long getLateCount() {
     return lateCount;
+  }
+
+  /** Returns the number of those that were later than the job's lateness allows. */
+  long getRejectedCount() {
+    return rejectedCount;
   }
 
   @Nullable Hold findHold() {

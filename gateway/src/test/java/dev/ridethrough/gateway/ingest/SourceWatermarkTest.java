@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ParameterizedClass(name = "readerCount={0}")
 @ValueSource(ints = {1, 3})
@@ -176,7 +175,10 @@ class SourceWatermarkTest {
       }
     }
     runMeters(10_000, errorMillis);
-    assertThat(topic.getLateCount()).isZero();
+
+    // Only a backlog that is in Kafka can hold windows.
+    assertThat(outage.equals("producer") ? topic.getRejectedCount() : topic.getLateCount())
+        .isZero();
     assertThat(topic.getLagMillis()).isBetween(DELAY_MILLIS, NORMAL_LAG_MILLIS + 200);
   }
 
@@ -212,7 +214,7 @@ class SourceWatermarkTest {
 
   /** Meters 50 to 53 of 100 are 50, 40, 30 and 20 s fast. The pause starts after each meter. */
   @Test
-  void keepsTheBacklogOfAPauseOnTimeInSpiteOfUnequallyFastClocks() {
+  void countsTheBacklogOfAPauseInSpiteOfUnequallyFastClocks() {
     for (int pauseIndex = 300; pauseIndex < 400; pauseIndex++) {
       topic = new SourceTopicModel(readerCount, 1, "");
       long startMillis = topic.getClockMillis();
@@ -228,13 +230,13 @@ class SourceWatermarkTest {
           topic.runProducers(40_000);
         }
       }
-      assertThat(topic.getLateCount()).as("pauseIndex=%d", pauseIndex).isZero();
+      assertThat(topic.getRejectedCount()).as("pauseIndex=%d", pauseIndex).isZero();
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsABacklogOnTimeThatStartsWithClocksThatAreFastByThePause(boolean restartsReader) {
+  void countsABacklogThatStartsWithClocksThatAreFastByThePause(boolean restartsReader) {
     topic = new SourceTopicModel(readerCount, 1, "");
     runMeters(5_000, 50_000);
     long pauseMillis = topic.getClockMillis();
@@ -246,12 +248,12 @@ class SourceWatermarkTest {
     topic.readTopic();
     topic.writeMessages(0, pauseMillis, topic.getClockMillis(), 10);
     runMeters(2_000, 50_000);
-    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getRejectedCount()).isZero();
     assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
   }
 
   @Test
-  void keepsABacklogOnTimeThatStartsWithTheFirstMessageOfAFastClock() {
+  void countsABacklogThatStartsWithTheFirstMessageOfAFastClock() {
     topic = new SourceTopicModel(readerCount, 1, "");
     topic.runProducers(6_000, 100);
     long pauseMillis = topic.getClockMillis();
@@ -260,13 +262,13 @@ class SourceWatermarkTest {
     topic.readTopic();
     topic.writeMessages(0, pauseMillis, topic.getClockMillis(), 100);
     topic.readTopic();
-    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getRejectedCount()).isZero();
   }
 
   /** No two messages of the fast meter are adjacent until the backlog puts them in one read. */
   @ParameterizedTest
   @CsvSource({"10, 45000", "100, 5000"})
-  void keepsABacklogOnTimeInSpiteOfOneFastClock(int meterCount, long errorMillis) {
+  void countsABacklogInSpiteOfOneFastClock(int meterCount, long errorMillis) {
     topic = new SourceTopicModel(readerCount, 1, "");
     long startMillis = topic.getClockMillis();
     for (int index = 0; index < 1_000; index++) {
@@ -280,12 +282,12 @@ class SourceWatermarkTest {
         topic.runProducers(30_000);
       }
     }
-    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getRejectedCount()).isZero();
     assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
   }
 
   @Test
-  void remembersFastClocksThroughRestartsDuringAPause() {
+  void countsABacklogWithFastClocksAfterRestartsDuringAPause() {
     topic = new SourceTopicModel(readerCount, 1, "");
     runMeters(5_000, 45_000);
     topic.runProducers(200, 100);
@@ -298,7 +300,7 @@ class SourceWatermarkTest {
       writeReadings(timeMillis, 45_000);
       topic.readTopic();
     }
-    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getRejectedCount()).isZero();
   }
 
   @Test
@@ -343,21 +345,18 @@ class SourceWatermarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a rare partition holds no window while the others advance",
-      withExceptions = AssertionError.class)
   void countsADelayedMessageOfARarePartition() {
     topic.runProducers(65_000, 100, 10_000);
     long eventTimeMillis = topic.getClockMillis();
     topic.runProducers(3_000, 100);
     topic.writeMessages(1, eventTimeMillis, eventTimeMillis + 1, 1);
     topic.readTopic();
-    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getRejectedCount()).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void holdsForAnOverdueMessageOfARarePartition(int meterCount) {
+  void countsAnOverdueMessageOfARarePartitionWithoutAHold(int meterCount) {
     topic.readTopic();
     long startMillis = topic.getClockMillis();
     for (int second = 0; second < 150; second++) {
@@ -373,25 +372,11 @@ class SourceWatermarkTest {
     Hold hold = topic.findHold();
     topic.writeMessages(1, startMillis + 150_000, topic.getClockMillis(), 30_000);
     topic.readTopic();
-    assertThat(topic.getLateCount()).isZero();
-    assertThat(hold).returns(1, Hold::partitionIndex).returns(HoldReason.SILENT, Hold::reason);
+    assertThat(topic.getRejectedCount()).isZero();
+    assertThat(hold).isNull();
   }
 
   @Test
-  void awaitsNoMessageOfAMeterWhoseClockIsInClosedWindows() {
-    topic.setClosingMillis(START_EPOCH_MILLIS);
-    for (int minute = 0; minute < 8; minute++) {
-      long timeMillis = topic.getClockMillis() - 3_600_000;
-      topic.writeMessages(1, timeMillis, timeMillis + 1, 1);
-      topic.runProducers(60_000, 100);
-    }
-    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a periodic sender that has stopped holds windows for idle_timeout",
-      withExceptions = AssertionError.class)
   void closesOnTimeAfterAPeriodicSenderStops() {
     topic.runProducers(60_000, 100, 10_000);
     topic.runProducers(30_000, 100);
@@ -399,30 +384,25 @@ class SourceWatermarkTest {
   }
 
   @Test
-  void holdsForAnOverdueMessageThroughATakeover() {
+  void countsAnOverdueMessageAfterATakeover() {
     topic.runProducers(65_000, 100, 10_000);
     topic.runProducers(10_000, 100);
     topic.restartReader(0);
     topic.runProducers(3_000, 100);
     topic.writeMessages(1, START_EPOCH_MILLIS + 70_000, topic.getClockMillis(), 10_000);
     topic.readTopic();
-    assertThat(topic.getLateCount()).isZero();
-  }
-
-  @Test
-  void stopsHoldingForAnOverdueMessageAtTheIdleTimeout() {
-    topic.runProducers(60_000, 100, 10_000);
-    topic.runProducers(601_000, 100);
-    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+    assertThat(topic.getRejectedCount()).isZero();
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void holdsForAProducersRetryAfterAnOutageOfARarePartition(boolean restartsReader) {
+  @CsvSource({"false, 0s, 8000", "true, 0s, 8000", "false, 2m, 300000", "true, 2m, 300000"})
+  void holdsForAProducersRetryAfterAnOutageThatTheLatenessDoesNotCover(
+      boolean restartsReader, String lateness, long durationMillis) {
+    topic = new SourceTopicModel(readerCount, 3, "", "allowed_lateness: " + lateness);
     topic.runProducers(25_000, 100, 10_000);
     long outageMillis = topic.getClockMillis();
     topic.setReadable(1, false);
-    topic.runProducers(8_000, 100);
+    topic.runProducers(durationMillis, 100);
     topic.setReadable(1, true);
     if (restartsReader) {
       topic.restartReader(0);
