@@ -18,6 +18,7 @@ import dev.ridethrough.gateway.entry.ConditionQueue;
 import dev.ridethrough.gateway.ledger.LedgerReader;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.ledger.LedgerWriter;
+import dev.ridethrough.gateway.watermark.WatermarkPolicy;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -85,15 +86,14 @@ public final class AdmissionTable {
       idleTimeMillis = environment.clock().getMonotonicMillis() + IDLE_TIMEOUT_MILLIS;
     }
     waitingCount++;
-    // A row that may be future needs a barrier: for the current clock, and for an earlier answer.
+
     long barrierSequence = writer.getNextSequence();
     conditions.awaitCondition(
         "the ledger, before anything was stored",
         () ->
             writer.getAppliedSequence() >= requiredSequence
                 && (!hasRows || isRegistered())
-                && (extent.maxTimeMillis() <= reader.getState().getTime().getNeverFutureMillis()
-                    || writer.getAppliedSequence() >= barrierSequence),
+                && (!needsBarrier(extent) || writer.getAppliedSequence() >= barrierSequence),
         () -> {
           waitingCount--;
           callback.handleSuccess(createAdmission(plan, request, extent));
@@ -169,7 +169,17 @@ public final class AdmissionTable {
 
   @Nullable BatchResponse findAnswer(BatchRequest request) {
     Long batchId = request.batchId();
-    return batchId == null ? null : reader.getState().findAnswer(batchId);
+    return batchId == null ? null : reader.getState().getBatchHistory().findAnswer(batchId);
+  }
+
+  /**
+   * A row that may be future needs the current clock, and any earlier response. A row before a
+   * decided close follows that close, as the response to an earlier request may have implied it.
+   */
+  private boolean needsBarrier(BatchExtent extent) {
+    WatermarkPolicy policy = reader.getPolicy();
+    return extent.maxTimeMillis() > reader.getState().getTime().getNeverFutureMillis()
+        || (policy.hasUnloggedDecision() && extent.minTimeMillis() < policy.getClosingMillis());
   }
 
   private boolean isRegistered() {

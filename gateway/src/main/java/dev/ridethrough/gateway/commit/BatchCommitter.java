@@ -91,7 +91,7 @@ public final class BatchCommitter {
     if (admission.needsRestoredResponse(batch.validity())) {
       new ResponseRestorer(
               batch,
-              reader.getState().getUnclaimedFromMillis(),
+              reader.getState().getBatchHistory().getUnclaimedFromMillis(),
               reader.getState().getPlan().getVersion())
           .restoreAnswer(
               rejectedLog,
@@ -181,7 +181,7 @@ public final class BatchCommitter {
     Admission admission = batch.admission();
     SourceAdvance advance = admission.request().sourceAdvance();
     // Rows that another reader has committed may be late by now, and must not be listed as such.
-    if (advance != null && !reader.getState().getWatermark().getSource().canAdvance(advance)) {
+    if (advance != null && !reader.getState().getSource().canAdvance(advance)) {
       admissions.removeAttempt(admission.attemptId());
       callback.handleFailure(new SourceAdvance.ConflictException());
       return;
@@ -195,8 +195,7 @@ public final class BatchCommitter {
         advance == null || rejections == null
             ? batch.encodeRejectionsBeforeCommit(null, null)
             : batch.encodeRejectionsBeforeCommit(
-                rejections.label(),
-                reader.getState().getWatermark().getSource().selectPrecondition(advance));
+                rejections.label(), reader.getState().getSource().selectPrecondition(advance));
     Log.AppendMode mode = selectAppendMode(batch);
     long byteCount = batch.sumRecordBytes();
     limiter.acquireBytes(byteCount);

@@ -55,12 +55,13 @@ final class BatchResponseBuilder {
 
   private ResponseClaim createClaim(PreparedBatch batch, @Nullable BatchResponse answer) {
     return answer == null
-        ? new ResponseClaim(batch.validity(), reader.getState().getFirstCommits().getAddedCount())
+        ? new ResponseClaim(
+            batch.validity(), reader.getState().getBatchHistory().getFirstCommits().getAddedCount())
         : new ResponseClaim(Objects.requireNonNullElse(answer.validity(), batch.validity()), null);
   }
 
   private @Nullable BatchResponse findAnswer(@Nullable Long batchId) {
-    return batchId == null ? null : reader.getState().findAnswer(batchId);
+    return batchId == null ? null : reader.getState().getBatchHistory().findAnswer(batchId);
   }
 
   /**
@@ -72,7 +73,7 @@ final class BatchResponseBuilder {
     if (headers == null || headers.sequence() == null || request.batchId() == null) {
       return false;
     }
-    ProducerState producer = reader.getState().getProducers().findProducer(headers.id());
+    ProducerState producer = reader.getPolicy().getProducers().findProducer(headers.id());
     return producer != null
         && headers.sequence() < producer.getRun().getNextSequence()
         && findAnswer(request.batchId()) == null;

@@ -12,8 +12,10 @@ import dev.ridethrough.gateway.deduplication.BatchTable;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.ledger.ManifestTable;
 import dev.ridethrough.gateway.watermark.ProducerState;
+import dev.ridethrough.gateway.watermark.WatermarkPolicy;
 import java.util.UUID;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the log and the ledger have room for a request, before its body is read. */
@@ -33,6 +35,7 @@ public final class CapacityGuard {
   private static final int RESERVED_INTERVAL_COUNT = 4;
 
   private final NodeEnvironment environment;
+  private final Supplier<WatermarkPolicy> policySupplier;
   private final String inputTopic;
   private final long maxLogBytes;
   private long logBytes;
@@ -54,8 +57,13 @@ public final class CapacityGuard {
   private long excessReleasedMillis = -1;
   private long excessStartBytes;
 
-  public CapacityGuard(NodeEnvironment environment, UUID jobId, JobPlan plan) {
+  public CapacityGuard(
+      NodeEnvironment environment,
+      UUID jobId,
+      JobPlan plan,
+      Supplier<WatermarkPolicy> policySupplier) {
     this.environment = environment;
+    this.policySupplier = policySupplier;
     this.inputTopic = Topics.getInput(jobId, 0).topic();
     this.maxLogBytes = plan.source().maxLogBytes();
   }
@@ -116,7 +124,7 @@ public final class CapacityGuard {
               + " have closed and have exact results")
           .formatted(state.getManifests().getEntryCount(), ManifestTable.MAX_ENTRY_COUNT);
     }
-    if (producerId != null && state.getBatches().isFull()) {
+    if (producerId != null && state.getBatchHistory().getBatches().isFull()) {
       return ("the job has reached %d deduplicated batches in 10 minutes, or within its allowed"
               + " lateness; send larger batches")
           .formatted(BatchTable.MAX_BATCH_COUNT);
@@ -168,16 +176,16 @@ public final class CapacityGuard {
   }
 
   /** Returns whether the log may hold later windows of other producers or Kafka partitions. */
-  private static boolean mayTrailOtherInput(LedgerState state, String producerId) {
+  private boolean mayTrailOtherInput(LedgerState state, String producerId) {
     SourcePlan source = state.getPlan().source();
     if (source.kafka() != null && source.kafka().formatProducerId().equals(producerId)) {
       return true;
     }
 
-    ProducerState producer = state.getProducers().findProducer(producerId);
+    ProducerState producer = policySupplier.get().getProducers().findProducer(producerId);
     if (producer == null
         || (producer.getDeclaredWatermarkMillis() > 0
-            && state.getProducers().listProducers().size() == 1)) {
+            && policySupplier.get().getProducers().listProducers().size() == 1)) {
       return false;
     }
     long ownEndMillis =
@@ -214,14 +222,14 @@ public final class CapacityGuard {
   }
 
   /** Returns whether the job's next close waits for records of this producer. */
-  private static boolean holdsOldestWindow(
+  private boolean holdsOldestWindow(
       LedgerState state, @Nullable String producerId, long clockMillis) {
     ProducerState producer =
-        producerId == null ? null : state.getProducers().findProducer(producerId);
-    String holderName = state.getWatermark().findHolderName(clockMillis);
+        producerId == null ? null : policySupplier.get().getProducers().findProducer(producerId);
+    String holderName = policySupplier.get().getWatermark().findHolderName(clockMillis);
     if (holderName == null) {
       // The clock closes a live job's windows, and any producer's records those of a backfill.
-      return !state.getWatermark().isLive();
+      return !policySupplier.get().getWatermark().isLive();
     }
     return holderName.equals(producerId)
         || (producer != null
@@ -229,10 +237,9 @@ public final class CapacityGuard {
                 <= state.getClosingMillis());
   }
 
-  private static boolean isHolder(
-      LedgerState state, @Nullable String producerId, long clockMillis) {
+  private boolean isHolder(LedgerState state, @Nullable String producerId, long clockMillis) {
     return producerId != null
-        && producerId.equals(state.getWatermark().findHolderName(clockMillis));
+        && producerId.equals(policySupplier.get().getWatermark().findHolderName(clockMillis));
   }
 
   /** Only requests trigger a poll, so an idle job costs the brokers nothing. */

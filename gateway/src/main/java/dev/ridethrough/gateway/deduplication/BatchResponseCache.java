@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +34,7 @@ public final class BatchResponseCache {
   /** No older answer is required only until this time or less. */
   private long checkedFinalMillis;
 
-  /** Before version 5, an answer has no time of its own, and gets the end of {@code allPanes}. */
-  public void readFrom(ByteReader reader, int version, TimeRanges allPanes) {
-    LongSupplier timeReader = version >= 5 ? reader::readVarLong : () -> getEndMillis(allPanes);
+  public void readFrom(ByteReader reader) {
     for (int count = reader.readVarInt(); count > 0; count--) {
       long batchId = reader.readLong();
       BatchResponse answer =
@@ -45,7 +42,7 @@ public final class BatchResponseCache {
       (count > MAX_ANSWER_COUNT ? olderAnswersByBatchId : answersByBatchId)
           .put(
               batchId,
-              new CachedResponse(answer, hasInvalidRows(answer) ? timeReader.getAsLong() : 0));
+              new CachedResponse(answer, hasInvalidRows(answer) ? reader.readVarLong() : 0));
     }
   }
 

@@ -3,29 +3,24 @@ package dev.ridethrough.gateway.entry;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
-import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.follower.SnapshotFragment;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.time.LatePosition;
-import dev.ridethrough.core.time.TimeRanges;
-import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.BatchRejections;
 import dev.ridethrough.gateway.batch.BlockRanges;
-import dev.ridethrough.gateway.batch.EventTimeSummary;
-import dev.ridethrough.gateway.batch.ProducerHeaders;
-import dev.ridethrough.gateway.batch.ResponseClaim;
 import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.batch.SourceRejections;
+import dev.ridethrough.gateway.entry.LedgerCommand.AdvanceWatermark;
 import dev.ridethrough.gateway.entry.LedgerCommand.AnnounceSequence;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
 import dev.ridethrough.gateway.entry.LedgerCommand.CountRejections;
 import dev.ridethrough.gateway.entry.LedgerCommand.DeleteProducer;
+import dev.ridethrough.gateway.entry.LedgerCommand.FollowClock;
 import dev.ridethrough.gateway.entry.LedgerCommand.ForceClose;
 import dev.ridethrough.gateway.entry.LedgerCommand.RemoveWriter;
 import dev.ridethrough.gateway.entry.LedgerCommand.RenewProducer;
 import dev.ridethrough.gateway.entry.LedgerCommand.ReportRefusal;
 import dev.ridethrough.gateway.entry.LedgerCommand.SetEndpointError;
-import dev.ridethrough.gateway.entry.LedgerCommand.UpdateSource;
 import dev.ridethrough.gateway.entry.LedgerRecord.Entry;
 import dev.ridethrough.gateway.entry.LedgerRecord.Snapshot;
 import java.util.List;
@@ -33,14 +28,18 @@ import java.util.UUID;
 
 /** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
 public final class LedgerCodec {
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
+
+  /** The first version whose entries carry their watermarks. */
+  private static final int FIRST_DECISION_VERSION = 6;
+
   private static final int ENTRY_TAG = 1;
   private static final int SNAPSHOT_TAG = 2;
-  private static final int COMMIT_TAG = 1;
+
+  // CommitCodec has the command tags 1, 32 and 41.
   private static final int RENEW_PRODUCER_TAG = 2;
   private static final int DELETE_PRODUCER_TAG = 3;
   private static final int FORCE_CLOSE_TAG = 4;
-  private static final int UPDATE_SOURCE_TAG = 5;
   private static final int REMOVE_WRITER_TAG = 6;
   private static final int SET_ENDPOINT_ERROR_TAG = 7;
   private static final int ANNOUNCE_SEQUENCE_TAG = 8;
@@ -48,23 +47,16 @@ public final class LedgerCodec {
   private static final int REPORT_REFUSAL_TAG = 10;
   private static final int RENEW_ALL_PRODUCERS_TAG = 11;
   private static final int EXPIRE_PRODUCERS_TAG = 12;
+  private static final int ADVANCE_WATERMARK_TAG = 13;
+  private static final int FOLLOW_CLOCK_TAG = 14;
   private static final int RELEASE_PANES_TAG = 16;
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
-  private static final int RESET_OFFSETS_TAG = 19;
-  private static final int CONFIRM_CLOCK_TAG = 22;
-  private static final int VERIFY_HISTORY_TAG = 23;
   private static final int OPEN_SOURCE_TAG = 24;
   private static final int COMMIT_SOURCE_TAG = 25;
   private static final int REPORT_SOURCE_TAG = 26;
 
-  /** Has the fields of VERSIONED_COMMIT_TAG, and then a {@link LateArrival}. */
-  private static final int LATE_COMMIT_TAG = 32;
-
   private static final int UPDATE_PLAN_TAG = 40;
-
-  /** Precedes the plan version and the end of the rows, and then the fields of COMMIT_TAG. */
-  private static final int VERSIONED_COMMIT_TAG = 41;
 
   private LedgerCodec() {}
 
@@ -88,7 +80,7 @@ public final class LedgerCodec {
 
   public static LedgerRecord decodeRecord(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    int version = reader.readVersion("ledger record", VERSION);
+    int version = readVersion(reader, "ledger record");
     int tag = reader.readByte();
     return switch (tag) {
       case ENTRY_TAG ->
@@ -103,6 +95,22 @@ public final class LedgerCodec {
       case SNAPSHOT_TAG -> new Snapshot(readFragment(reader, version));
       default -> throw new FormatException("ledger record has unknown tag=" + tag);
     };
+  }
+
+  /** Reads the version of a record or snapshot, and refuses one that no release has written. */
+  public static int readVersion(ByteReader reader, String formatName) {
+    int version = reader.readVersion(formatName, VERSION);
+    if (version == 3 || version == 4) {
+      throw new FormatException(
+          "%s has version=%d, which only unreleased commits wrote; submit the job again"
+              .formatted(formatName, version));
+    }
+    return version;
+  }
+
+  /** Returns whether entries of {@code version} need the frozen rules of their release. */
+  public static boolean isLegacyVersion(int version) {
+    return version < FIRST_DECISION_VERSION;
   }
 
   public static int measureCommandBytes(LedgerCommand command) {
@@ -133,22 +141,21 @@ public final class LedgerCodec {
     switch (command) {
       case LedgerCommand.UpdatePlan(UUID jobId, JobUpdate update) ->
           writer.writeByte(UPDATE_PLAN_TAG).writeUuid(jobId).writeBytes(update.encodeUpdate());
-      case Commit commit -> writeCommit(writer, commit);
+      case Commit commit -> CommitCodec.writeCommit(writer, commit);
+      case AdvanceWatermark(long timeMillis, boolean isLive) ->
+          writer.writeByte(ADVANCE_WATERMARK_TAG).writeVarLong(timeMillis).writeBoolean(isLive);
+      case FollowClock(long limitMillis, long entryCount) ->
+          writer.writeByte(FOLLOW_CLOCK_TAG).writeVarLong(limitMillis).writeVarLong(entryCount);
       case LedgerCommand.ReportOffsets report ->
           writer
               .writeByte(REPORT_OFFSETS_TAG)
               .writeVarLong(report.startMillis())
               .writeVarLong(report.endMillis())
               .writeList(report.offsets(), writer::writeVarLong);
-      case LedgerCommand.ResetOffsets(int logPartition, long trimOffset) ->
-          writer.writeByte(RESET_OFFSETS_TAG).writeVarLong(logPartition).writeVarLong(trimOffset);
       case LedgerCommand.ReleasePanes(long timeMillis) ->
           writer.writeByte(RELEASE_PANES_TAG).writeVarLong(timeMillis);
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) ->
           blocks.writeTo(writer.writeByte(ADOPT_BLOCKS_TAG));
-      case LedgerCommand.VerifyHistory(long closedMillis, BlockRanges blocks) ->
-          blocks.writeTo(writer.writeByte(VERIFY_HISTORY_TAG).writeVarLong(closedMillis));
-      case LedgerCommand.ConfirmClock() -> writer.writeByte(CONFIRM_CLOCK_TAG);
       case LedgerCommand.RenewAllProducers() -> writer.writeByte(RENEW_ALL_PRODUCERS_TAG);
       case LedgerCommand.ExpireProducers(long activeMillis) ->
           writer.writeByte(EXPIRE_PRODUCERS_TAG).writeVarLong(activeMillis);
@@ -173,8 +180,9 @@ public final class LedgerCodec {
               .writeByte(SET_ENDPOINT_ERROR_TAG)
               .writeByte(error.role().ordinal())
               .writeOptional(error.message(), writer::writeString);
-      case UpdateSource(Format1SourceOffset committedOffset) ->
-          committedOffset.writeTo(writer.writeByte(UPDATE_SOURCE_TAG));
+      case LedgerCommand.Legacy _ ->
+          throw new IllegalArgumentException(
+              "version=%d has no command=%s".formatted(VERSION, command));
       case LedgerCommand.OpenSource(String topicId, List<Long> offsets) ->
           writer
               .writeByte(OPEN_SOURCE_TAG)
@@ -193,33 +201,18 @@ public final class LedgerCodec {
     }
   }
 
-  private static void writeCommit(ByteWriter writer, Commit commit) {
-    LateArrival lateArrival = commit.lateArrival();
-    if (lateArrival == null && commit.planVersion() == 0 && commit.rowsEndMillis() == 0) {
-      writer.writeByte(COMMIT_TAG);
-    } else {
-      writer.writeByte(lateArrival == null ? VERSIONED_COMMIT_TAG : LATE_COMMIT_TAG);
-      writer.writeVarLong(commit.planVersion()).writeVarLong(commit.rowsEndMillis());
-    }
-    writer.writeOptional(commit.batchId(), writer::writeLong);
-    commit.range().writeTo(writer);
-    commit.storedPanes().writeTo(writer);
-    writer.writeOptional(commit.summary(), summary -> summary.writeTo(writer));
-    writer.writeOptional(commit.producer(), producer -> producer.writeTo(writer));
-    commit.blocks().writeTo(writer.writeBoolean(commit.reusesSequence()));
-    if (lateArrival != null) {
-      lateArrival.writeTo(writer);
-    }
-    writer.writeOptional(commit.claim(), claim -> claim.writeTo(writer));
-  }
-
   private static LedgerCommand readCommand(ByteReader reader, int version) {
     int tag = reader.readByte();
+    if (isLegacyVersion(version)
+        && LegacyCommandDecoder.readCommand(reader, tag, version) instanceof LegacyCommand legacy) {
+      return legacy;
+    }
     return switch (tag) {
-      case COMMIT_TAG -> readCommit(reader, version, 0, 0, false);
-      case VERSIONED_COMMIT_TAG, LATE_COMMIT_TAG ->
-          readCommit(
-              reader, version, reader.readVarInt(), reader.readVarLong(), tag == LATE_COMMIT_TAG);
+      case CommitCodec.COMMIT_TAG, CommitCodec.VERSIONED_COMMIT_TAG, CommitCodec.LATE_COMMIT_TAG ->
+          CommitCodec.readCommit(reader, tag, version);
+      case ADVANCE_WATERMARK_TAG ->
+          new AdvanceWatermark(reader.readVarLong(), reader.readBoolean());
+      case FOLLOW_CLOCK_TAG -> new FollowClock(reader.readVarLong(), reader.readVarLong());
       case UPDATE_PLAN_TAG ->
           new LedgerCommand.UpdatePlan(
               reader.readUuid(), JobUpdate.decodeUpdate(reader.readBytes()));
@@ -227,13 +220,8 @@ public final class LedgerCodec {
       case REPORT_OFFSETS_TAG ->
           new LedgerCommand.ReportOffsets(
               reader.readVarLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
-      case RESET_OFFSETS_TAG ->
-          new LedgerCommand.ResetOffsets(reader.readVarInt(), reader.readVarLong());
       case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
-      case VERIFY_HISTORY_TAG ->
-          new LedgerCommand.VerifyHistory(reader.readVarLong(), BlockRanges.readFrom(reader));
-      case CONFIRM_CLOCK_TAG -> new LedgerCommand.ConfirmClock();
       case RENEW_ALL_PRODUCERS_TAG -> new LedgerCommand.RenewAllProducers();
       case EXPIRE_PRODUCERS_TAG -> new LedgerCommand.ExpireProducers(reader.readVarLong());
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
@@ -248,7 +236,6 @@ public final class LedgerCodec {
       case SET_ENDPOINT_ERROR_TAG ->
           new SetEndpointError(
               EndpointRole.values()[reader.readByte()], reader.readOptional(reader::readString));
-      case UPDATE_SOURCE_TAG -> new UpdateSource(Format1SourceOffset.readFrom(reader));
       case OPEN_SOURCE_TAG ->
           new LedgerCommand.OpenSource(reader.readString(), reader.readList(reader::readVarLong));
       case COMMIT_SOURCE_TAG ->
@@ -261,21 +248,5 @@ public final class LedgerCodec {
               reader.readString(), reader.readList(() -> SourceReport.readFrom(reader)));
       default -> throw new FormatException("ledger command has unknown tag=" + tag);
     };
-  }
-
-  private static Commit readCommit(
-      ByteReader reader, int version, int planVersion, long rowsEndMillis, boolean isLate) {
-    return new Commit(
-        reader.readOptional(reader::readLong),
-        AcceptedRange.readFrom(reader),
-        TimeRanges.readFrom(reader),
-        reader.readOptional(() -> EventTimeSummary.readFrom(reader)),
-        reader.readOptional(() -> ProducerHeaders.readFrom(reader)),
-        reader.readBoolean(),
-        version == 1 ? new BlockRanges() : BlockRanges.readFrom(reader),
-        planVersion,
-        rowsEndMillis,
-        isLate ? LateArrival.readFrom(reader) : null,
-        version >= 3 ? reader.readOptional(() -> ResponseClaim.readFrom(reader)) : null);
   }
 }

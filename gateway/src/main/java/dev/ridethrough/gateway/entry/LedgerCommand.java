@@ -19,6 +19,24 @@ import org.jspecify.annotations.Nullable;
 /** One change that a {@link LedgerRecord.Entry} proposes. */
 public sealed interface LedgerCommand {
   /**
+   * A fact about producers. It changes no state of the ledger; the watermark policy observes it.
+   */
+  sealed interface ProducerEvent extends LedgerCommand {}
+
+  /** The supertype of each {@link LegacyCommand}, which no gateway writes any more. */
+  non-sealed interface Legacy extends LedgerCommand {}
+
+  /** Logs a decision of the watermark policy. The watermark and the live mode only advance. */
+  record AdvanceWatermark(long timeMillis, boolean isLive) implements LedgerCommand {}
+
+  /**
+   * Advances the watermark to the entry's clock less the watermark delay, at most to {@code
+   * limitMillis}, and past no hold that an entry after the first {@code observedEntryCount} can
+   * have added.
+   */
+  record FollowClock(long limitMillis, long observedEntryCount) implements LedgerCommand {}
+
+  /**
    * Acknowledges an attempt at a batch, whose blocks are durable.
    *
    * @param batchId null if the batch is not deduplicated
@@ -29,7 +47,7 @@ public sealed interface LedgerCommand {
    * @param planVersion the version with which this attempt was parsed and encoded
    * @param rowsEndMillis follows the rows whose validity or blocks depend on that version
    * @param lateArrival null if none of them is late
-   * @param claim null for a batch without a sequence, and before format version 3
+   * @param claim null for a batch without a sequence, and before format version 5
    */
   record Commit(
       @Nullable Long batchId,
@@ -76,48 +94,34 @@ public sealed interface LedgerCommand {
   record ReportOffsets(long startMillis, long endMillis, List<Long> offsets)
       implements LedgerCommand {}
 
-  /**
-   * States that an append, sent after the partition's trim offset had become {@code trimOffset},
-   * got a lower offset. So a user's Kafka has truncated or recreated the partition.
-   */
-  record ResetOffsets(int logPartition, long trimOffset) implements LedgerCommand {}
-
   /** States that every window with a pane before {@code timeMillis} has a durable final result. */
   record ReleasePanes(long timeMillis) implements LedgerCommand {}
 
   /** Commits the copies that an {@code InputUpgrade} made. Only the first such command applies. */
   record AdoptBlocks(BlockRanges blocks) implements LedgerCommand {}
 
-  /**
-   * Names a close and committed blocks that a gateway on Kafka found outside the ledger. It has no
-   * effect unless the ledger has lost them.
-   */
-  record VerifyHistory(long closedMillis, BlockRanges blocks) implements LedgerCommand {}
-
-  /** States that another failure domain has confirmed the writer's clock in this entry. */
-  record ConfirmClock() implements LedgerCommand {}
-
   /** Restarts the timeout of a producer whose request ingest refused, failed or delayed. */
-  record RenewProducer(String producerId) implements LedgerCommand {}
+  record RenewProducer(String producerId) implements ProducerEvent {}
 
   /**
    * Restarts every running timeout, because a gateway cannot read the requests that wait for it.
    */
-  record RenewAllProducers() implements LedgerCommand {}
+  record RenewAllProducers() implements ProducerEvent {}
 
-  /**
-   * Ends the timeouts that were due at {@code activeMillis}. From format version 4 on, nothing else
-   * does; see {@code ProducerTimeoutGuard}.
-   */
-  record ExpireProducers(long activeMillis) implements LedgerCommand {}
+  /** Ends the timeouts that were due at {@code activeMillis}. Nothing else does. */
+  record ExpireProducers(long activeMillis) implements ProducerEvent {}
 
   /** Reports a request in flight whose sequence may be the lowest of a producer's first run. */
-  record AnnounceSequence(String producerId, long sequence) implements LedgerCommand {}
+  record AnnounceSequence(String producerId, long sequence) implements ProducerEvent {}
 
-  record DeleteProducer(String producerId) implements LedgerCommand {}
+  record DeleteProducer(String producerId) implements ProducerEvent {}
 
   /** Closes the windows that end by {@code timeMillis} and by the clock, whoever holds them. */
-  record ForceClose(long timeMillis) implements LedgerCommand {}
+  record ForceClose(long timeMillis) implements LedgerCommand {
+    public long clampTime(long clockMillis) {
+      return Math.clamp(timeMillis, 0, Math.max(0, clockMillis));
+    }
+  }
 
   /** Stops closes from waiting for a gateway that has left the cluster or failed. */
   record RemoveWriter(long writerId) implements LedgerCommand {}
@@ -128,16 +132,13 @@ public sealed interface LedgerCommand {
   /** Replaces the job's plan, unless another update of the same version came first. */
   record UpdatePlan(UUID jobId, JobUpdate update) implements LedgerCommand {}
 
-  /** Only format version 1 has this command. */
-  record UpdateSource(Format1SourceOffset committedOffset) implements LedgerCommand {}
-
   /** Lists the partitions of a Kafka source. Those that are new start at their offset. */
   record OpenSource(String topicId, List<Long> startOffsets) implements LedgerCommand {}
 
   /**
    * Applies all parts, or none.
    *
-   * @param rejections null if the batch has none, and before format version 5
+   * @param rejections null if the batch has none
    */
   record CommitSource(SourceAdvance advance, Commit commit, @Nullable SourceRejections rejections)
       implements LedgerCommand {}
@@ -149,6 +150,7 @@ public sealed interface LedgerCommand {
     return switch (this) {
       case Commit commit -> commit;
       case CommitSource source -> source.commit;
+      case LegacyCommand.CommitOffsets source -> source.commit();
       default -> null;
     };
   }

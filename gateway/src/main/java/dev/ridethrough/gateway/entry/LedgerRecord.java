@@ -7,8 +7,7 @@ import java.util.List;
 /** A record of a job's ledger topic. */
 public sealed interface LedgerRecord {
   /**
-   * One group commit of a gateway. Every entry, with or without commands, also proposes to close
-   * the windows that the holds and the clocks allow.
+   * One group commit of a gateway. Even without commands, it advances the ledger's clocks.
    *
    * @param version the format version in which the entry is stored
    * @param writerId the gateway's incarnation

@@ -19,9 +19,6 @@ public final class LedgerTime {
   /** How far the barrier-free range trails the future limit; a commit may take this long. */
   private static final long FUTURE_MARGIN_MILLIS = 30_000;
 
-  /** A leader's clock that is further behind a confirmed one is ignored. */
-  private static final long MAX_LEADER_LAG_MILLIS = 500;
-
   private long appendTimeMillis;
   private long activeMillis;
   private long barrierFreeLimitMillis;
@@ -37,19 +34,6 @@ public final class LedgerTime {
         .writeSignedVarLong(appendTimeMillis)
         .writeVarLong(activeMillis)
         .writeVarLong(barrierFreeLimitMillis);
-  }
-
-  /** Returns the leader's time, or the writer's confirmed one if the leader's is behind that. */
-  public long selectAppendTime(LedgerRecord.Entry entry, long leaderMillis) {
-    long writerMillis = entry.writerClockMillis();
-    if (writerMillis - leaderMillis <= MAX_LEADER_LAG_MILLIS
-        || entry.commands().stream().noneMatch(LedgerCommand.ConfirmClock.class::isInstance)) {
-      return leaderMillis;
-    }
-    // The differences between the writers' clocks must not count as active time.
-    return appendTimeMillis - writerMillis <= MAX_ACTIVE_INTERVAL_MILLIS
-        ? Math.max(appendTimeMillis, writerMillis)
-        : writerMillis;
   }
 
   /** Returns the interval since the previous entry by the append times, or 0 if negative. */

@@ -6,8 +6,10 @@ import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.gateway.commit.AdmissionTable;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.ledger.LateInputTable;
+import dev.ridethrough.gateway.ledger.LedgerReplica;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.ledger.LedgerWriter;
+import dev.ridethrough.gateway.watermark.WatermarkPolicy;
 
 /**
  * Decides when a gateway writes a ledger entry. Where any gateway's entry would do, the author of
@@ -52,17 +54,18 @@ final class EntrySchedule {
    * failed, and the other gateway must not close without this one. A gateway that is not {@code
    * isReachable} for producers does not advance their timeouts.
    */
-  boolean isEntryDue(LedgerState state, boolean isAnyGatewaySilent, boolean isReachable) {
+  boolean isEntryDue(LedgerReplica replica, boolean isAnyGatewaySilent, boolean isReachable) {
     if (writer.hasUnappliedEntry()) {
       return false;
     }
     long sinceSendMillis = clock.getMonotonicMillis() - writer.getSendTimeMillis();
     return writer.getAppliedSequence() == 0
         || isCommitDue(sinceSendMillis)
-        || isDrainReportDue(state, sinceSendMillis)
-        || isTickDue(state, isReachable)
-        || isCloseDue(state, writer.estimateClockMillis(), isAnyGatewaySilent ? 0 : delayMillis)
-        || isClockCheckDue(state, sinceSendMillis)
+        || isDrainReportDue(replica.getState(), sinceSendMillis)
+        || isProposalDue(replica.getPolicy(), isAnyGatewaySilent)
+        || isTickDue(replica, isReachable)
+        || isCloseDue(replica, writer.estimateClockMillis(), isAnyGatewaySilent ? 0 : delayMillis)
+        || isClockCheckDue(replica, sinceSendMillis)
         || (isAnyGatewaySilent
             && admissions.isAdmitting()
             && sinceSendMillis >= COMMIT_INTERVAL_MILLIS);
@@ -84,29 +87,39 @@ final class EntrySchedule {
             || reportedPosition.isBefore(admissions.computeDrainedPosition()));
   }
 
-  private boolean isTickDue(LedgerState state, boolean isReachable) {
+  /**
+   * An admitting gateway does not wait for the author, because its requests may await the close.
+   */
+  private boolean isProposalDue(WatermarkPolicy policy, boolean isAnyGatewaySilent) {
+    return policy.hasUnloggedDecision()
+        && (isAnyGatewaySilent
+            || admissions.isAdmitting()
+            || clock.getMonotonicMillis() - applyTimeMillis >= delayMillis);
+  }
+
+  private boolean isTickDue(LedgerReplica replica, boolean isReachable) {
+    LedgerState state = replica.getState();
+    WatermarkPolicy policy = replica.getPolicy();
     long quietMillis = clock.getMonotonicMillis() - applyTimeMillis - delayMillis;
     // A leader whose clock is ahead keeps a job from turning live, and only an entry retests that.
-    if (state.hasShortTimeout() || state.isLiveModeDue(clock.getEpochMillis())) {
+    if (policy.hasShortTimeout() || policy.getWatermark().isLiveModeDue(clock.getEpochMillis())) {
       return quietMillis >= SHORT_TICK_INTERVAL_MILLIS;
     }
     return state.getSealedPosition().isBefore(state.getPosition())
         ? quietMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
-        : quietMillis >= TICK_INTERVAL_MILLIS && isReachable && state.hasRunningTimeout();
+        : quietMillis >= TICK_INTERVAL_MILLIS && isReachable && policy.hasRunningTimeout();
   }
 
   /** Only an own entry shows that a clock of the log that was behind has been corrected. */
-  private boolean isClockCheckDue(LedgerState state, long sinceSendMillis) {
+  private boolean isClockCheckDue(LedgerReplica replica, long sinceSendMillis) {
     return sinceSendMillis >= CLOCK_CHECK_INTERVAL_MILLIS
-        && isCloseDue(state, clock.getEpochMillis(), CLOCK_CHECK_INTERVAL_MILLIS);
+        && isCloseDue(replica, clock.getEpochMillis(), CLOCK_CHECK_INTERVAL_MILLIS);
   }
 
-  private boolean isCloseDue(LedgerState state, long logClockMillis, long closeDelayMillis) {
+  private boolean isCloseDue(LedgerReplica replica, long logClockMillis, long closeDelayMillis) {
     long clockMillis = Math.min(logClockMillis, clock.getEpochMillis());
-    LateInputTable lateInput = state.findLateInput();
-    return state.computeClosingMillis(clockMillis - closeDelayMillis) > state.getClosingMillis()
-        || (lateInput != null
-            && lateInput.isPositionDue(
-                clockMillis - closeDelayMillis, logClockMillis - closeDelayMillis));
+    LateInputTable lateInput = replica.getState().findLateInput();
+    return replica.getPolicy().isDecisionDue(clockMillis - closeDelayMillis)
+        || (lateInput != null && lateInput.isPositionDue(logClockMillis - closeDelayMillis));
   }
 }

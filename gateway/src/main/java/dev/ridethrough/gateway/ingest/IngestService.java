@@ -119,7 +119,7 @@ public final class IngestService implements Agent {
               .map(JobIngest::getState)
               .mapToLong(
                   state ->
-                      state.getBatches().estimateHeapBytes()
+                      state.getBatchHistory().getBatches().estimateHeapBytes()
                           + state.getManifests().estimateHeapBytes())
               .sum());
     }

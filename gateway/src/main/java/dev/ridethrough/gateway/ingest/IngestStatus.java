@@ -5,6 +5,7 @@ import dev.ridethrough.gateway.entry.SourceStatus;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.watermark.JobWatermark;
 import dev.ridethrough.gateway.watermark.ProducerState;
+import dev.ridethrough.gateway.watermark.WatermarkPolicy;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,19 +48,19 @@ public record IngestStatus(
   public record Producer(
       String id, @Nullable Instant watermark, long nextSequence, HoldState state) {}
 
-  static IngestStatus fromState(LedgerState state, long clockMillis) {
-    JobWatermark watermark = state.getWatermark();
+  static IngestStatus fromState(LedgerState state, WatermarkPolicy policy, long clockMillis) {
+    JobWatermark watermark = policy.getWatermark();
     return new IngestStatus(
         watermark.isLive() ? Mode.LIVE : Mode.BACKFILL,
-        convertTime(Math.max(state.getClosingMillis(), watermark.computeWatermark(clockMillis))),
+        convertTime(Math.max(policy.getClosingMillis(), watermark.computeWatermark(clockMillis))),
         convertTime(state.getClosedMillis()),
         convertTime(state.getAdmittedFromMillis()),
         watermark.findHolderName(clockMillis),
         state.findEndpointError(EndpointRole.SOURCE),
         state.findEndpointError(EndpointRole.SINK),
-        watermark.findSourceStatus(state.getClosingMillis(), clockMillis),
-        state.getProducers().listProducers().stream()
-            .map(producer -> describeProducer(producer, state.getClosingMillis()))
+        watermark.findSourceStatus(policy.getClosingMillis(), clockMillis),
+        policy.getProducers().listProducers().stream()
+            .map(producer -> describeProducer(producer, policy.getClosingMillis()))
             .toList());
   }
 

@@ -116,7 +116,7 @@ final class JobIngest implements LedgerReader.Listener {
     gatewayFailureDetector = new GatewayFailureDetector(environment.clock(), peers, job);
     notices = new NoticeWriter(environment, job.getId());
     maintenance = new InputMaintenance(environment, job, this::submitCommand);
-    capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
+    capacity = new CapacityGuard(environment, job.getId(), job.getPlan(), reader::getPolicy);
     committer =
         new BatchCommitter(
             environment,
@@ -164,21 +164,32 @@ final class JobIngest implements LedgerReader.Listener {
       workCount += maintenance.maintainInput(getState());
     }
     writer.retryIfDue();
-    if (schedule.isEntryDue(getState(), gatewayFailureDetector.hasAny(), isReachable)) {
-      writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedPosition());
+    if (schedule.isEntryDue(reader.getReplica(), gatewayFailureDetector.hasAny(), isReachable)) {
+      sendEntry(admissions.isAdmitting());
       workCount++;
     } else if (isHeartbeatDue()) {
       // A gateway that stays registered also restarts the timeouts if it leaves the cluster.
-      writer.sendEntry(writer.hasSentAdmitting(), admissions.computeDrainedPosition());
+      sendEntry(writer.hasSentAdmitting());
       workCount++;
     }
     reader.setDelayTolerant(!isEntryAwaited(nowMillis));
     return workCount;
   }
 
+  private void sendEntry(boolean isAdmitting) {
+    // An old prefix of the ledger may have been written under the heuristics of another release.
+    List<LedgerCommand> proposals =
+        isCaughtUp()
+            ? reader.getPolicy().proposeCommands(environment.clock().getEpochMillis())
+            : List.of();
+    writer.sendEntry(isAdmitting, admissions.computeDrainedPosition(), proposals);
+  }
+
   private void checkProducerTimeouts(List<NodeIdentity> gateways) {
     LedgerCommand command =
-        isTimeoutCheckDue ? timeoutGuard.checkGateways(getState(), gateways) : null;
+        isTimeoutCheckDue
+            ? timeoutGuard.checkGateways(getState(), reader.getPolicy().getProducers(), gateways)
+            : null;
     isTimeoutCheckDue = false;
     if (command != null && !hasUnappliedTimeoutCommand) {
       hasUnappliedTimeoutCommand = true;
@@ -252,7 +263,7 @@ final class JobIngest implements LedgerReader.Listener {
   /** Returns why a request must be refused, or null; a refusal renews the producer. */
   @Nullable String registerRequest(@Nullable ProducerHeaders producer, boolean hasRecords) {
     String producerId = producer == null ? null : producer.id();
-    ProducerTable producers = getState().getProducers();
+    ProducerTable producers = reader.getPolicy().getProducers();
     if (producerId != null
         && producers.getActiveCount() >= ProducerTable.MAX_PRODUCER_COUNT
         && producers.findProducer(producerId) == null) {
@@ -284,7 +295,7 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   void renewAllProducers() {
-    if (getState().getProducers().getActiveCount() > 0) {
+    if (reader.getPolicy().getProducers().getActiveCount() > 0) {
       submitCommand(new LedgerCommand.RenewAllProducers(), _ -> {}, _ -> {});
     }
   }
@@ -303,13 +314,22 @@ final class JobIngest implements LedgerReader.Listener {
     submitCommand(
         command,
         _ -> {
-          long closingMillis = getState().getClosingMillis();
+          long decidedMillis = reader.getPolicy().getDecidedMillis();
           conditions.awaitCondition(
-              "the requests in flight",
-              () -> getState().getClosedMillis() >= closingMillis,
-              () -> callback.handleSuccess(getStatus()),
+              "the ledger",
+              () -> getState().getWatermark().getTimeMillis() >= decidedMillis,
+              () -> awaitClose(callback),
               callback::handleFailure);
         },
+        callback::handleFailure);
+  }
+
+  private void awaitClose(Callback<IngestStatus> callback) {
+    long closingMillis = getState().getClosingMillis();
+    conditions.awaitCondition(
+        "the requests in flight",
+        () -> getState().getClosedMillis() >= closingMillis,
+        () -> callback.handleSuccess(getStatus()),
         callback::handleFailure);
   }
 
@@ -345,11 +365,11 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   OpenInput observeOpenInput() {
-    return openInput.observeState(getState());
+    return openInput.observeState(getState(), reader.getPolicy().getWatermark());
   }
 
   IngestStatus getStatus() {
-    return IngestStatus.fromState(getState(), estimateClockMillis());
+    return IngestStatus.fromState(getState(), reader.getPolicy(), estimateClockMillis());
   }
 
   void readRejectedPage(long startOffset, Callback<RejectedPage> callback) {
@@ -429,7 +449,7 @@ final class JobIngest implements LedgerReader.Listener {
     if (sequence == null || headers.watermarkMillis() != null) {
       return;
     }
-    ProducerState producer = getState().getProducers().findProducer(headers.id());
+    ProducerState producer = reader.getPolicy().getProducers().findProducer(headers.id());
     if (producer == null || producer.getRun().isBeforeStart(sequence)) {
       submitCommand(new LedgerCommand.AnnounceSequence(headers.id(), sequence), _ -> {}, _ -> {});
     }

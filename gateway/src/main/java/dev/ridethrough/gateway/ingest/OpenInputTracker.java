@@ -2,6 +2,7 @@ package dev.ridethrough.gateway.ingest;
 
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.ledger.LedgerState;
+import dev.ridethrough.gateway.watermark.JobWatermark;
 
 /**
  * Distinguishes a source that holds windows because it has a backlog from one that is idle. The
@@ -15,14 +16,14 @@ final class OpenInputTracker {
   private boolean hasBacklog;
 
   /** Must be called a few times a second while the job is live. */
-  OpenInput observeState(LedgerState state) {
-    if (!state.getWatermark().isLive()) {
+  OpenInput observeState(LedgerState state, JobWatermark watermark) {
+    if (!watermark.isLive()) {
       return OpenInput.NONE;
     }
     long ledgerTimeMillis = state.getTime().getAppendTimeMillis();
     TimeRanges panes = state.getClosedInput().onTimePanes();
     long previousMillis = watermarkMillis;
-    watermarkMillis = state.getWatermark().computeWatermark(ledgerTimeMillis);
+    watermarkMillis = watermark.computeWatermark(ledgerTimeMillis);
     if (previousMillis > 0 && watermarkMillis != previousMillis) {
       long recentMillis = ledgerTimeMillis - MIN_BACKLOG_MILLIS;
       hasBacklog =
@@ -33,6 +34,6 @@ final class OpenInputTracker {
     return new OpenInput(
         hasBacklog ? panes.addRanges(TimeRanges.of(watermarkMillis, ledgerTimeMillis)) : panes,
         ledgerTimeMillis,
-        state.getWatermark().findHolderName(ledgerTimeMillis));
+        watermark.findHolderName(ledgerTimeMillis));
   }
 }

@@ -4,6 +4,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.ledger.LedgerState;
+import dev.ridethrough.gateway.watermark.ProducerTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,11 +54,12 @@ final class ProducerTimeoutGuard {
   }
 
   /** Returns the command that ends or restarts the timeouts that are due, or null to wait. */
-  @Nullable LedgerCommand checkGateways(LedgerState state, List<NodeIdentity> gateways) {
+  @Nullable LedgerCommand checkGateways(
+      LedgerState state, ProducerTable producers, List<NodeIdentity> gateways) {
     long activeMillis = state.getTime().getActiveMillis();
     long timeoutMillis = state.getPlan().source().producerTimeoutMillis();
     deadlineMillis =
-        state.getProducers().listProducers().stream()
+        producers.listProducers().stream()
             .filter(producer -> !producer.isTimedOut())
             .mapToLong(producer -> producer.getRenewalActiveMillis() + timeoutMillis)
             .min()

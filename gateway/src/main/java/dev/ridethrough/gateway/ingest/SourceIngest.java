@@ -153,6 +153,6 @@ public final class SourceIngest {
   }
 
   private SourceState getSource() {
-    return ingest.getState().getWatermark().getSource();
+    return ingest.getState().getSource();
   }
 }

@@ -56,7 +56,7 @@ public record ClosedInput(
     return new ClosedInput(
         closedTimeMillis,
         populatedTimes,
-        version < 3 ? populatedTimes : TimeRanges.readFrom(reader),
+        version < 5 ? populatedTimes : TimeRanges.readFrom(reader),
         reader.readList(() -> new Seal(reader.readVarLong(), reader.readSignedVarLong())));
   }
 

@@ -4,10 +4,9 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.plan.LatenessPlan;
-import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
-import dev.ridethrough.gateway.watermark.JobWatermark;
+import dev.ridethrough.gateway.watermark.LoggedWatermark;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -33,12 +32,6 @@ public final class LateInputTable {
   /** The arrivals of older steps are merged. */
   private static final int MAX_SEPARATE_STEP_COUNT = 1_024;
 
-  /** The first ledger version whose positions have steps. */
-  private static final int STEP_VERSION = 3;
-
-  /** Without steps, the interval doubles this many times as positions use up a pane. */
-  private static final int MAX_INTERVAL_DOUBLINGS = 16;
-
   /** The start of a position, at which rows from {@code fromMillis} on are accepted. */
   private record Boundary(LatePosition position, long fromMillis, boolean endsInterval) {
     static Boundary readFrom(ByteReader reader) {
@@ -53,7 +46,7 @@ public final class LateInputTable {
 
   private final LatenessPlan lateness;
   private final PlanState planState;
-  private final JobWatermark watermark;
+  private final LoggedWatermark watermark;
   private final Deque<Boundary> unsealedBoundaries = new ArrayDeque<>();
   private final NavigableMap<LatePosition, LateArrival> arrivals = new TreeMap<>();
   private Boundary current = new Boundary(LatePosition.ZERO, 0, false);
@@ -64,7 +57,7 @@ public final class LateInputTable {
   private long intervalEndMillis;
   private boolean hasRecordsInInterval;
 
-  LateInputTable(LatenessPlan lateness, PlanState planState, JobWatermark watermark) {
+  LateInputTable(LatenessPlan lateness, PlanState planState, LoggedWatermark watermark) {
     this.lateness = lateness;
     this.planState = planState;
     this.watermark = watermark;
@@ -165,40 +158,43 @@ public final class LateInputTable {
   }
 
   /** Returns whether an entry would advance the position even if it closed no window. */
-  public boolean isPositionDue(long clockMillis, long appendTimeMillis) {
-    return computeAdmittedFromMillis(clockMillis) > current.fromMillis
+  public boolean isPositionDue(long appendTimeMillis) {
+    return computeAdmittedFromMillis() > current.fromMillis
         || isIntervalOver(appendTimeMillis, false);
   }
 
-  void advancePosition(long closingMillis, long clockMillis, long appendTimeMillis, int version) {
-    // The leader's clock may step back.
-    intervalEndMillis =
-        Math.min(intervalEndMillis, appendTimeMillis + computeIntervalMillis(version));
+  void advancePosition(long closingMillis, long appendTimeMillis) {
+    limitIntervalEnd(appendTimeMillis + lateness.revisionIntervalMillis());
     boolean closes = closingMillis > current.position.timeMillis();
-    if (version >= STEP_VERSION) {
-      assignStepsToArrivals();
-    }
-    boolean isExhausted = version < STEP_VERSION && isLastMillisOfPane(current.position);
-    if (!closes && (isExhausted || !isPositionDue(clockMillis, appendTimeMillis))) {
+    assignStepsToArrivals();
+    if (!closes && !isPositionDue(appendTimeMillis)) {
       return;
     }
     LatePosition position =
         closes ? LatePosition.fromTime(closingMillis) : assignStep(current.position).getSuccessor();
     if (position.step() > 0) {
       mergeOldStep();
-    } else if (version >= STEP_VERSION) {
-      position = assignStep(position);
     }
+    startPosition(
+        assignStep(position), closes, appendTimeMillis, lateness.revisionIntervalMillis());
+  }
+
+  /** Bounds the current revision interval, because the leader's clock may step back. */
+  void limitIntervalEnd(long maxEndMillis) {
+    intervalEndMillis = Math.min(intervalEndMillis, maxEndMillis);
+  }
+
+  /** If {@code position} ends a revision interval, the next one lasts {@code intervalMillis}. */
+  void startPosition(
+      LatePosition position, boolean closes, long appendTimeMillis, long intervalMillis) {
     current =
         new Boundary(
-            position,
-            computeAdmittedFromMillis(clockMillis),
-            isIntervalOver(appendTimeMillis, closes));
+            position, computeAdmittedFromMillis(), isIntervalOver(appendTimeMillis, closes));
     unsealedBoundaries.addLast(current);
     if (current.endsInterval) {
       hasRecordsInInterval = false;
       intervalStartPosition = current.position;
-      intervalEndMillis = appendTimeMillis + computeIntervalMillis(version);
+      intervalEndMillis = appendTimeMillis + intervalMillis;
     }
   }
 
@@ -234,12 +230,12 @@ public final class LateInputTable {
         : position;
   }
 
-  private boolean isLastMillisOfPane(LatePosition position) {
+  boolean isLastMillisOfPane(LatePosition position) {
     return planState.getPlan().getPaneStart(position.timeMillis() + 1) > position.timeMillis();
   }
 
-  private long computeAdmittedFromMillis(long clockMillis) {
-    long timeMillis = watermark.computeWatermark(clockMillis) - lateness.allowedMillis();
+  private long computeAdmittedFromMillis() {
+    long timeMillis = watermark.getTimeMillis() - lateness.allowedMillis();
     return Math.max(
         current.fromMillis, planState.getPlan().getLastWindowEnd(Math.max(0, timeMillis)));
   }
@@ -256,16 +252,5 @@ public final class LateInputTable {
     }
     return appendTimeMillis
         >= intervalEndMillis + (closes ? -paneMillis / 2 : paneMillis + CLOSE_MARGIN_MILLIS);
-  }
-
-  private long computeIntervalMillis(int version) {
-    if (version >= STEP_VERSION) {
-      return lateness.revisionIntervalMillis();
-    }
-    long timeMillis = current.position.timeMillis();
-    PaneLayout panes = planState.getPlan().createPaneLayout();
-    long usedMillis = timeMillis - panes.getPaneStart(timeMillis);
-    return lateness.revisionIntervalMillis()
-        << (MAX_INTERVAL_DOUBLINGS * usedMillis / panes.getPaneMillis(timeMillis));
   }
 }

@@ -15,6 +15,7 @@ import dev.ridethrough.gateway.deduplication.BatchTable;
 import dev.ridethrough.gateway.entry.LedgerCodec;
 import dev.ridethrough.gateway.entry.LedgerRecord.Entry;
 import dev.ridethrough.gateway.entry.LedgerRecord.Snapshot;
+import dev.ridethrough.gateway.watermark.WatermarkPolicy;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.UUID;
@@ -22,11 +23,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a job's ledger to a {@link LedgerState}, and decides when to snapshot it. The ledger is
+ * Applies a job's ledger to a {@link LedgerReplica}, and decides when to snapshot it. The ledger is
  * trimmed to a snapshot that is older than the batch table's retention, so the entries from there
  * on rebuild every retained answer.
  */
-public final class LedgerReader implements StateMachine<LedgerState> {
+public final class LedgerReader implements StateMachine<LedgerReplica> {
   private static final int MAX_RECORDS_PER_STEP = 64;
   private static final long SNAPSHOT_INTERVAL_MILLIS = 60_000;
   private static final int SNAPSHOTS_PER_LATENESS = 8;
@@ -53,25 +54,33 @@ public final class LedgerReader implements StateMachine<LedgerState> {
 
   private final JobPlan plan;
   private final Listener listener;
-  private final LogFollower<LedgerState> follower;
+  private final LogFollower<LedgerReplica> follower;
   private final SnapshotAssembler assembler = new SnapshotAssembler(0);
   private final Deque<TrimPoint> trimPoints = new ArrayDeque<>();
 
-  private LedgerState state;
+  private LedgerReplica replica;
   private long snapshotActiveMillis;
   private long trimOffset;
 
   public LedgerReader(NodeEnvironment environment, UUID jobId, JobPlan plan, Listener listener) {
     this.plan = plan;
     this.listener = listener;
-    state = new LedgerState(plan);
+    replica = new LedgerReplica(plan);
     follower =
         new LogFollower<>(environment, Topics.getLedger(jobId), RestorePoint.OLDEST_SNAPSHOT, this);
   }
 
   /** Returns the state after a prefix of the ledger. The object changes after a gap. */
   public LedgerState getState() {
-    return state;
+    return replica.getState();
+  }
+
+  public WatermarkPolicy getPolicy() {
+    return replica.getPolicy();
+  }
+
+  public LedgerReplica getReplica() {
+    return replica;
   }
 
   public long getNextOffset() {
@@ -88,7 +97,7 @@ public final class LedgerReader implements StateMachine<LedgerState> {
 
   /** Called by the gateway that wrote the latest entry, so that normally only one snapshots. */
   public void writeSnapshotIfDue() {
-    long activeMillis = state.getTime().getActiveMillis();
+    long activeMillis = getState().getTime().getActiveMillis();
     if (activeMillis - snapshotActiveMillis < computeSnapshotIntervalMillis()
         || follower.isWritingSnapshot()) {
       return;
@@ -96,7 +105,7 @@ public final class LedgerReader implements StateMachine<LedgerState> {
     snapshotActiveMillis = activeMillis;
     while (!trimPoints.isEmpty()
         && activeMillis - trimPoints.getFirst().activeMillis >= TRIM_AGE_MILLIS
-        && trimPoints.getFirst().requiredUntilMillis <= state.getFinalMillis()) {
+        && trimPoints.getFirst().requiredUntilMillis <= getState().getFinalMillis()) {
       trimOffset = trimPoints.removeFirst().offset;
     }
     follower.writeSnapshot(trimOffset);
@@ -118,22 +127,23 @@ public final class LedgerReader implements StateMachine<LedgerState> {
   public void applyRecord(LogRecord record) {
     switch (LedgerCodec.decodeRecord(record.value())) {
       case Entry entry -> {
-        long previousClosedMillis = state.getClosedMillis();
-        LatePosition previousSealedPosition = state.getSealedPosition();
-        long appendTimeMillis = state.getTime().selectAppendTime(entry, record.timestampMillis());
-        if (state.applyEntry(entry, appendTimeMillis)) {
+        long previousClosedMillis = getState().getClosedMillis();
+        LatePosition previousSealedPosition = getState().getSealedPosition();
+        long appendTimeMillis = record.timestampMillis();
+        if (replica.applyEntry(entry, appendTimeMillis)) {
           listener.handleEntry(
               entry, appendTimeMillis, previousClosedMillis, previousSealedPosition);
         }
       }
       case Snapshot(SnapshotFragment fragment) -> {
         if (assembler.addFragment(fragment) != null) {
-          snapshotActiveMillis = state.getTime().getActiveMillis();
+          snapshotActiveMillis = getState().getTime().getActiveMillis();
           trimPoints.addLast(
               new TrimPoint(
                   fragment.baseOffset(),
                   snapshotActiveMillis,
-                  state.computeDeduplicationEnd(state.getClosedInput().populatedTimes())));
+                  getState()
+                      .computeDeduplicationEnd(getState().getClosedInput().populatedTimes())));
         }
       }
     }
@@ -141,18 +151,18 @@ public final class LedgerReader implements StateMachine<LedgerState> {
 
   @Override
   public Supplier<byte[]> captureSnapshot() {
-    byte[] bytes = state.encodeState();
+    byte[] bytes = replica.encodeSnapshot();
     return () -> bytes;
   }
 
   @Override
-  public LedgerState decodeSnapshot(byte[] bytes) {
-    return LedgerState.decodeState(plan, bytes);
+  public LedgerReplica decodeSnapshot(byte[] bytes) {
+    return LedgerReplica.decodeSnapshot(plan, bytes);
   }
 
   @Override
-  public void restoreSnapshot(LedgerState snapshot) {
-    state = snapshot;
+  public void restoreSnapshot(LedgerReplica snapshot) {
+    replica = snapshot;
     listener.handleGap();
   }
 

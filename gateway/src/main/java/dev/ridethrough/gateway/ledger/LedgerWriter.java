@@ -176,8 +176,12 @@ public final class LedgerWriter {
     }
   }
 
-  /** Sends the queued commands. {@code drainedPosition} covers every commit that is not queued. */
-  public void sendEntry(boolean isAdmitting, LatePosition drainedPosition) {
+  /**
+   * Sends the queued commands, and then the {@code proposals} of the watermark policy. {@code
+   * drainedPosition} covers every commit that is not queued.
+   */
+  public void sendEntry(
+      boolean isAdmitting, LatePosition drainedPosition, List<LedgerCommand> proposals) {
     List<LedgerCommand> commands = new ArrayList<>();
     while (!renewedProducerIds.isEmpty() && commands.size() < MAX_RENEWALS_PER_ENTRY) {
       commands.add(new LedgerCommand.RenewProducer(renewedProducerIds.removeFirst()));
@@ -187,6 +191,7 @@ public final class LedgerWriter {
       queue.remove(submission);
       commands.add(submission.command);
     }
+    commands.addAll(proposals);
     LedgerRecord.Entry entry =
         new LedgerRecord.Entry(
             LedgerCodec.VERSION,
@@ -234,7 +239,7 @@ public final class LedgerWriter {
       }
       submission.hasAdvancedSource =
           submission.command instanceof LedgerCommand.CommitSource source
-              && state.getWatermark().getSource().hasAdvanced(source.advance());
+              && state.getSource().hasAdvanced(source.advance());
     }
   }
 
@@ -258,7 +263,6 @@ public final class LedgerWriter {
       // commits.
       boolean invalidatesCommits =
           submission.command instanceof LedgerCommand.ReleasePanes
-              || submission.command instanceof LedgerCommand.ResetOffsets
               || submission.command instanceof LedgerCommand.UpdatePlan;
       submissions.add(invalidatesCommits ? 0 : submissions.size(), submission);
     }

@@ -13,6 +13,7 @@ import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.gateway.batch.BlockRanges;
 import dev.ridethrough.gateway.entry.LedgerCommand;
+import dev.ridethrough.gateway.entry.LegacyCommand;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -108,7 +109,7 @@ public final class ManifestTable {
   /**
    * Forgets one partition's offsets, unless its trim offset has changed, as by an earlier reset.
    */
-  void resetOffsets(LedgerCommand.ResetOffsets reset) {
+  void resetOffsets(LegacyCommand.ResetOffsets reset) {
     int index = reset.logPartition();
     if (trimOffsets[index] == reset.trimOffset()) {
       trimOffsets[index] = 0;

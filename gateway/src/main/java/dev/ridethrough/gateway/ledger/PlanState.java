@@ -67,9 +67,8 @@ public final class PlanState {
     };
   }
 
-  /** Before format version 3, an update also follows the rejected rows of every commit. */
-  void addCommit(LedgerCommand.Commit commit) {
-    rowsEndMillis = Math.max(rowsEndMillis, commit.rowsEndMillis());
+  void advanceRowsEnd(long timeMillis) {
+    rowsEndMillis = Math.max(rowsEndMillis, timeMillis);
   }
 
   /** Of several updates of one version, only the first applies. */

@@ -52,7 +52,6 @@ final class RejectedPageFilter {
   }
 
   private boolean isMet(@Nullable CommitPrecondition precondition) {
-    return precondition != null
-        && stateSupplier.get().getWatermark().getSource().meetsPrecondition(precondition);
+    return precondition != null && stateSupplier.get().getSource().meetsPrecondition(precondition);
   }
 }

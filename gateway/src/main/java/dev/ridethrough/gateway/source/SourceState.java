@@ -6,7 +6,8 @@ import dev.ridethrough.gateway.batch.CommitPrecondition;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.entry.Format1SourceOffset;
-import dev.ridethrough.gateway.entry.LedgerCodec;
+import dev.ridethrough.gateway.entry.LegacyCommand;
+import dev.ridethrough.gateway.entry.LegacySourcePosition;
 import dev.ridethrough.gateway.entry.SourceReport;
 import dev.ridethrough.gateway.entry.SourceReport.IdleTime;
 import dev.ridethrough.gateway.entry.SourceReport.WritePattern;
@@ -49,9 +50,6 @@ public final class SourceState {
    */
   private final Set<String> deletedTopicIds = new TreeSet<>();
 
-  /** An entry keeps the effect that it had in the release that wrote it. */
-  private int entryVersion = LedgerCodec.VERSION;
-
   private @Nullable SourceOrigin origin;
 
   /** The value of {@link #origin} before the last change of the Kafka cluster. */
@@ -68,11 +66,7 @@ public final class SourceState {
     this.delayMillis = delayMillis;
   }
 
-  public void readFrom(ByteReader reader, int formatVersion) {
-    if (formatVersion == 1) {
-      restoreFormat1(Format1SourceOffset.readFrom(reader));
-      return;
-    }
+  public void readFrom(ByteReader reader) {
     topicId = reader.readString();
     format1SourceOffset = reader.readOptional(() -> Format1SourceOffset.readFrom(reader));
     lastGap = reader.readOptional(reader::readString);
@@ -86,15 +80,14 @@ public final class SourceState {
     if (!partitions.isEmpty()) {
       deletedTopicIds.addAll(reader.readList(reader::readString));
     }
-    if (formatVersion > 2) {
-      int flags = reader.readByte();
-      wasTopicMissing = (flags & WAS_TOPIC_MISSING_FLAG) != 0;
-      origin = (flags & HAS_ORIGIN_FLAG) == 0 ? null : SourceOrigin.readFrom(reader);
-      formerOrigin = (flags & HAS_FORMER_ORIGIN_FLAG) == 0 ? null : SourceOrigin.readFrom(reader);
-      for (int count = reader.readVarInt(); count > 0; count--) {
-        replacedTopics.put(
-            reader.readString(), reader.readList(() -> CommittedSourceOffset.readFrom(reader)));
-      }
+
+    int flags = reader.readByte();
+    wasTopicMissing = (flags & WAS_TOPIC_MISSING_FLAG) != 0;
+    origin = (flags & HAS_ORIGIN_FLAG) == 0 ? null : SourceOrigin.readFrom(reader);
+    formerOrigin = (flags & HAS_FORMER_ORIGIN_FLAG) == 0 ? null : SourceOrigin.readFrom(reader);
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      replacedTopics.put(
+          reader.readString(), reader.readList(() -> CommittedSourceOffset.readFrom(reader)));
     }
     updateWatermark();
   }
@@ -126,11 +119,6 @@ public final class SourceState {
     replacedTopics.forEach(
         (id, committedOffsets) ->
             writer.writeString(id).writeList(committedOffsets, each -> each.writeTo(writer)));
-  }
-
-  /** Precedes the commands of each entry. */
-  public void setEntryVersion(int version) {
-    entryVersion = version;
   }
 
   public String getTopicId() {
@@ -172,7 +160,7 @@ public final class SourceState {
 
   /** Returns the time of the last message once the whole topic is idle, and else 0. */
   public long getFinalEventTimeMillis() {
-    return entryVersion > 2 ? finalEventTimeMillis : 0;
+    return finalEventTimeMillis;
   }
 
   /** Returns whether every partition has had a report since the given active time. */
@@ -181,10 +169,40 @@ public final class SourceState {
         && partitions.stream().allMatch(each -> each.reportActiveMillis() >= activeMillis);
   }
 
-  public void applyFormat1(Format1SourceOffset next) {
-    if (next.version() == (format1SourceOffset == null ? 0 : format1SourceOffset.version()) + 1) {
-      restoreFormat1(next);
+  /** Initializes an empty state from a ledger of a legacy version. */
+  public void restoreLegacy(LegacySourcePosition position) {
+    topicId = position.topicId();
+    wasTopicMissing = position.wasTopicMissing();
+    lastGap = position.lastGap();
+    format1SourceOffset = position.format1Position();
+    if (position.clusterId() != null) {
+      long endMillis = position.rowsEndMillis();
+      origin =
+          new SourceOrigin(position.clusterId(), topicId, endMillis, Long.MAX_VALUE, endMillis);
     }
+    for (LegacySourcePosition.Partition partition : position.partitions()) {
+      SourceReport report = partition.report() == null ? null : convertReport(partition.report());
+      partitions.add(new Partition(partition.committed(), report, partition.reportActiveMillis()));
+    }
+    updateWatermark();
+  }
+
+  private static SourceReport convertReport(LegacyCommand.Report report) {
+    LegacyCommand.IdleTime idleTime = report.idleTime();
+    return new SourceReport(
+        report.partitionIndex(),
+        report.nextOffset(),
+        report.endOffset(),
+        new SourceReport.EventTimes(
+            report.reachedMillis(),
+            report.leadingMillis(),
+            report.delayedMillis(),
+            report.uncommittedMillis()),
+        report.silentMillis(),
+        WritePattern.valueOf(report.pattern().name()),
+        idleTime == null ? null : new IdleTime(idleTime.timeMillis(), idleTime.isClock()),
+        HoldReason.valueOf(report.holdReason().name()),
+        report.holdSinceMillis());
   }
 
   /**
@@ -194,20 +212,16 @@ public final class SourceState {
    */
   public void openTopic(String newTopicId, List<Long> startOffsets) {
     if (deletedTopicIds.contains(newTopicId) || startOffsets.isEmpty()) {
-      wasTopicMissing |= entryVersion > 2 && startOffsets.isEmpty();
+      wasTopicMissing |= startOffsets.isEmpty();
       return;
     }
-    boolean startsAtZero = entryVersion > 2 && (wasTopicMissing || !topicId.isEmpty());
+    boolean startsAtZero = wasTopicMissing || !topicId.isEmpty();
     List<Partition> predecessors = List.of();
-    if (entryVersion <= 2 && !newTopicId.equals(topicId)) {
-      deletedTopicIds.add(topicId);
-      format1SourceOffset = null;
-      partitions.clear();
-    } else if (!isSameTopic(topicId, newTopicId)) {
+    if (!isSameTopic(topicId, newTopicId)) {
       predecessors = listPartitions();
       replaceTopic(newTopicId);
     }
-    if (entryVersion <= 2 || topicId.isEmpty() || !newTopicId.equals(UNKNOWN_TOPIC_ID)) {
+    if (topicId.isEmpty() || !newTopicId.equals(UNKNOWN_TOPIC_ID)) {
       topicId = newTopicId;
     }
     startOffsets.stream()
@@ -385,15 +399,6 @@ public final class SourceState {
             .sum(),
         eventTimeMillis == 0 ? null : Math.max(0, clockMillis - eventTimeMillis) / 1e3,
         lastGap);
-  }
-
-  private void restoreFormat1(Format1SourceOffset committedOffset) {
-    format1SourceOffset = committedOffset;
-    topicId = committedOffset.topicId();
-    lastGap = committedOffset.lastGap();
-    partitions.clear();
-    committedOffset.ranges().forEach(range -> addPartition(range.startOffset()));
-    updateWatermark();
   }
 
   private void addPartition(long offset) {

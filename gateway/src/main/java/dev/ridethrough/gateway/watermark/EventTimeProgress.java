@@ -51,17 +51,16 @@ final class EventTimeProgress {
     this.time = time;
   }
 
-  void readFrom(ByteReader reader, int formatVersion) {
+  void readFrom(ByteReader reader) {
     tracker = EventTimeTracker.readFrom(reader);
     confirmedMillis = reader.readVarLong();
     jumpMillis = reader.readVarLong();
     jumpActiveMillis = reader.readVarLong();
     advancingProducer = reader.readOptional(() -> ProducerHeaders.readFrom(reader));
-    if (formatVersion >= 3) {
-      maxBulkMillis = reader.readVarLong();
-      clockJumpLagMillis = reader.readLong();
-      clockJumpDueActiveMillis = reader.readVarLong();
-    }
+
+    maxBulkMillis = reader.readVarLong();
+    clockJumpLagMillis = reader.readLong();
+    clockJumpDueActiveMillis = reader.readVarLong();
   }
 
   void writeTo(ByteWriter writer) {
@@ -85,7 +84,7 @@ final class EventTimeProgress {
     return jumpMillis > 0;
   }
 
-  /** For a Kafka source, whose partitions hold its windows, and before format version 3. */
+  /** For a Kafka source, whose partitions hold its windows. */
   void addSummary(EventTimeSummary summary, @Nullable ProducerHeaders producer) {
     advanceTracker(summary, producer);
     confirmedMillis = Math.max(confirmedMillis, summary.fourthLargestSampleMillis());

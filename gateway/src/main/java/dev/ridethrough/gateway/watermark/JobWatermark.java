@@ -33,26 +33,28 @@ public final class JobWatermark {
   private long forcedMillis;
   private boolean isLive;
 
-  public JobWatermark(Supplier<JobPlan> planSupplier, LedgerTime time, ProducerTable producers) {
+  JobWatermark(
+      Supplier<JobPlan> planSupplier,
+      LedgerTime time,
+      ProducerTable producers,
+      SourceState source) {
     this.planSupplier = planSupplier;
     this.time = time;
     this.producers = producers;
     this.progress = new EventTimeProgress(time);
     this.delayMillis = planSupplier.get().source().watermarkDelayMillis();
-    this.source = new SourceState(delayMillis);
+    this.source = source;
   }
 
-  public void readFrom(ByteReader reader, int formatVersion) {
-    progress.readFrom(reader, formatVersion);
-    source.readFrom(reader, formatVersion);
+  void readFrom(ByteReader reader) {
+    progress.readFrom(reader);
     recordActiveMillis = reader.readVarLong();
     forcedMillis = reader.readVarLong();
     isLive = reader.readBoolean();
   }
 
-  public void writeTo(ByteWriter writer) {
+  void writeTo(ByteWriter writer) {
     progress.writeTo(writer);
-    source.writeTo(writer);
     writer.writeVarLong(recordActiveMillis).writeVarLong(forcedMillis).writeBoolean(isLive);
   }
 
@@ -60,19 +62,13 @@ public final class JobWatermark {
     return isLive;
   }
 
-  public SourceState getSource() {
-    return source;
-  }
-
-  public void addSummary(EventTimeSummary summary, @Nullable ProducerHeaders producer) {
-    progress.addSummary(summary, producer);
-    recordActiveMillis = time.getActiveMillis();
-  }
-
-  /** Replaces {@link #addSummary} from format version 3 on, except for a Kafka source. */
-  public void addBatch(
-      EventTimeSummary summary, TimeRanges newPanes, @Nullable ProducerHeaders producer) {
-    progress.addBatch(summary, newPanes, producer);
+  /** {@code newPanes} is empty for a repeated batch. */
+  void addBatch(EventTimeSummary summary, TimeRanges newPanes, @Nullable ProducerHeaders producer) {
+    if (planSupplier.get().source().kafka() == null) {
+      progress.addBatch(summary, newPanes, producer);
+    } else {
+      progress.addSummary(summary, producer);
+    }
     recordActiveMillis = time.getActiveMillis();
   }
 
@@ -92,26 +88,26 @@ public final class JobWatermark {
   }
 
   /** Confirms the jump that is due, also in the producers' watermarks. */
-  public void confirmJumps() {
+  void confirmJumps() {
     progress.updateConfirmedTime();
     for (ProducerState producer : producers.listProducers()) {
-      producer.acceptConfirmedJump(planSupplier.get().source(), time, this);
+      producer.acceptConfirmedJump(this);
     }
   }
 
-  public void forceWatermark(long timeMillis) {
+  void forceWatermark(long timeMillis) {
     forcedMillis = Math.max(forcedMillis, timeMillis);
   }
 
   /** Applies the transitions that the passage of time causes in a backfill. */
-  public void updateMode(long clockMillis) {
+  void updateMode(long clockMillis, boolean isLoggedLive) {
     if (isAwaitingCorroboration()
         && time.getActiveMillis() - recordActiveMillis
             >= planSupplier.get().source().producerTimeoutMillis()) {
       progress.getTracker().acceptLeadingTime();
     }
     progress.updateConfirmedTime();
-    isLive |= isNearTime(time.getAppendTimeMillis(), clockMillis);
+    isLive |= isLoggedLive || isNearTime(time.getAppendTimeMillis(), clockMillis);
   }
 
   /** Returns whether a backfill would turn live if the leader's clock were {@code clockMillis}. */
@@ -127,14 +123,14 @@ public final class JobWatermark {
   }
 
   /** Returns whether the job has rows, and by the clock none of their windows is due yet. */
-  public boolean precedesFirstResult(TimeRanges populatedTimes) {
+  boolean precedesFirstResult(TimeRanges populatedTimes) {
     long dueMillis = time.getAppendTimeMillis() + DUE_MARGIN_MILLIS - delayMillis;
     return populatedTimes.hasAny()
         && planSupplier.get().getLastWindowEnd(dueMillis)
             <= populatedTimes.ranges().getFirst().startMillis();
   }
 
-  public boolean isAwaitingConfirmation() {
+  boolean isAwaitingConfirmation() {
     return !isLive && progress.hasUnconfirmedJump();
   }
 
@@ -143,7 +139,7 @@ public final class JobWatermark {
    * it. If it is within the longest window plus the clock tolerance, it counts once input has
    * stopped for the timeout.
    */
-  public boolean isAwaitingCorroboration() {
+  boolean isAwaitingCorroboration() {
     long reachedMillis = progress.getTracker().getReachedMillis();
     long maxInlierTimeMillis = progress.getTracker().getLeadingMillis();
     return !isLive

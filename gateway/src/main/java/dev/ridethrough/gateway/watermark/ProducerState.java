@@ -6,16 +6,41 @@ import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.batch.EventTimeTracker;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
-import dev.ridethrough.gateway.entry.LedgerCommand;
+import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
 import dev.ridethrough.gateway.entry.LedgerTime;
-import java.util.Objects;
 
-/** One named producer in the ledger's state. */
+/**
+ * One named producer in the {@link WatermarkPolicy}. It starts as {@code ACTIVE}.
+ *
+ * <ul>
+ *   <li>Any state to {@code AWAITING_SEQUENCE}: a commit skips a sequence, and none was missing.
+ *   <li>{@code AWAITING_SEQUENCE} to {@code ACTIVE}: the watermark changes, or backfill rows are
+ *       stored under a declared watermark.
+ *   <li>{@code ACTIVE} or {@code AWAITING_SEQUENCE} to {@code TIMED_OUT}: an {@code
+ *       ExpireProducers} command follows the end of the timeout.
+ *   <li>{@code TIMED_OUT} to {@code ACTIVE}: a renewal, a stored row, a new run, or a change of the
+ *       watermark.
+ * </ul>
+ *
+ * <p>Every transition but that to {@code TIMED_OUT} restarts the timeout.
+ */
 public final class ProducerState {
-  /** Where the watermark comes from. A provisional watermark may be replaced by a lower one. */
-  private enum Origin {
+  /** Stored as its ordinal. */
+  private enum State {
+    ACTIVE,
+    /** A missing sequence has restarted the timeout, and a further one does not restart it. */
+    AWAITING_SEQUENCE,
+    /** The producer holds no window, and its watermark may decrease. */
+    TIMED_OUT
+  }
+
+  /** Where the watermark comes from. Stored as its ordinal. */
+  private enum WatermarkOrigin {
+    /** The closing time at the registration, or a single record. It may decrease. */
     PROVISIONAL,
+    /** The event time that the run has reached. */
     DERIVED,
+    /** The {@code Producer-Watermark} header. */
     DECLARED
   }
 
@@ -28,57 +53,47 @@ public final class ProducerState {
   /** Extends the start delay while the hold delays no result. */
   private static final long RUN_START_EXTENSION_MILLIS = 9_000;
 
+  private final SourcePlan source;
+  private final LedgerTime time;
   private final String id;
-  private final SequenceRun run;
-  private Origin origin = Origin.PROVISIONAL;
+  private SequenceRun run = new SequenceRun();
+  private State state = State.ACTIVE;
+  private WatermarkOrigin origin = WatermarkOrigin.PROVISIONAL;
   private long watermarkMillis;
   private long renewalActiveMillis;
   private long commitActiveMillis;
   private long runStartActiveMillis;
-  private boolean isTimedOut;
-
-  /**
-   * Whether a gap has restarted the timeout since the watermark moved or the producer timed out.
-   */
-  private boolean isRenewedByGap;
 
   /** Whether the watermark omits the run's latest advance, which the job has not confirmed. */
   private boolean hasPendingJump;
 
-  ProducerState(String id, long watermarkMillis, long activeMillis) {
-    this(id, new SequenceRun());
-    this.watermarkMillis = watermarkMillis;
-    this.renewalActiveMillis = activeMillis;
-  }
-
-  private ProducerState(String id, SequenceRun run) {
+  ProducerState(SourcePlan source, LedgerTime time, String id, long watermarkMillis) {
+    this.source = source;
+    this.time = time;
     this.id = id;
-    this.run = run;
+    this.watermarkMillis = watermarkMillis;
+    renewalActiveMillis = time.getActiveMillis();
   }
 
-  static ProducerState readFrom(ByteReader reader, int formatVersion) {
-    ProducerState producer = new ProducerState(reader.readString(), SequenceRun.readFrom(reader));
-    producer.origin = Origin.values()[reader.readByte()];
+  static ProducerState readFrom(ByteReader reader, SourcePlan source, LedgerTime time) {
+    ProducerState producer = new ProducerState(source, time, reader.readString(), 0);
+    producer.run = SequenceRun.readFrom(reader);
+    producer.origin = WatermarkOrigin.values()[reader.readByte()];
     producer.watermarkMillis = reader.readVarLong();
     producer.renewalActiveMillis = reader.readVarLong();
     producer.commitActiveMillis = reader.readVarLong();
     producer.runStartActiveMillis = reader.readVarLong();
-    producer.isTimedOut = reader.readBoolean();
-    producer.isRenewedByGap = formatVersion >= 3 && reader.readBoolean();
-    producer.hasPendingJump = formatVersion >= 3 && reader.readBoolean();
+    producer.state = State.values()[reader.readByte()];
+    producer.hasPendingJump = reader.readBoolean();
     return producer;
   }
 
   void writeTo(ByteWriter writer) {
     run.writeTo(writer.writeString(id));
     writer.writeByte(origin.ordinal()).writeVarLong(watermarkMillis);
-    writer
-        .writeVarLong(renewalActiveMillis)
-        .writeVarLong(commitActiveMillis)
-        .writeVarLong(runStartActiveMillis)
-        .writeBoolean(isTimedOut)
-        .writeBoolean(isRenewedByGap)
-        .writeBoolean(hasPendingJump);
+    writer.writeVarLong(renewalActiveMillis).writeVarLong(commitActiveMillis);
+    writer.writeVarLong(runStartActiveMillis).writeByte(state.ordinal());
+    writer.writeBoolean(hasPendingJump);
   }
 
   public String getId() {
@@ -91,7 +106,7 @@ public final class ProducerState {
 
   /** Returns the watermark if the producer declared it, and otherwise 0. */
   public long getDeclaredWatermarkMillis() {
-    return origin == Origin.DECLARED ? watermarkMillis : 0;
+    return isDeclared() ? watermarkMillis : 0;
   }
 
   public SequenceRun getRun() {
@@ -103,12 +118,14 @@ public final class ProducerState {
   }
 
   public boolean isTimedOut() {
-    return isTimedOut;
+    return state == State.TIMED_OUT;
   }
 
-  public void restartTimeout(long activeMillis) {
+  void restartTimeout(long activeMillis) {
     renewalActiveMillis = activeMillis;
-    isTimedOut = false;
+    if (state == State.TIMED_OUT) {
+      state = State.ACTIVE;
+    }
   }
 
   /** After a failure, an earlier request may need until {@code activeMillis} to be sent again. */
@@ -118,93 +135,121 @@ public final class ProducerState {
     }
   }
 
-  public void applyCommit(
-      ProducerHeaders headers,
-      LedgerCommand.Commit commit,
-      SourcePlan source,
-      LedgerTime time,
-      JobWatermark jobWatermark,
-      int formatVersion) {
+  void applyCommit(ProducerHeaders headers, Commit commit, JobWatermark jobWatermark) {
+    EventTimeSummary summary = commit.summary();
+    boolean hasRows = commit.storedPanes().hasAny();
     boolean hadGap = run.hasGap();
-    boolean isResuming = isTimedOut && commit.storedPanes().hasAny();
+    boolean wasTimedOut = isTimedOut();
     boolean isBackfill =
-        formatVersion >= 3
-            && !jobWatermark.isLive()
-            && commit.summary() != null
-            && commit.summary().maxInlierTimeMillis() + source.watermarkDelayMillis()
+        !jobWatermark.isLive()
+            && summary != null
+            && summary.maxInlierTimeMillis() + source.watermarkDelayMillis()
                 < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
-    boolean checksJumps =
-        formatVersion >= 3 && origin != Origin.DECLARED && commit.summary() != null;
+    updateProgress(headers, commit, jobWatermark, isBackfill);
+    // Otherwise the producer's own records would close windows past its declared watermark.
+    boolean isLoading =
+        isDeclared()
+            && hasRows
+            && (isBackfill || jobWatermark.hasBackfillPane(commit.storedPanes()));
+    if (!hadGap && run.hasGap() && state != State.AWAITING_SEQUENCE) {
+      // A missing sequence gets a whole timeout, however long the producer was idle before.
+      enterState(State.AWAITING_SEQUENCE);
+    } else if (isLoading || (wasTimedOut && hasRows)) {
+      enterState(State.ACTIVE);
+    }
+  }
+
+  /** Moves the watermark to a jump that the job no longer waits for. That is no new activity. */
+  void acceptConfirmedJump(JobWatermark jobWatermark) {
+    if (hasPendingJump
+        && !isTimedOut()
+        && !isDeclared()
+        && !jobWatermark.isUnconfirmed(run.getTracker().getReachedMillis())) {
+      long activityMillis = renewalActiveMillis;
+      deriveWatermark();
+      renewalActiveMillis = activityMillis;
+    }
+  }
+
+  /**
+   * At the timeout, the sequences that never came are skipped as of the producer's last commit.
+   *
+   * @param expiryActiveMillis the time up to which the current entry ends timeouts, or 0
+   * @param mayDeferRunStart whether no window with rows is due yet
+   */
+  void checkTimeout(long expiryActiveMillis, boolean mayDeferRunStart) {
+    long expiryMillis =
+        (isTimedOut() ? time.getActiveMillis() : expiryActiveMillis)
+            - source.producerTimeoutMillis();
+    long startMillis =
+        runStartActiveMillis + (mayDeferRunStart && !isDeclared() ? RUN_START_EXTENSION_MILLIS : 0);
+    // The watermark cannot move before the run starts, so the run starts before the timeout.
+    if (run.isStartUndecided()
+        && (renewalActiveMillis <= expiryMillis || time.getActiveMillis() >= startMillis)) {
+      long activityMillis = Math.max(renewalActiveMillis, commitActiveMillis);
+      run.startAtFirstSequence(time.getAppendTimeMillis());
+      if (!isDeclared()) {
+        deriveWatermark();
+      }
+      renewalActiveMillis = Math.min(renewalActiveMillis, activityMillis);
+    }
+    if (renewalActiveMillis <= expiryMillis
+        && run.skipGaps(time.getAppendTimeMillis())
+        && !isDeclared()) {
+      deriveWatermark();
+      renewalActiveMillis = Math.min(renewalActiveMillis, commitActiveMillis);
+    }
+    if (renewalActiveMillis <= expiryMillis) {
+      state = State.TIMED_OUT;
+    }
+  }
+
+  private boolean isDeclared() {
+    return origin == WatermarkOrigin.DECLARED;
+  }
+
+  private void enterState(State holdingState) {
+    state = holdingState;
+    renewalActiveMillis = time.getActiveMillis();
+  }
+
+  /** Adds {@code commit} to the run, and updates the watermark. */
+  private void updateProgress(
+      ProducerHeaders headers, Commit commit, JobWatermark jobWatermark, boolean isBackfill) {
+    EventTimeSummary jumpSummary = isDeclared() ? null : commit.summary();
     boolean extendsRun = headers.sequence() == null || headers.sequence() == run.getNextSequence();
-    if (checksJumps && extendsRun && hasPendingJump) {
-      resolveJump(Objects.requireNonNull(commit.summary()), source, time);
+    if (jumpSummary != null && extendsRun && hasPendingJump) {
+      resolveJump(jumpSummary);
     }
     addToRun(
-        headers,
-        commit,
-        source,
-        time,
-        isBackfill ? BACKFILL_RUN_START_DELAY_MILLIS : RUN_START_DELAY_MILLIS);
-    // A request without rows, such as a malformed one, does not withdraw a declared watermark.
-    boolean keepsDeclared = formatVersion >= 3 && origin == Origin.DECLARED;
+        headers, commit, isBackfill ? BACKFILL_RUN_START_DELAY_MILLIS : RUN_START_DELAY_MILLIS);
     if (headers.watermarkMillis() != null) {
-      updateWatermark(headers.watermarkMillis(), Origin.DECLARED, time);
-    } else if (checksJumps && jobWatermark.isUnconfirmed(run.getTracker().getReachedMillis())) {
-      long fourthLargestSampleMillis =
-          Objects.requireNonNull(commit.summary()).fourthLargestSampleMillis();
-      if (extendsRun
-          && fourthLargestSampleMillis > 0
-          && !jobWatermark.isUnconfirmed(fourthLargestSampleMillis)) {
-        updateWatermark(
-            fourthLargestSampleMillis - source.watermarkDelayMillis(), Origin.DERIVED, time);
+      updateWatermark(headers.watermarkMillis(), WatermarkOrigin.DECLARED);
+    } else if (jumpSummary != null
+        && jobWatermark.isUnconfirmed(run.getTracker().getReachedMillis())) {
+      long supportedMillis = jumpSummary.fourthLargestSampleMillis();
+      if (extendsRun && supportedMillis > 0 && !jobWatermark.isUnconfirmed(supportedMillis)) {
+        updateWatermark(supportedMillis - source.watermarkDelayMillis(), WatermarkOrigin.DERIVED);
       }
       if (!hasPendingJump) {
         restartTimeout(time.getActiveMillis());
       }
       hasPendingJump = true;
-    } else if (commit.summary() != null || (headers.sequence() != null && !keepsDeclared)) {
-      deriveWatermark(source, time);
-    }
-    // A missing sequence gets a whole timeout, however long the producer was idle before.
-    boolean opensGap = !hadGap && run.hasGap() && !isRenewedByGap;
-    // Otherwise the producer's own records would close windows past its declared watermark.
-    boolean isLoading =
-        formatVersion >= 4
-            && origin == Origin.DECLARED
-            && commit.storedPanes().hasAny()
-            && (isBackfill || jobWatermark.hasBackfillPane(commit.storedPanes()));
-    if (formatVersion >= 3 && (isResuming || opensGap || isLoading)) {
-      restartTimeout(time.getActiveMillis());
-      isRenewedByGap = opensGap;
+    } else if (commit.summary() != null || (headers.sequence() != null && !isDeclared())) {
+      // A request without rows, such as a malformed one, does not withdraw a declared watermark.
+      deriveWatermark();
     }
   }
 
-  /** Moves the watermark to a jump that the job no longer waits for. That is no new activity. */
-  void acceptConfirmedJump(SourcePlan source, LedgerTime time, JobWatermark jobWatermark) {
-    if (hasPendingJump
-        && !isTimedOut
-        && origin != Origin.DECLARED
-        && !jobWatermark.isUnconfirmed(run.getTracker().getReachedMillis())) {
-      long activityMillis = renewalActiveMillis;
-      deriveWatermark(source, time);
-      renewalActiveMillis = activityMillis;
-    }
-  }
-
-  private void resolveJump(EventTimeSummary nextSummary, SourcePlan source, LedgerTime time) {
+  private void resolveJump(EventTimeSummary nextSummary) {
     if (nextSummary.contradictsTime(run.getTracker().getReachedMillis())) {
       run.getTracker().resetReachedTime(0);
     } else {
-      deriveWatermark(source, time);
+      deriveWatermark();
     }
   }
 
-  private void addToRun(
-      ProducerHeaders headers,
-      LedgerCommand.Commit commit,
-      SourcePlan source,
-      LedgerTime time,
-      long startDelayMillis) {
+  private void addToRun(ProducerHeaders headers, Commit commit, long startDelayMillis) {
     commitActiveMillis = time.getActiveMillis();
     boolean isRecentRun =
         commitActiveMillis - runStartActiveMillis < source.producerTimeoutMillis();
@@ -218,74 +263,34 @@ public final class ProducerState {
       run.getTracker().addSummary(commit.summary(), time.getAppendTimeMillis());
     } else if (run.addSequence(
         headers.sequence(), commit, isRecentRun, time.getAppendTimeMillis())) {
-      origin = Origin.PROVISIONAL;
+      origin = WatermarkOrigin.PROVISIONAL;
       restartTimeout(time.getActiveMillis());
     }
   }
 
-  /**
-   * At the timeout, the sequences that never came are skipped as of the producer's last commit.
-   *
-   * @param mayDeferRunStart whether no window with rows is due yet
-   */
-  void checkTimeout(
-      SourcePlan source,
-      LedgerTime time,
-      int formatVersion,
-      long expiryActiveMillis,
-      boolean mayDeferRunStart) {
-    long expiryMillis =
-        (formatVersion < 4 || isTimedOut ? time.getActiveMillis() : expiryActiveMillis)
-            - source.producerTimeoutMillis();
-    // The watermark cannot move before the run starts, so the run starts before the producer times
-    // out.
-    boolean isExpiring = formatVersion >= 3 && renewalActiveMillis <= expiryMillis;
-    boolean isDeferred = mayDeferRunStart && origin != Origin.DECLARED;
-    long startMillis = runStartActiveMillis + (isDeferred ? RUN_START_EXTENSION_MILLIS : 0);
-    if (run.isStartUndecided() && (isExpiring || time.getActiveMillis() >= startMillis)) {
-      long activityMillis = Math.max(renewalActiveMillis, commitActiveMillis);
-      run.startAtFirstSequence(time.getAppendTimeMillis());
-      if (origin != Origin.DECLARED) {
-        deriveWatermark(source, time);
-      }
-      if (formatVersion >= 3) {
-        renewalActiveMillis = Math.min(renewalActiveMillis, activityMillis);
-      }
-    }
-    if (renewalActiveMillis <= expiryMillis
-        && run.skipGaps(time.getAppendTimeMillis())
-        && origin != Origin.DECLARED) {
-      deriveWatermark(source, time);
-      renewalActiveMillis = Math.min(renewalActiveMillis, commitActiveMillis);
-    }
-    isTimedOut = renewalActiveMillis <= expiryMillis;
-    isRenewedByGap &= !isTimedOut;
-  }
-
-  private void deriveWatermark(SourcePlan source, LedgerTime time) {
+  private void deriveWatermark() {
     hasPendingJump = false;
     EventTimeTracker tracker = run.getTracker();
     long delayMillis = source.watermarkDelayMillis();
     if (tracker.getReachedMillis() > 0) {
       long derivedMillis = tracker.getReachedMillis() - delayMillis;
-      if (origin == Origin.PROVISIONAL || derivedMillis > watermarkMillis) {
-        updateWatermark(derivedMillis, Origin.DERIVED, time);
+      if (origin == WatermarkOrigin.PROVISIONAL || derivedMillis > watermarkMillis) {
+        updateWatermark(derivedMillis, WatermarkOrigin.DERIVED);
       }
-    } else if (origin == Origin.PROVISIONAL && tracker.getLeadingMillis() > 0) {
-      updateWatermark(tracker.getLeadingMillis() - delayMillis, Origin.PROVISIONAL, time);
+    } else if (origin == WatermarkOrigin.PROVISIONAL && tracker.getLeadingMillis() > 0) {
+      updateWatermark(tracker.getLeadingMillis() - delayMillis, WatermarkOrigin.PROVISIONAL);
     }
   }
 
   /** Requests in flight may be reordered, so an active producer's watermark only increases. */
-  private void updateWatermark(long candidateMillis, Origin candidateOrigin, LedgerTime time) {
+  private void updateWatermark(long candidateMillis, WatermarkOrigin candidateOrigin) {
     long newMillis = Math.max(0, candidateMillis);
-    boolean mayDecrease = origin == Origin.PROVISIONAL || isTimedOut;
+    boolean mayDecrease = origin == WatermarkOrigin.PROVISIONAL || isTimedOut();
     if (newMillis < watermarkMillis && !mayDecrease) {
       return;
     }
     if (newMillis != watermarkMillis) {
-      isRenewedByGap = false;
-      restartTimeout(time.getActiveMillis());
+      enterState(State.ACTIVE);
     }
     watermarkMillis = newMillis;
     origin = candidateOrigin;

@@ -27,18 +27,18 @@ public final class ProducerTable {
   /** The active time up to which the current entry ends timeouts; 0 between entries. */
   private long expiryActiveMillis;
 
-  public ProducerTable(SourcePlan source, LedgerTime time) {
+  ProducerTable(SourcePlan source, LedgerTime time) {
     this.source = source;
     this.time = time;
   }
 
-  public void readFrom(ByteReader reader, int formatVersion) {
+  void readFrom(ByteReader reader) {
     reader
-        .readList(() -> ProducerState.readFrom(reader, formatVersion))
+        .readList(() -> ProducerState.readFrom(reader, source, time))
         .forEach(producer -> producers.put(producer.getId(), producer));
   }
 
-  public void writeTo(ByteWriter writer) {
+  void writeTo(ByteWriter writer) {
     writer.writeList(producers.values(), producer -> producer.writeTo(writer));
   }
 
@@ -54,7 +54,7 @@ public final class ProducerTable {
    * Returns the producer, or null if the table is full. A new producer holds every window after
    * {@code closingMillis} until it has a watermark.
    */
-  public @Nullable ProducerState registerProducer(String id, long closingMillis) {
+  @Nullable ProducerState registerProducer(String id, long closingMillis) {
     ProducerState producer = producers.get(id);
     if (producer != null) {
       return producer;
@@ -63,17 +63,17 @@ public final class ProducerTable {
         && !producers.values().removeIf(ProducerState::isTimedOut)) {
       return null;
     }
-    producer = new ProducerState(id, closingMillis, time.getActiveMillis());
+    producer = new ProducerState(source, time, id, closingMillis);
     producers.put(id, producer);
     return producer;
   }
 
-  public void deleteProducer(String id) {
+  void deleteProducer(String id) {
     producers.remove(id);
   }
 
   /** Gives every producer that has not timed out a whole timeout again. */
-  public void restartTimeouts() {
+  void restartTimeouts() {
     for (ProducerState producer : producers.values()) {
       if (!producer.isTimedOut()) {
         producer.restartTimeout(time.getActiveMillis());
@@ -83,15 +83,15 @@ public final class ProducerTable {
   }
 
   /** Takes effect in {@link #checkTimeouts}, after the renewals and commits of the same entry. */
-  public void allowExpiry(long activeMillis) {
+  void allowExpiry(long activeMillis) {
     expiryActiveMillis = activeMillis;
   }
 
-  public void checkTimeouts(int formatVersion, boolean mayDeferRunStart) {
+  void checkTimeouts(boolean mayDeferRunStart) {
     long removalMillis = time.getActiveMillis() - BatchTable.RETENTION_MILLIS;
 
     for (ProducerState producer : producers.values()) {
-      producer.checkTimeout(source, time, formatVersion, expiryActiveMillis, mayDeferRunStart);
+      producer.checkTimeout(expiryActiveMillis, mayDeferRunStart);
     }
     expiryActiveMillis = 0;
     producers
@@ -101,7 +101,7 @@ public final class ProducerTable {
   }
 
   /** Recomputes the values that the getters return. */
-  public void updateHolder(long closingMillis) {
+  void updateHolder(long closingMillis) {
     holder = null;
     maxDeclaredWatermarkMillis = 0;
     activeCount = 0;
@@ -129,7 +129,7 @@ public final class ProducerTable {
     return maxDeclaredWatermarkMillis;
   }
 
-  public boolean hasUndecidedRunStart() {
+  boolean hasUndecidedRunStart() {
     return hasUndecidedRunStart;
   }
 

@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.AcceptedRange;
+import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.entry.LedgerCodec;
+import dev.ridethrough.gateway.entry.LedgerCommand;
+import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LateInputTableTest {
@@ -28,8 +34,10 @@ class LateInputTableTest {
             GROUP BY window_start, window_end
       """;
 
-  private final LateInputTable table =
-      new LedgerState(JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1))).findLateInput();
+  private final LedgerReplica replica =
+      new LedgerReplica(JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)));
+  private final LateInputTable table = replica.getState().findLateInput();
+  private long sequence;
   private long nowMillis;
 
   @Test
@@ -40,8 +48,8 @@ class LateInputTableTest {
     LatePosition lastPosition = LatePosition.fromTime(10_999);
     assertThat(table.getPosition()).isEqualTo(lastPosition);
 
-    endIntervalWithArrival(3);
-    endIntervalWithArrival(3);
+    endIntervalWithArrival(LedgerCodec.VERSION);
+    endIntervalWithArrival(LedgerCodec.VERSION);
 
     // The successor of a position without a step would follow all steps.
     assertThat(table.listSealedArrivals(lastPosition))
@@ -51,9 +59,25 @@ class LateInputTableTest {
   }
 
   private void endIntervalWithArrival(int version) {
-    table.addArrival(new LateArrival(table.getPosition(), TimeRanges.of(0, 1_000)), nowMillis);
+    var arrival = new LateArrival(table.getPosition(), TimeRanges.of(0, 1_000));
+    var commit =
+        new LedgerCommand.Commit(
+            null,
+            new AcceptedRange(0, Long.MAX_VALUE),
+            TimeRanges.EMPTY,
+            null,
+            null,
+            false,
+            new BlockRanges(),
+            0,
+            0,
+            arrival,
+            null);
     nowMillis += 86_400_000;
-    table.advancePosition(10_000, nowMillis, nowMillis, version);
-    table.sealPositions(table.getPosition(), 10_000);
+    List<LedgerCommand> commands = List.of(commit, new LedgerCommand.ForceClose(10_000));
+    replica.applyEntry(
+        new LedgerRecord.Entry(
+            version, 1, ++sequence, nowMillis, false, LatePosition.ZERO, commands),
+        nowMillis);
   }
 }

@@ -17,6 +17,7 @@ import dev.ridethrough.gateway.entry.Format1SourceOffset;
 import dev.ridethrough.gateway.entry.LedgerCodec;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerRecord;
+import dev.ridethrough.gateway.entry.LegacyCommand;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -58,7 +59,7 @@ class LedgerFormatTest {
               new LedgerCommand.ForceClose(TIME_MILLIS),
               new LedgerCommand.RemoveWriter(6),
               new LedgerCommand.SetEndpointError(EndpointRole.SINK, "c"),
-              new LedgerCommand.UpdateSource(
+              new LegacyCommand.UpdateSource(
                   new Format1SourceOffset(
                       1, 2, "t", null, List.of(new Format1SourceOffset.OffsetRange(3, 4))))));
 

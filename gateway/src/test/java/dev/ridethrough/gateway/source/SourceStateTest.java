@@ -8,7 +8,7 @@ import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.entry.Format1SourceOffset;
 import dev.ridethrough.gateway.entry.Format1SourceOffset.OffsetRange;
-import dev.ridethrough.gateway.entry.LedgerCodec;
+import dev.ridethrough.gateway.entry.LegacySourcePosition;
 import dev.ridethrough.gateway.entry.SourceReport;
 import dev.ridethrough.gateway.entry.SourceReport.EventTimes;
 import dev.ridethrough.gateway.entry.SourceReport.IdleTime;
@@ -45,20 +45,6 @@ class SourceStateTest {
     assertThat(state.hasAdvanced(first)).isTrue();
     assertThat(state.hasAdvanced(second)).isFalse();
     assertThat(state.canAdvance(createAdvance(11, 13, 1))).isTrue();
-  }
-
-  @Test
-  void keepsTheOffsetsOfKnownPartitionsAndIgnoresADeletedTopic() {
-    state.setEntryVersion(2);
-    state.openTopic("topic", List.of(50L, 50L, 0L));
-    assertThat(listOffsets()).containsExactly(0L, 7L, 0L);
-
-    state.openTopic("successor", List.of(1L));
-    restoreSnapshot();
-    state.openTopic("topic", List.of(0L, 0L));
-
-    assertThat(listOffsets()).containsExactly(1L);
-    assertThat(state.canAdvance(createAdvance(0, 11, 1))).isFalse();
   }
 
   @Test
@@ -224,8 +210,11 @@ class SourceStateTest {
     state = new SourceState(DELAY_MILLIS);
     var committedOffset =
         new Format1SourceOffset(1, 8_000, "topic", null, List.of(new OffsetRange(3, 9)));
-    state.applyFormat1(committedOffset);
-    state.applyFormat1(new Format1SourceOffset(1, 0, "topic", null, List.of()));
+    var partition =
+        new LegacySourcePosition.Partition(CommittedSourceOffset.createInitial(3), null, 0);
+    state.restoreLegacy(
+        new LegacySourcePosition(
+            "topic", false, null, 0, null, committedOffset, List.of(partition)));
     restoreSnapshot();
     assertThat(state.findFormat1SourceOffset()).isEqualTo(committedOffset);
     assertThat(state.getWatermarkMillis()).isEqualTo(8_000);
@@ -240,7 +229,7 @@ class SourceStateTest {
     ByteWriter writer = new ByteWriter();
     state.writeTo(writer);
     state = new SourceState(DELAY_MILLIS);
-    state.readFrom(new ByteReader(writer.toByteArray()), LedgerCodec.VERSION);
+    state.readFrom(new ByteReader(writer.toByteArray()));
   }
 
   private List<Long> listOffsets() {

@@ -1,0 +1,89 @@
+package dev.ridethrough.gateway.ledger;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.gateway.entry.LedgerCodec;
+import dev.ridethrough.gateway.entry.LedgerRecord;
+import dev.ridethrough.gateway.watermark.WatermarkPolicy;
+import org.jspecify.annotations.Nullable;
+
+/** A job's {@link LedgerState} and {@link WatermarkPolicy} after a prefix of its ledger. No I/O. */
+public final class LedgerReplica {
+  private final LedgerState state;
+  private final EntryApplier applier;
+  private final WatermarkPolicy policy;
+
+  /** Not null while the prefix ends with an entry or snapshot of a legacy version. */
+  private @Nullable LegacyConverter converter;
+
+  /** Creates the replica of an empty ledger. */
+  public LedgerReplica(JobPlan submittedPlan) {
+    state = new LedgerState(submittedPlan);
+    applier = new EntryApplier(state);
+    policy =
+        new WatermarkPolicy(
+            state::getPlan, state.getTime(), state.getWatermark(), state.getSource());
+  }
+
+  public static LedgerReplica decodeSnapshot(JobPlan submittedPlan, byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    int version = LedgerCodec.readVersion(reader, "ledger snapshot");
+    LedgerReplica replica = new LedgerReplica(submittedPlan);
+    if (LedgerCodec.isLegacyVersion(version)) {
+      replica.openConverter().readSnapshot(reader, version);
+    } else {
+      LedgerSnapshotCodec.readState(reader, version, replica.state);
+      replica.policy.readFrom(reader);
+    }
+    return replica;
+  }
+
+  /** Requires that the prefix does not end in a legacy version. */
+  public byte[] encodeSnapshot() {
+    if (converter != null) {
+      throw new IllegalStateException(
+          "a snapshot requires an entry of version=" + LedgerCodec.VERSION);
+    }
+    ByteWriter writer = new ByteWriter().writeByte(LedgerCodec.VERSION);
+    LedgerSnapshotCodec.writeState(writer, state);
+    policy.writeTo(writer);
+    return writer.toByteArray();
+  }
+
+  public LedgerState getState() {
+    return state;
+  }
+
+  /** Returns the policy, which is empty while the prefix ends in a legacy version. */
+  public WatermarkPolicy getPolicy() {
+    return policy;
+  }
+
+  /**
+   * Returns false for a duplicate, and for an entry that follows one of a newer version, which its
+   * writer cannot have read back.
+   */
+  public boolean applyEntry(LedgerRecord.Entry entry, long appendTimeMillis) {
+    if (state.getWriters().isDuplicate(entry)) {
+      return false;
+    }
+    if (LedgerCodec.isLegacyVersion(entry.version())) {
+      return state.getWatermark().getEntryCount() == 0
+          && openConverter().applyEntry(entry, appendTimeMillis);
+    }
+    if (converter != null) {
+      converter.finishConversion(policy);
+      converter = null;
+    }
+    policy.observeEntry(applier.applyEntry(entry, appendTimeMillis));
+    return true;
+  }
+
+  private LegacyConverter openConverter() {
+    if (converter == null) {
+      converter = new LegacyConverter(state);
+    }
+    return converter;
+  }
+}

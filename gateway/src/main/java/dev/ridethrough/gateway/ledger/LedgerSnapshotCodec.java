@@ -1,0 +1,60 @@
+package dev.ridethrough.gateway.ledger;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.gateway.entry.EndpointRole;
+
+/** The stored form of a {@link LedgerState} from version 6 on: its tables in a fixed order. */
+final class LedgerSnapshotCodec {
+  private LedgerSnapshotCodec() {}
+
+  static void writeState(ByteWriter writer, LedgerState state) {
+    state.getTime().writeTo(writer);
+    state.getPlanState().writeTo(writer);
+    state.getWatermark().writeTo(writer);
+    writer.writeVarLong(state.getClosingMillis()).writeBoolean(state.needsInputUpgrade());
+    state.getClosedInput().writeTo(writer);
+    state.getWriters().writeTo(writer);
+    state.getManifests().writeTo(writer);
+    if (state.findLateInput() instanceof LateInputTable lateInput) {
+      lateInput.writeTo(writer);
+    }
+    state.getBatchHistory().getFirstCommits().writeTo(writer);
+    state.getBatchHistory().getResponseCache().writeTo(writer);
+    state.getRejections().writeTo(writer);
+    state.getListings().writeTo(writer);
+    state.getLoads().writeTo(writer);
+    state.getSource().writeTo(writer);
+    for (EndpointRole role : EndpointRole.values()) {
+      writer.writeOptional(state.findEndpointError(role), writer::writeString);
+    }
+  }
+
+  /** Fills {@code state}, which must be new. */
+  static void readState(ByteReader reader, int version, LedgerState state) {
+    state.getTime().readFrom(reader);
+    state.getPlanState().readFrom(reader);
+    state.getWatermark().readFrom(reader);
+    state.advanceClosingTime(reader.readVarLong());
+    state.setNeedsInputUpgrade(reader.readBoolean());
+    state.setClosedInput(ClosedInput.readFrom(reader, version));
+    state.getWriters().readFrom(reader);
+    state.getManifests().readFrom(reader);
+    if (state.findLateInput() instanceof LateInputTable lateInput) {
+      lateInput.readFrom(reader);
+    }
+    state.getBatchHistory().getFirstCommits().readFrom(reader);
+    state.getBatchHistory().getResponseCache().readFrom(reader);
+    state.getRejections().readFrom(reader);
+    state.getListings().readFrom(reader);
+    state.getLoads().readFrom(reader);
+    state.getSource().readFrom(reader);
+    readEndpointErrors(reader, state);
+  }
+
+  static void readEndpointErrors(ByteReader reader, LedgerState state) {
+    for (EndpointRole role : EndpointRole.values()) {
+      state.setEndpointError(role, reader.readOptional(reader::readString));
+    }
+  }
+}
