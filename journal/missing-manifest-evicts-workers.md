@@ -9,6 +9,6 @@
 **Can restarts lose a manifest?** They can drop its copies, but it is a function of the ledger, which keeps it until its windows are final. Gateways append it again while a window waits.
 `DroppedManifestTest.finishesWindowAfterTwoRestartsOfAllBrokers` checks that at five intervals.
 
-**Test.** `KnownJobBugsTest.keepsWorkersThatWaitForAMissingManifest`.
+**Test.** `JobLifecycleTest.keepsWorkersThatWaitForAMissingManifest`.
 
 **What failed.** Counting the responses to the repair's reads. Its second attempt starts after the last intact record, and so gets none.

@@ -17,4 +17,4 @@ is ahead lets future records in.
 (`closesLiveWindowWhileTheClockOfTheLogIsBehind`). A gateway with no node in another rack or on another host has no confirmed clock. Of its two clocks either may be right, so the earlier one closes windows.
 
 **A new job's first results** still expired early, since no gateway had written to their topic yet. A gateway with a confirmed clock now appends a barrier as soon as it opens a job
-(`KnownJobBugsTest.retainsFirstResultThatWasAppendedWithAnEarlyTimestamp`, whose simulated log now models the header).
+(`JobLifecycleTest.retainsFirstResultThatWasAppendedWithAnEarlyTimestamp`, whose simulated log now models the header).

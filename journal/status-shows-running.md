@@ -10,4 +10,4 @@
 
 The first version of the first fix trusted `LogScan.hasCaughtUp`, which also turns true when the log does not answer.
 
-**Test.** Three cases of `KnownJobBugsTest`, which failed before.
+**Test.** Three cases of `JobLifecycleTest`, which failed before.

@@ -1,6 +1,8 @@
 package dev.ridethrough.worker;
 
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.worker.memory.HeapGuard;
+import dev.ridethrough.worker.memory.HeapMonitor;
 import dev.ridethrough.worker.memory.JobMemory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,9 +17,16 @@ final class MemoryReclaimer {
     }
   }
 
-  private MemoryReclaimer() {}
+  private final MemoryPool pool;
+  private final HeapGuard heapGuard;
 
-  static void reclaimMemory(MemoryPool pool, Collection<JobHost> jobs) {
+  MemoryReclaimer(MemoryPool pool, HeapMonitor heap) {
+    this.pool = pool;
+    heapGuard = new HeapGuard(pool, heap);
+  }
+
+  void reclaimMemory(Collection<JobHost> jobs) {
+    heapGuard.updateReservation();
     List<Demand> demands = new ArrayList<>(jobs.size());
     for (JobHost job : jobs) {
       long deniedBytes = job.takeDeniedBytes();
@@ -25,17 +34,20 @@ final class MemoryReclaimer {
       demands.add(
           new Demand(job, deniedBytes > 0 && JobMemory.isBuildingResult(pool) ? 0 : deniedBytes));
     }
-    while (exceedsCapacity(pool, demands)) {
+    while (exceedsCapacity(demands)) {
       Demand largest =
           demands.stream().max(Comparator.comparingLong(Demand::getRequiredBytes)).orElse(null);
       if (largest == null || largest.getRequiredBytes() == 0) {
         return;
       }
-      largest.job.releaseMemory(largest.getRequiredBytes());
+      largest.job.releaseMemory(largest.getRequiredBytes() + heapGuard.getReservedBytes());
+      if (largest.job.findRunner() == null) {
+        heapGuard.releaseReservation();
+      }
     }
   }
 
-  private static boolean exceedsCapacity(MemoryPool pool, List<Demand> demands) {
+  private boolean exceedsCapacity(List<Demand> demands) {
     long byteCount = pool.getReservedBytes();
     for (Demand demand : demands) {
       byteCount += demand.job.findRunner() == null ? 0 : demand.deniedBytes;

@@ -14,6 +14,7 @@ import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.status.StatusRelay;
 import dev.ridethrough.worker.backup.BackupMessage;
 import dev.ridethrough.worker.backup.WorkerSpeed;
+import dev.ridethrough.worker.memory.HeapMonitor;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class WorkerNode implements Agent {
   private final WorkCounters counters = new WorkCounters();
   private final WorkerContext context;
   private final LoadReporter loadReporter;
+  private final MemoryReclaimer reclaimer;
   private final Map<UUID, JobHost> jobs = new LinkedHashMap<>();
   private Consumer<Throwable> jobFailureListener = _ -> {};
   private long nextApplyNanos;
@@ -48,10 +50,15 @@ public final class WorkerNode implements Agent {
   private long appliedVersion = Long.MIN_VALUE;
 
   public WorkerNode(NodeEnvironment environment) {
+    this(environment, HeapMonitor.DISABLED);
+  }
+
+  public WorkerNode(NodeEnvironment environment, HeapMonitor heap) {
     this.environment = environment;
     member = new ClusterMember(environment);
     statusRelay = new StatusRelay(environment);
     speed = createSpeed(environment);
+    reclaimer = new MemoryReclaimer(environment.memory(), heap);
     nextApplyNanos = environment.clock().getNanos();
     context =
         new WorkerContext(
@@ -114,7 +121,7 @@ public final class WorkerNode implements Agent {
                 () ->
                     --remainingStepCount[0] > 0
                         && pool.getReservedBytes() <= pool.getCapacityBytes());
-    MemoryReclaimer.reclaimMemory(pool, jobs.values());
+    reclaimer.reclaimMemory(jobs.values());
     loadReporter.reportChange();
     idleIntervalMillis =
         member.limitIdleInterval(isIdle ? QUIET_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);

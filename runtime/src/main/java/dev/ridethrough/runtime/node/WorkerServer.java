@@ -30,7 +30,7 @@ public final class WorkerServer {
     NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.WORKER);
     runtime.getEnvironment().memory().setCapacityBytes(computePoolBytes());
     ArrayFootprint.setRegionBytes(readRegionBytes());
-    WorkerNode worker = new WorkerNode(runtime.getEnvironment());
+    WorkerNode worker = new WorkerNode(runtime.getEnvironment(), new JvmHeapMonitor());
     worker.getMember().setMinFailureTimeoutMillis(minFailureTimeout.toMillis());
     AgentCaller caller = new AgentCaller(runtime);
     PrometheusRegistry.defaultRegistry.register(

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A job's status, its workers' membership and the retention of its results. */
-class KnownJobBugsTest extends WorkerFixture {
+class JobLifecycleTest extends WorkerFixture {
   private static final String JOB_FILE =
       formatJob("job", 2, "", formatQuery(", id", "COUNT(*) AS n", "'1' SECOND"));
 

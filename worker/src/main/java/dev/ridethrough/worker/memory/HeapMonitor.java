@@ -1,0 +1,36 @@
+package dev.ridethrough.worker.memory;
+
+/** The process's heap, as its collector reports it. */
+public interface HeapMonitor {
+  /** For a worker that shares its JVM with other nodes, as in the simulation. */
+  HeapMonitor DISABLED =
+      new HeapMonitor() {
+        @Override
+        public long getCollectionCount() {
+          return 0;
+        }
+
+        @Override
+        public long getUsedBytes() {
+          return 0;
+        }
+
+        @Override
+        public long getMaxBytes() {
+          return Long.MAX_VALUE;
+        }
+
+        @Override
+        public void runFullCollection() {}
+      };
+
+  /** Returns the number of collections so far. It is called in every duty cycle. */
+  long getCollectionCount();
+
+  /** Returns the occupied bytes, garbage included. */
+  long getUsedBytes();
+
+  long getMaxBytes();
+
+  void runFullCollection();
+}

@@ -1,0 +1,105 @@
+package dev.ridethrough.worker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.worker.WorkerNode;
+import dev.ridethrough.worker.memory.HeapMonitor;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A worker whose heap holds more than its memory pool accounts for. */
+class HeapGuardTest extends WorkerFixture {
+  private static final long HEAP_BYTES = 100 << 20;
+  private static final String QUERY = formatQuery("", "COUNT(DISTINCT id) AS n", "'1' MINUTE");
+
+  private static final class FakeHeap implements HeapMonitor {
+    long liveBytes;
+    long garbageBytes;
+    long collectionCount;
+    int fullCollectionCount;
+
+    @Override
+    public long getCollectionCount() {
+      return collectionCount;
+    }
+
+    @Override
+    public long getUsedBytes() {
+      return liveBytes + garbageBytes;
+    }
+
+    @Override
+    public long getMaxBytes() {
+      return HEAP_BYTES;
+    }
+
+    @Override
+    public void runFullCollection() {
+      garbageBytes = 0;
+      collectionCount++;
+      fullCollectionCount++;
+    }
+  }
+
+  private final FakeHeap heap = new FakeHeap();
+  private JobState largeJob;
+  private JobState smallJob;
+
+  @BeforeEach
+  void startJobs() {
+    workers.add(
+        cluster.startProcess(
+            "worker",
+            NodeIdentity.Role.WORKER,
+            "rack-0",
+            environment -> new WorkerNode(environment, heap)));
+    workers.getFirst().setHeapBytes(HEAP_BYTES);
+    largeJob = submitJob(formatJob("large", 2, "", QUERY));
+    smallJob = submitJob(formatJob("small", 2, "", QUERY));
+    ingestRows(largeJob, 50_000, id -> List.of(id * 1_000_003, 1L, 0L));
+    ingestRows(smallJob, 10, id -> List.of(id, 1L, 0L));
+    scheduler.runFor(2_000);
+  }
+
+  @Test
+  void suspendsOnlyLargestJobUntilItsRetry() {
+    finishCollection(95 << 20, 0);
+
+    assertThat(fetchStatus(largeJob).suspensionReason()).contains("larger -Xmx");
+    assertThat(fetchStatus(smallJob).suspensionReason()).isNull();
+    closeWindows(smallJob, 60_000);
+    closeWindows(largeJob, 60_000);
+    finishCollection(10 << 20, 0);
+    assertThat(getFirstValue(getResult(smallJob, 0))).isEqualTo(10);
+    assertThat(listResults(largeJob, 0)).isEmpty();
+
+    scheduler.runFor(30_000);
+    assertThat(getFirstValue(getResult(largeJob, 0))).isEqualTo(50_000);
+  }
+
+  @Test
+  void suspendsNoJobForGarbage() {
+    finishCollection(60 << 20, 35 << 20);
+
+    assertThat(heap.fullCollectionCount).isOne();
+    assertThat(fetchStatus(largeJob).suspensionReason()).isNull();
+  }
+
+  @Test
+  void runsNoFullCollectionWhileHeapHasRoom() {
+    finishCollection(60 << 20, 25 << 20);
+
+    assertThat(heap.fullCollectionCount).isZero();
+    assertThat(fetchStatus(largeJob).suspensionReason()).isNull();
+  }
+
+  private void finishCollection(long liveBytes, long garbageBytes) {
+    heap.liveBytes = liveBytes;
+    heap.garbageBytes = garbageBytes;
+    heap.collectionCount++;
+    scheduler.runFor(5_000);
+  }
+}
