@@ -4,6 +4,8 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.SourceMode;
+import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.batch.EventTimeTracker;
@@ -44,6 +46,7 @@ public final class JobWatermark {
     this.progress = new EventTimeProgress(time);
     this.delayMillis = planSupplier.get().source().watermarkDelayMillis();
     this.source = source;
+    isLive = planSupplier.get().source().mode() == SourceMode.LIVE;
   }
 
   void readFrom(ByteReader reader) {
@@ -62,8 +65,17 @@ public final class JobWatermark {
     return isLive;
   }
 
+  /** Returns whether only a declared or forced watermark closes windows, and no record's time. */
+  public boolean requiresDeclaredWatermark() {
+    SourcePlan sourcePlan = planSupplier.get().source();
+    return !isLive && sourcePlan.mode() == SourceMode.BACKFILL && sourcePlan.kafka() == null;
+  }
+
   /** {@code newPanes} is empty for a repeated batch. */
   void addBatch(EventTimeSummary summary, TimeRanges newPanes, @Nullable ProducerHeaders producer) {
+    if (requiresDeclaredWatermark()) {
+      return;
+    }
     if (planSupplier.get().source().kafka() == null) {
       progress.addBatch(summary, newPanes, producer);
     } else {
@@ -236,7 +248,8 @@ public final class JobWatermark {
         isLeadingWindowDue(arrivalMillis)
             ? planSupplier.get().source().producerTimeoutMillis()
             : EventTimeProgress.CONFIRMATION_DELAY_MILLIS;
-    return tracker.getReachedMillis() == 0
+    return planSupplier.get().source().mode() == null
+        && tracker.getReachedMillis() == 0
         && tracker.arrivedWithin(EventTimeSummary.CLOCK_TOLERANCE_MILLIS)
         && isLeadingWindowDue(clockMillis)
         && clockMillis - arrivalMillis >= waitMillis;

@@ -8,6 +8,7 @@ import dev.ridethrough.gateway.batch.EventTimeTracker;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
 import dev.ridethrough.gateway.entry.LedgerTime;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One named producer in the {@link WatermarkPolicy}. It starts as {@code ACTIVE}.
@@ -15,7 +16,7 @@ import dev.ridethrough.gateway.entry.LedgerTime;
  * <ul>
  *   <li>Any state to {@code AWAITING_SEQUENCE}: a commit skips a sequence, and none was missing.
  *   <li>{@code AWAITING_SEQUENCE} to {@code ACTIVE}: the watermark changes, or backfill rows are
- *       stored under a declared watermark.
+ *       stored from which it is not derived.
  *   <li>{@code ACTIVE} or {@code AWAITING_SEQUENCE} to {@code TIMED_OUT}: an {@code
  *       ExpireProducers} command follows the end of the timeout.
  *   <li>{@code TIMED_OUT} to {@code ACTIVE}: a renewal, a stored row, a new run, or a change of the
@@ -135,7 +136,8 @@ public final class ProducerState {
     }
   }
 
-  void applyCommit(ProducerHeaders headers, Commit commit, JobWatermark jobWatermark) {
+  void applyCommit(
+      ProducerHeaders headers, Commit commit, JobWatermark jobWatermark, long closingMillis) {
     EventTimeSummary summary = commit.summary();
     boolean hasRows = commit.storedPanes().hasAny();
     boolean hadGap = run.hasGap();
@@ -145,11 +147,16 @@ public final class ProducerState {
             && summary != null
             && summary.maxInlierTimeMillis() + source.watermarkDelayMillis()
                 < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
-    updateProgress(headers, commit, jobWatermark, isBackfill);
+    boolean ignoresEventTimes = jobWatermark.requiresDeclaredWatermark();
+    updateProgress(headers, commit, ignoresEventTimes ? null : summary, jobWatermark, isBackfill);
+    if (ignoresEventTimes && hasRows && !isDeclared()) {
+      // Nothing shows its progress, so it holds every open window.
+      watermarkMillis = closingMillis;
+    }
     // Otherwise the producer's own records would close windows past its declared watermark.
     boolean isLoading =
-        isDeclared()
-            && hasRows
+        hasRows
+            && (isDeclared() || ignoresEventTimes)
             && (isBackfill || jobWatermark.hasBackfillPane(commit.storedPanes()));
     if (!hadGap && run.hasGap() && state != State.AWAITING_SEQUENCE) {
       // A missing sequence gets a whole timeout, however long the producer was idle before.
@@ -215,14 +222,21 @@ public final class ProducerState {
 
   /** Adds {@code commit} to the run, and updates the watermark. */
   private void updateProgress(
-      ProducerHeaders headers, Commit commit, JobWatermark jobWatermark, boolean isBackfill) {
-    EventTimeSummary jumpSummary = isDeclared() ? null : commit.summary();
+      ProducerHeaders headers,
+      Commit commit,
+      @Nullable EventTimeSummary summary,
+      JobWatermark jobWatermark,
+      boolean isBackfill) {
+    EventTimeSummary jumpSummary = isDeclared() ? null : summary;
     boolean extendsRun = headers.sequence() == null || headers.sequence() == run.getNextSequence();
     if (jumpSummary != null && extendsRun && hasPendingJump) {
       resolveJump(jumpSummary);
     }
     addToRun(
-        headers, commit, isBackfill ? BACKFILL_RUN_START_DELAY_MILLIS : RUN_START_DELAY_MILLIS);
+        headers,
+        commit,
+        summary,
+        isBackfill ? BACKFILL_RUN_START_DELAY_MILLIS : RUN_START_DELAY_MILLIS);
     if (headers.watermarkMillis() != null) {
       updateWatermark(headers.watermarkMillis(), WatermarkOrigin.DECLARED);
     } else if (jumpSummary != null
@@ -235,7 +249,7 @@ public final class ProducerState {
         restartTimeout(time.getActiveMillis());
       }
       hasPendingJump = true;
-    } else if (commit.summary() != null || (headers.sequence() != null && !isDeclared())) {
+    } else if (summary != null || (headers.sequence() != null && !isDeclared())) {
       // A request without rows, such as a malformed one, does not withdraw a declared watermark.
       deriveWatermark();
     }
@@ -249,7 +263,11 @@ public final class ProducerState {
     }
   }
 
-  private void addToRun(ProducerHeaders headers, Commit commit, long startDelayMillis) {
+  private void addToRun(
+      ProducerHeaders headers,
+      Commit commit,
+      @Nullable EventTimeSummary summary,
+      long startDelayMillis) {
     commitActiveMillis = time.getActiveMillis();
     boolean isRecentRun =
         commitActiveMillis - runStartActiveMillis < source.producerTimeoutMillis();
@@ -260,9 +278,9 @@ public final class ProducerState {
       runStartActiveMillis = Math.max(runStartActiveMillis, commitActiveMillis + startDelayMillis);
     }
     if (headers.sequence() == null) {
-      run.getTracker().addSummary(commit.summary(), time.getAppendTimeMillis());
+      run.getTracker().addSummary(summary, time.getAppendTimeMillis());
     } else if (run.addSequence(
-        headers.sequence(), commit, isRecentRun, time.getAppendTimeMillis())) {
+        headers.sequence(), commit, summary, isRecentRun, time.getAppendTimeMillis())) {
       origin = WatermarkOrigin.PROVISIONAL;
       restartTimeout(time.getActiveMillis());
     }

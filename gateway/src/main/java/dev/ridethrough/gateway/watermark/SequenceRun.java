@@ -103,7 +103,11 @@ public final class SequenceRun {
    * @param isRecentRun whether a sequence below the run's first can be a delayed part of the run
    */
   boolean addSequence(
-      long sequence, LedgerCommand.Commit commit, boolean isRecentRun, long clockMillis) {
+      long sequence,
+      LedgerCommand.Commit commit,
+      @Nullable EventTimeSummary summary,
+      boolean isRecentRun,
+      long clockMillis) {
     long batchId = Objects.requireNonNullElse(commit.batchId(), 0L);
     if (isRecentRun && nextSequence > 0 && sequence < firstSequence) {
       firstSequence = sequence;
@@ -126,11 +130,11 @@ public final class SequenceRun {
     }
     if (sequence == nextSequence) {
       pendingByStart.headMap(nextSequence, true).clear();
-      appendRange(new PendingRange(sequence + 1, commit.summary()), clockMillis);
+      appendRange(new PendingRange(sequence + 1, summary), clockMillis);
       appendConnectedRange(clockMillis);
     } else if (sequence > nextSequence || commit.reusesSequence()) {
       // A reused sequence may belong to a restart whose first sequence is still in flight.
-      addPending(sequence, commit.summary());
+      addPending(sequence, summary);
     }
     return isRestart;
   }

@@ -181,7 +181,7 @@ public final class WatermarkPolicy {
     if (headers != null
         && producers.registerProducer(headers.id(), closingMillis)
             instanceof ProducerState producer) {
-      producer.applyCommit(headers, commit, watermark);
+      producer.applyCommit(headers, commit, watermark, closingMillis);
     }
   }
 

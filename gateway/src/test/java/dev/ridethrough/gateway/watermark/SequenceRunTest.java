@@ -38,6 +38,7 @@ class SequenceRunTest {
               0,
               null,
               null),
+          summary,
           true,
           1_700_000_000_000L);
       answered.set(sequence);
