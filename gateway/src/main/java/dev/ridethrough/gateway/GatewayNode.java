@@ -16,10 +16,12 @@ import dev.ridethrough.core.status.JobStatusClient;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.gateway.ingest.OpenInput;
+import dev.ridethrough.gateway.ingest.UpdateOutcome;
 import dev.ridethrough.gateway.serving.ClosedWindows;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultService;
 import dev.ridethrough.gateway.serving.ServingException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -150,6 +152,14 @@ public final class GatewayNode implements Agent {
    * topic its retention. A failure other than INVALID or CONFLICT leaves the outcome unknown.
    */
   public void updateJob(UUID jobId, JobUpdate update, Callback<JobState> callback) {
+    updateJob(jobId, update, 0, callback);
+  }
+
+  /**
+   * Also accepts a boundary up to {@code acceptedBoundaryMillis} that follows a gap in the input.
+   */
+  public void updateJob(
+      UUID jobId, JobUpdate update, long acceptedBoundaryMillis, Callback<JobState> callback) {
     int byteCount = update.encodeUpdate().length;
     if (byteCount > MAX_UPDATE_BYTES) {
       String message =
@@ -161,7 +171,8 @@ public final class GatewayNode implements Agent {
       ingestService.updatePlan(
           jobId,
           update,
-          continueWith(callback, isApplied -> confirmUpdate(jobId, update, isApplied, callback)));
+          acceptedBoundaryMillis,
+          continueWith(callback, outcome -> confirmUpdate(jobId, update, outcome, callback)));
     }
   }
 
@@ -196,11 +207,18 @@ public final class GatewayNode implements Agent {
   }
 
   private void confirmUpdate(
-      UUID jobId, JobUpdate update, boolean isApplied, Callback<JobState> callback) {
+      UUID jobId, JobUpdate update, UpdateOutcome outcome, Callback<JobState> callback) {
     JobState job = controlClient.getState().findJob(jobId);
     if (job == null) {
       callback.handleFailure(ServingException.ofUnknownJob(update.plan().name()));
-    } else if (isApplied) {
+    } else if (outcome instanceof UpdateOutcome.BoundaryRefused(long boundaryMillis)) {
+      String message =
+          ("the update would take effect only at event time %1$s, because a stored record is far"
+               + " ahead of the others; to accept that, repeat it with effective_at=%1$s, or else"
+               + " submit the file as a new job")
+              .formatted(Instant.ofEpochMilli(boundaryMillis));
+      callback.handleFailure(new ServingException(ServingException.Kind.CONFLICT, message));
+    } else if (outcome instanceof UpdateOutcome.Applied) {
       openJobs();
       resultService.awaitBarrier(jobId, continueWith(callback, _ -> callback.handleSuccess(job)));
     } else {

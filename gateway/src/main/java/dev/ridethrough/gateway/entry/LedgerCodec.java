@@ -139,8 +139,9 @@ public final class LedgerCodec {
 
   private static void writeCommand(ByteWriter writer, LedgerCommand command) {
     switch (command) {
-      case LedgerCommand.UpdatePlan(UUID jobId, JobUpdate update) ->
-          writer.writeByte(UPDATE_PLAN_TAG).writeUuid(jobId).writeBytes(update.encodeUpdate());
+      case LedgerCommand.UpdatePlan(UUID jobId, JobUpdate update, BoundaryLimit limit) ->
+          limit.writeTo(
+              writer.writeByte(UPDATE_PLAN_TAG).writeUuid(jobId).writeBytes(update.encodeUpdate()));
       case Commit commit -> CommitCodec.writeCommit(writer, commit);
       case AdvanceWatermark(long timeMillis, boolean isLive) ->
           writer.writeByte(ADVANCE_WATERMARK_TAG).writeVarLong(timeMillis).writeBoolean(isLive);
@@ -215,7 +216,9 @@ public final class LedgerCodec {
       case FOLLOW_CLOCK_TAG -> new FollowClock(reader.readVarLong(), reader.readVarLong());
       case UPDATE_PLAN_TAG ->
           new LedgerCommand.UpdatePlan(
-              reader.readUuid(), JobUpdate.decodeUpdate(reader.readBytes()));
+              reader.readUuid(),
+              JobUpdate.decodeUpdate(reader.readBytes()),
+              isLegacyVersion(version) ? BoundaryLimit.NONE : BoundaryLimit.readFrom(reader));
 
       case REPORT_OFFSETS_TAG ->
           new LedgerCommand.ReportOffsets(

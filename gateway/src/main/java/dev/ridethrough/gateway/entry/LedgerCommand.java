@@ -129,8 +129,11 @@ public sealed interface LedgerCommand {
   /** Records why a user's Kafka topic cannot be read or written; null clears the error. */
   record SetEndpointError(EndpointRole role, @Nullable String message) implements LedgerCommand {}
 
-  /** Replaces the job's plan, unless another update of the same version came first. */
-  record UpdatePlan(UUID jobId, JobUpdate update) implements LedgerCommand {}
+  /**
+   * Replaces the job's plan, unless another update of the same version came first, or the boundary
+   * exceeds {@code limit}.
+   */
+  record UpdatePlan(UUID jobId, JobUpdate update, BoundaryLimit limit) implements LedgerCommand {}
 
   /** Lists the partitions of a Kafka source. Those that are new start at their offset. */
   record OpenSource(String topicId, List<Long> startOffsets) implements LedgerCommand {}

@@ -25,6 +25,7 @@ import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
 import dev.ridethrough.gateway.deduplication.StoredLoad;
+import dev.ridethrough.gateway.entry.BoundaryLimit;
 import dev.ridethrough.gateway.entry.EndpointRole;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.ledger.ClosedInput;
@@ -249,11 +250,14 @@ public final class IngestService implements Agent {
   }
 
   /**
-   * Proposes {@code update}, and reports whether it applied, once the control topic has it or the
-   * update that came first. After a failure the update may still take effect.
+   * Reports the ledger's decision. {@code acceptedBoundaryMillis} is as in {@link BoundaryLimit}.
    */
-  public void updatePlan(UUID jobId, JobUpdate update, Callback<Boolean> callback) {
-    callJob(jobId, callback, job -> job.updatePlan(jobId, update, callback));
+  public void updatePlan(
+      UUID jobId, JobUpdate update, long acceptedBoundaryMillis, Callback<UpdateOutcome> callback) {
+    var command =
+        new LedgerCommand.UpdatePlan(
+            jobId, update, BoundaryLimit.fromUpdate(update, acceptedBoundaryMillis));
+    callJob(jobId, callback, job -> job.updatePlan(command, callback));
   }
 
   /** Closes the windows that end by {@code timeMillis} and by the clock, whoever holds them. */

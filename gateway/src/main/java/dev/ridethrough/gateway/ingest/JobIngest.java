@@ -9,7 +9,6 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.gateway.batch.Admission;
@@ -45,7 +44,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -349,14 +347,25 @@ final class JobIngest implements LedgerReader.Listener {
                 callback::handleFailure));
   }
 
-  void updatePlan(UUID jobId, JobUpdate update, Callback<Boolean> callback) {
+  void updatePlan(LedgerCommand.UpdatePlan command, Callback<UpdateOutcome> callback) {
     submitCommand(
-        new LedgerCommand.UpdatePlan(jobId, update),
-        submission ->
-            updatePublisher.awaitVersion(
-                getState().getPlan().getVersion(),
-                () -> callback.handleSuccess(!submission.isOutdated()),
-                callback::handleFailure),
+        command,
+        submission -> {
+          LedgerState state = getState();
+          int version = state.getPlan().getVersion();
+          if (version == command.update().plan().getVersion()) {
+            callback.handleSuccess(
+                new UpdateOutcome.BoundaryRefused(
+                    state.getPlanState().computeBoundaryMillis(state, estimateClockMillis())));
+            return;
+          }
+          UpdateOutcome outcome =
+              submission.isOutdated()
+                  ? new UpdateOutcome.Superseded()
+                  : new UpdateOutcome.Applied();
+          updatePublisher.awaitVersion(
+              version, () -> callback.handleSuccess(outcome), callback::handleFailure);
+        },
         callback::handleFailure);
   }
 

@@ -59,7 +59,7 @@ public final class PlanState {
     return switch (Objects.requireNonNullElse(command.findCommit(), command)) {
       case LedgerCommand.Commit commit ->
           plan.history().hasNewerEpoch(commit.planVersion(), commit.rowsEndMillis() - 1);
-      case LedgerCommand.UpdatePlan(_, JobUpdate update) ->
+      case LedgerCommand.UpdatePlan(_, JobUpdate update, _) ->
           latestUpdate == null
               || !latestUpdate.sourceText().equals(update.sourceText())
               || !update.discardedQueryIndexes().stream().allMatch(plan::isDiscarded);
@@ -74,9 +74,25 @@ public final class PlanState {
   /** Of several updates of one version, only the first applies. */
   void applyUpdate(LedgerCommand.UpdatePlan command, LedgerState ledger, long clockMillis) {
     JobUpdate update = command.update();
-    if (update.plan().getVersion() != plan.getVersion()) {
+    long boundaryMillis = computeBoundaryMillis(ledger, clockMillis);
+    if (update.plan().getVersion() != plan.getVersion()
+        || (boundaryMillis > command.limit().acceptedBoundaryMillis()
+            && computeLongestGapMillis(ledger) > command.limit().maxGapMillis())) {
       return;
     }
+    JobUpdate.Position position =
+        new JobUpdate.Position(
+            boundaryMillis,
+            ledger.getClosingMillis(),
+            ledger.getManifests().getReleasedMillis(),
+            ledger.getTime().getAppendTimeMillis());
+    rowsEndMillis = position.boundaryMillis();
+    plan = update.createPlan(plan, position);
+    latestUpdate = new ControlRecord.JobUpdated(command.jobId(), update.sourceText(), plan);
+  }
+
+  /** Returns the pane boundary from which an update at {@code clockMillis} would apply. */
+  public long computeBoundaryMillis(LedgerState ledger, long clockMillis) {
     long reachedMillis = Math.max(ledger.getPosition().timeMillis(), rowsEndMillis);
     for (TimeRange panes : ledger.getClosedInput().populatedTimes().ranges()) {
       reachedMillis = Math.max(reachedMillis, panes.endMillis());
@@ -84,14 +100,22 @@ public final class PlanState {
     if (ledger.getWatermark().isLive()) {
       reachedMillis = Math.max(reachedMillis, clockMillis + LIVE_MARGIN_MILLIS);
     }
-    JobUpdate.Position position =
-        new JobUpdate.Position(
-            reachedMillis == 0 ? 0 : plan.createPaneLayout().getPaneEnd(reachedMillis - 1),
-            ledger.getClosingMillis(),
-            ledger.getManifests().getReleasedMillis(),
-            ledger.getTime().getAppendTimeMillis());
-    rowsEndMillis = position.boundaryMillis();
-    plan = update.createPlan(plan, position);
-    latestUpdate = new ControlRecord.JobUpdated(command.jobId(), update.sourceText(), plan);
+    return reachedMillis == 0 ? 0 : plan.createPaneLayout().getPaneEnd(reachedMillis - 1);
+  }
+
+  /** Returns the longest interval without rows before an open pane with rows; 0 in a live job. */
+  private static long computeLongestGapMillis(LedgerState ledger) {
+    if (ledger.getWatermark().isLive()) {
+      return 0;
+    }
+    long gapMillis = 0;
+    long previousEndMillis = ledger.getClosingMillis();
+    for (TimeRange panes : ledger.getClosedInput().populatedTimes().ranges()) {
+      if (previousEndMillis > 0) {
+        gapMillis = Math.max(gapMillis, panes.startMillis() - previousEndMillis);
+      }
+      previousEndMillis = Math.max(previousEndMillis, panes.endMillis());
+    }
+    return gapMillis;
   }
 }

@@ -100,6 +100,7 @@ final class SimulatedUpdater {
     gateway.updateJob(
         jobId,
         update,
+        Long.MAX_VALUE,
         Callback.of(
             _ ->
                 checkPromise(

@@ -40,7 +40,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobUpdateTest extends GatewayFixture {
   @Test
@@ -177,20 +176,39 @@ class JobUpdateTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a stored record far ahead moves an update's boundary past it",
-      withExceptions = AssertionError.class)
-  void startsAddedQueryBeforeLoneStoredRecordFarAhead() {
+  void refusesAddedQueryAfterStoredRecordFarAheadUnlessBoundaryIsAccepted() {
     cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
     awaitOutcome(submitJob(first));
     ingestRows(first, List.of(List.of(1L, 5_000L), List.of(2L, 86_400_000L)));
+    String text = SOURCE_TEXT.replace("totals", "renamed");
 
-    awaitOutcome(updateJob(first, SOURCE_TEXT.replace("totals", "renamed"), Set.of()));
-    ingestRows(first, List.of(List.of(1L, 7_000L)));
-    closeWindows(first, 8_000);
+    assertThatThrownBy(() -> awaitOutcome(updateJob(first, text, Set.of())))
+        .hasMessageContaining("effective_at=1970-01-02T00:00:01Z");
+    JobState job = findJob(first);
+    assertThat(job.getPlan().getVersion()).isZero();
+
+    JobUpdate update = UpdatePlanner.planUpdate(SOURCE_TEXT, job.getPlan(), text, Set.of());
+    awaitOutcome(
+        this.<JobState>startCall(
+            first,
+            (gateway, callback) -> gateway.updateJob(job.getId(), update, 86_401_000, callback)));
+    ingestRows(first, List.of(List.of(1L, 7_000L), List.of(1L, 86_401_000L)));
+    closeWindows(first, 86_402_000);
     cluster.getScheduler().runFor(10_000);
 
+    assertThat(listResults(first, "totals")).hasSize(3);
     assertThat(listResults(first, "renamed")).hasSize(1);
+  }
+
+  @Test
+  void changesSettingDespiteStoredRecordFarAhead() {
+    awaitOutcome(submitJob(first));
+    ingestRows(first, List.of(List.of(1L, 5_000L), List.of(2L, 86_400_000L)));
+
+    JobState job =
+        awaitOutcome(updateJob(first, SOURCE_TEXT + "recovery: {delay_target: 3s}", Set.of()));
+
+    assertThat(job.getPlan().getVersion()).isOne();
   }
 
   @Test
