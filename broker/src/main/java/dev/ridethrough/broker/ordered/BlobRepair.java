@@ -2,8 +2,10 @@ package dev.ridethrough.broker.ordered;
 
 import dev.ridethrough.core.node.Agent;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -43,6 +45,11 @@ final class BlobRepair {
   private long scrubMillis = Long.MIN_VALUE;
   private long scrubPassMillis = Long.MIN_VALUE;
   private long completeIndex;
+
+  /** The blobs at {@code targetIndex}. Under load, some newer blob is missing at every sweep. */
+  private Set<BlobId> targetBlobs = Set.of();
+
+  private long targetIndex;
   private int missingCount;
   private long repairedCount;
 
@@ -54,7 +61,7 @@ final class BlobRepair {
     this.blobs = blobs;
   }
 
-  /** Returns the last commit index at which every blob was present and verified. */
+  /** Returns a commit index whose blobs have all been present and verified. */
   long getCompleteIndex() {
     return completeIndex;
   }
@@ -113,18 +120,22 @@ final class BlobRepair {
     blobs.deleteBlobs(
         id -> context.state().isExpired(id) && !referenced.contains(id), maxDeletionCount);
     boolean isMember = context.raft().getMembers().hasMember(context.address());
-    referenced.removeIf(
+    Set<BlobId> missing = new LinkedHashSet<>(referenced);
+    missing.removeIf(
         id ->
             !isMember
                 || blobs.getPresentBlobs().contains(id)
                 || context.state().getUnreleasedChunks().containsKey(id));
-    missingCount = referenced.size();
-    if (referenced.isEmpty() && unverifiedCount == 0) {
-      completeIndex = context.raft().getCommitIndex();
+    missingCount = missing.size();
+    if (unverifiedCount == 0 && Collections.disjoint(targetBlobs, missing)) {
+      long commitIndex = context.raft().getCommitIndex();
+      completeIndex = missing.isEmpty() ? commitIndex : targetIndex;
+      targetIndex = commitIndex;
+      targetBlobs = referenced;
     }
-    missingBlobs.retainAll(referenced);
+    missingBlobs.retainAll(missing);
     if (missingBlobs.isEmpty()) {
-      missingBlobs.addAll(referenced);
+      missingBlobs.addAll(missing);
     }
   }
 

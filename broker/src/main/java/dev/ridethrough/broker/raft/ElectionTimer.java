@@ -35,6 +35,7 @@ final class ElectionTimer {
   private long tieBreakStartMillis;
   private long preVoteMillis;
   private long abstentionEndMillis;
+  private long handoverEndMillis;
   private long decayMillis;
   private int recentTermCount;
   private int term;
@@ -80,6 +81,21 @@ final class ElectionTimer {
   void resignLeadership(RaftNodeImpl node) {
     node.toFollower(node.state().term());
     abstentionEndMillis = peers.getActiveMillis() + RESIGNATION_MILLIS;
+    handoverEndMillis = peers.getActiveMillis() + TIE_BREAK_MILLIS;
+  }
+
+  /**
+   * Returns whether this member has just resigned, and a live voter ranks above the candidate. Of
+   * four voters, the second in rank would otherwise win its pre-vote too, and split the vote.
+   */
+  boolean prefersOtherSuccessor(RaftState state, String candidateAddress) {
+    return peers.getActiveMillis() < handoverEndMillis
+        && state.remoteVotingMembers().stream()
+            .map(MemberEndpoint::getAddress)
+            .anyMatch(
+                address ->
+                    address.compareTo(candidateAddress) < 0
+                        && peers.hasReportedWithin(address, TIE_BREAK_MILLIS));
   }
 
   /**

@@ -330,6 +330,7 @@ final class RaftMember implements io.microraft.transport.Transport {
                       > 0);
       return fence.permitsCandidate(position)
           && !isAwaitingVotes()
+          && !timer.prefersOtherSuccessor(state, MemberEndpoint.getAddress(message.getSender()))
           && !(ranksLower && isEligible() && timer.preemptRival(node));
     }
     return !(message instanceof PreVoteResponse) || isEligible();

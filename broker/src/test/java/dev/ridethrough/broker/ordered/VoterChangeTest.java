@@ -59,6 +59,20 @@ class VoterChangeTest extends OrderedScenario {
   }
 
   @Test
+  void drainFinishesWhileBlobsKeepArriving() {
+    startCluster(1, 4);
+    writer.getAgent().startAppends(10, 100_000);
+    getMachine(3).disk.setExtraLatencyMillis(2);
+
+    setState(getMachine(0), BrokerState.DRAINING);
+
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> getClient().getMetadata().isDrained("broker0"), 10_000))
+        .isTrue();
+  }
+
+  @Test
   void absentFirstBrokerIsNotDrainedWhileItHasTheOnlyCopyOfABlob() {
     startCluster(1, 1);
     cluster.prepareGrowth(4);

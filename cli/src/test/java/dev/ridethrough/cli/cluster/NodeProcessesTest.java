@@ -31,7 +31,8 @@ class NodeProcessesTest {
         new ProcessBuilder(
                 "sh",
                 "-c",
-                "echo >&2; read line",
+                // A subshell, because a redirection briefly replaces the standard output.
+                "(echo >&2); read line",
                 "sh",
                 "--data-dir=" + original.resolve("worker-0"),
                 "--id=worker-0",
