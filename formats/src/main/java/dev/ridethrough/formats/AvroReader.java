@@ -2,17 +2,15 @@ package dev.ridethrough.formats;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.FormatException;
-import dev.ridethrough.core.plan.ColumnType;
-import dev.ridethrough.formats.RecordTarget.Cell;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
@@ -24,6 +22,7 @@ import org.apache.avro.Schema;
  */
 final class AvroReader {
   private static final int MAX_DEPTH = 200;
+  private static final String CONNECT_NAME_PROPERTY = "connect.name";
 
   /** A value of type null or of an empty record has no bytes, so a length does not bound a loop. */
   private static final int MAX_VALUES_PER_BYTE = 64;
@@ -64,13 +63,27 @@ final class AvroReader {
         yield input -> selectElement(branches, input).readValue(input);
       }
       case RECORD, ARRAY, MAP ->
-          target.isParent(path)
-              ? compileParent(schema, path)
-              : target.refuseCompound(path, schema.getType().getName());
+          target.isParent(path) ? compileParent(schema, path) : compileCompoundValue(schema, path);
       default -> {
-        Cell cell = target.bindColumn(path);
+        boolean isNullParent = schema.getType() == Schema.Type.NULL && target.isParent(path);
+        Cell cell = isNullParent ? null : target.bindColumn(path);
         yield cell == null ? input -> skipValue(schema, input, 0) : compileScalar(schema, cell);
       }
+    };
+  }
+
+  private FieldReader compileCompoundValue(Schema schema, String path) {
+    if (!schema.getFullName().equals("io.debezium.data.VariableScaleDecimal")
+        || !schema.getFields().stream()
+            .map(field -> field.schema().getType())
+            .toList()
+            .equals(List.of(Schema.Type.INT, Schema.Type.BYTES))) {
+      return target.refuseCompound(path, schema.getType().getName());
+    }
+    Cell cell = Objects.requireNonNull(target.bindColumn(path));
+    return input -> {
+      long scale = input.readSignedVarLong();
+      cell.readDecimal(input, readLength(input), scale);
     };
   }
 
@@ -154,7 +167,8 @@ final class AvroReader {
     LogicalType logicalType = schema.getLogicalType();
     // Avro's parser ignores an invalid annotation, and with it the scale.
     if (logicalType == null
-        && "decimal".equals(schema.getProp(LogicalType.LOGICAL_TYPE_PROP))
+        && ("decimal".equals(schema.getProp(LogicalType.LOGICAL_TYPE_PROP))
+            || ConnectTypes.DECIMAL_NAME.equals(schema.getProp(CONNECT_NAME_PROPERTY)))
         && schema.getType() != Schema.Type.STRING) {
       return _ -> {
         throw cell.createTypeError(
@@ -163,7 +177,7 @@ final class AvroReader {
     }
     return switch (schema.getType()) {
       case BOOLEAN -> input -> cell.setBoolean(input.readBoolean());
-      case INT, LONG -> compileInteger(logicalType == null ? "" : logicalType.getName(), cell);
+      case INT, LONG -> compileInteger(schema, cell);
       case FLOAT -> input -> cell.setFloat(Float.intBitsToFloat(input.readInt()), true);
       case DOUBLE -> input -> cell.setFloat(Double.longBitsToDouble(input.readLong()), false);
       case ENUM -> input -> cell.setText(selectElement(schema.getEnumSymbols(), input));
@@ -172,20 +186,21 @@ final class AvroReader {
     };
   }
 
-  private static FieldReader compileInteger(String logicalType, Cell cell) {
-    LongUnaryOperator toMillis =
-        switch (cell.isOfKind(ColumnType.Kind.TIMESTAMP) ? logicalType : "") {
-          case "date" -> TimeUnit.DAYS::toMillis;
-          case "timestamp-millis", "local-timestamp-millis" -> value -> value;
-          case "timestamp-micros", "local-timestamp-micros" -> value -> Math.floorDiv(value, 1_000);
-          case "timestamp-nanos", "local-timestamp-nanos" ->
-              value -> Math.floorDiv(value, 1_000_000);
-          default -> null;
-        };
-    boolean isLocal = !logicalType.startsWith("timestamp");
-    return toMillis == null
-        ? input -> cell.setInteger(input.readSignedVarLong(), true)
-        : input -> cell.setTime(toMillis.applyAsLong(input.readSignedVarLong()), isLocal);
+  private static FieldReader compileInteger(Schema schema, Cell cell) {
+    TimeEncoding encoding =
+        Optional.ofNullable(schema.getProp(LogicalType.LOGICAL_TYPE_PROP))
+            .map(TimeEncoding::fromLogicalType)
+            .or(
+                () ->
+                    Optional.ofNullable(schema.getProp(CONNECT_NAME_PROPERTY))
+                        .map(TimeEncoding::fromConnectName))
+            .orElse(null);
+    if (encoding != null) {
+      return input -> cell.setEncodedTime(input.readSignedVarLong(), encoding);
+    }
+    return schema.getType() == Schema.Type.INT
+        ? input -> cell.setInt32(input.readSignedVarLong())
+        : input -> cell.setInteger(input.readSignedVarLong(), true);
   }
 
   private static FieldReader compileBytes(Schema schema, Cell cell) {

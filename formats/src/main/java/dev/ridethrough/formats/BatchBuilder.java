@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,19 +29,25 @@ final class BatchBuilder {
   private final InputSchema schema;
   private final SourcePlan source;
   private final AbsentColumns absentColumns;
+  private final Version1KeyRules version1Rules;
   private final ColumnVector[] vectors;
   private final ValueParser[] parsers;
   private final int maxRowCount;
   private final BitSet rejectedRows = new BitSet();
+  private final BitSet planRejectedRows = new BitSet();
   private final IntList detailedRows = new IntArrayList();
   private final List<String> messages = new ArrayList<>();
   private ColumnVector[] omittedVectors = new ColumnVector[0];
   private int rowCount;
 
+  /** The last row whose keys are invalid under the parser version of the submission. */
+  private int uncountedRow = -1;
+
   BatchBuilder(InputSchema schema, int expectedRowCount) {
     this.schema = schema;
     source = schema.source();
-    absentColumns = new AbsentColumns(schema);
+    absentColumns = new AbsentColumns(source.columns().size());
+    version1Rules = new Version1KeyRules(schema);
     List<Column> columns = source.columns();
     maxRowCount = Math.min(MAX_ROW_COUNT, MAX_VALUE_COUNT / columns.size());
     vectors = new ColumnVector[columns.size()];
@@ -46,7 +55,15 @@ final class BatchBuilder {
     for (int index = 0; index < vectors.length; index++) {
       Column column = columns.get(index);
       vectors[index] = new ColumnVector(column.type(), Math.min(expectedRowCount, maxRowCount));
-      parsers[index] = new ValueParser(column, source.textFormat());
+      BiPredicate<Long, Long> equivalenceTest =
+          index == source.eventTimeIndex() ? schema::areTimesEquivalent : (_, _) -> false;
+      parsers[index] =
+          new ValueParser(
+              column,
+              source.textFormat(),
+              () ->
+                  new TimestampParser(
+                      source.textFormat(), schema.isSubmittedWithVersion1(), equivalenceTest));
     }
   }
 
@@ -125,16 +142,44 @@ final class BatchBuilder {
     for (int column = 0; column < vectors.length; column++) {
       if (!hasValue(column)) {
         vectors[column].appendNull();
-        absentColumns.countAbsentColumn(column);
+        if (rowCount != uncountedRow) {
+          absentColumns.countAbsentColumn(column);
+        }
       }
     }
-    absentColumns.countRecord();
+    if (rowCount != uncountedRow) {
+      absentColumns.countRecord();
+    }
     addRows(1);
   }
 
-  /** Records the undeclared keys of the current row, which lacks a column. */
-  void addUndeclaredKeys(List<String> keys) {
-    absentColumns.addUndeclaredKeys(rowCount, keys);
+  /**
+   * Rejects the current row, which lacks a column, if the check for the parser version at its event
+   * time returns an error. {@link #finishSparseRow} must follow.
+   */
+  void checkKeys(
+      Supplier<@Nullable String> version1Check,
+      Function<EpochRules, @Nullable String> currentCheck) {
+    int timeColumn = source.eventTimeIndex();
+    EpochRules rules =
+        schema.findRules(
+            hasValue(timeColumn) && !vectors[timeColumn].isNull(rowCount)
+                ? vectors[timeColumn].getLong(rowCount)
+                : Long.MAX_VALUE);
+    // Version 1 judges a row by its batch, so it must see the rows of later epochs too.
+    String version1Error = schema.isSubmittedWithVersion1() ? version1Check.get() : null;
+    String error = rules.isVersion1() ? version1Error : currentCheck.apply(rules);
+    if ((schema.isSubmittedWithVersion1() ? version1Error : error) != null) {
+      uncountedRow = rowCount;
+    }
+    if (error != null) {
+      rejectRow(rowCount, error);
+      planRejectedRows.set(rowCount);
+    }
+  }
+
+  Version1KeyRules getVersion1Rules() {
+    return version1Rules;
   }
 
   /** Removes the values of the current row. */
@@ -165,16 +210,25 @@ final class BatchBuilder {
   RowBatch buildBatch(@Nullable IntFunction<String> originalText) {
     RowBatch batch = new RowBatch(source, List.of(vectors), originalText);
     for (int index = 0; index < messages.size(); index++) {
-      batch.rejectRow(detailedRows.getInt(index), messages.get(index));
+      copyRejection(batch, detailedRows.getInt(index), messages.get(index));
     }
-    rejectedRows.stream().forEach(row -> batch.rejectRow(row, SUMMARY_MESSAGE));
+    rejectedRows.stream().forEach(row -> copyRejection(batch, row, SUMMARY_MESSAGE));
     batch.rejectUnroutableRows(source);
     for (int column = 0; column < parsers.length; column++) {
       if (parsers[column].getTimestamps().hasUnusualNumber()) {
-        NumericDates.checkColumn(batch, column, schema);
+        Version1TimestampRules.checkColumn(batch, column, schema);
       }
     }
-    absentColumns.checkBatch(batch);
+    version1Rules.checkBatch(batch, absentColumns);
+    absentColumns.addWarnings(batch, schema, version1Rules::mayBeRenamed);
     return batch;
+  }
+
+  private void copyRejection(RowBatch batch, int row, String message) {
+    if (planRejectedRows.get(row)) {
+      batch.rejectRowByPlan(row, message);
+    } else {
+      batch.rejectRow(row, message);
+    }
   }
 }

@@ -8,28 +8,24 @@ import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.core.plan.SourcePlan;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
  * The parts of a job that decide how its input is parsed.
  *
  * @param aggregatedColumnLists for the submitted queries, and for the queries after each update,
- *     the source columns without which a SUM, AVG, MIN or MAX is NULL
+ *     the source columns without which a SUM, AVG, MIN or MAX is NULL. Only parser version 1 uses
+ *     them and {@code paneMillis}.
  * @param requiredColumnCount a header may omit the later columns, which updates have added
  */
 public record InputSchema(
     SourcePlan source,
     long paneMillis,
     List<List<Integer>> aggregatedColumnLists,
-    int requiredColumnCount) {
+    int requiredColumnCount,
+    List<EpochRules> epochs) {
   private static final Set<Operator> NULL_HANDLING_OPERATORS =
       Set.of(Operator.CASE, Operator.COALESCE, Operator.IS_NULL, Operator.AND, Operator.OR);
-
-  /** Creates the schema of a job that has not been updated. */
-  public InputSchema(SourcePlan source, long paneMillis, List<Integer> aggregatedColumns) {
-    this(source, paneMillis, List.of(aggregatedColumns), source.columns().size());
-  }
 
   public static InputSchema fromPlan(JobPlan plan) {
     InputEpoch submission = plan.history().epochs().getFirst();
@@ -44,33 +40,39 @@ public record InputSchema(
         plan.source(),
         submission.paneMillis(),
         aggregatedColumnLists,
-        submission.sourceColumnCount());
+        submission.sourceColumnCount(),
+        EpochRules.listFromPlan(plan));
   }
 
   /** {@code updatedSource} has further columns, which are optional. */
   public InputSchema withSource(SourcePlan updatedSource) {
-    return new InputSchema(updatedSource, paneMillis, aggregatedColumnLists, requiredColumnCount);
+    return new InputSchema(
+        updatedSource, paneMillis, aggregatedColumnLists, requiredColumnCount, epochs);
   }
 
-  /** Returns the aggregated columns of the submitted queries. */
-  public List<Integer> aggregatedColumns() {
-    return aggregatedColumnLists.getFirst();
+  EpochRules findRules(long timeMillis) {
+    int index = epochs.size() - 1;
+    while (index > 0 && epochs.get(index).fromMillis() > timeMillis) {
+      index--;
+    }
+    return epochs.get(index);
   }
 
-  /** Returns whether no update has stopped aggregating {@code column}. */
-  boolean isAlwaysAggregated(int column) {
-    return aggregatedColumnLists.stream().allMatch(columns -> columns.contains(column));
+  /** Such a job keeps its rules for timestamps, because no update can change its time format. */
+  boolean isSubmittedWithVersion1() {
+    return epochs.getFirst().isVersion1();
   }
 
-  /** Must hold before and after every update, so that no update makes a valid record invalid. */
-  boolean lacksAllAggregatedColumns(IntPredicate isPresent) {
-    return aggregatedColumnLists.stream()
-        .allMatch(
-            columns ->
-                !columns.isEmpty()
-                    && columns.stream()
-                        .noneMatch(
-                            column -> column < source.columns().size() && isPresent.test(column)));
+  /** Returns whether every result is the same with either of two event times. */
+  boolean areTimesEquivalent(long earlierMillis, long laterMillis) {
+    return earlierMillis >= 0
+        && epochs.stream()
+            .filter(epoch -> epoch.fromMillis() <= laterMillis)
+            .allMatch(
+                epoch ->
+                    !epoch.isVersion1()
+                        && !epoch.readsEventTime()
+                        && epoch.panes().getPaneStart(laterMillis) <= earlierMillis);
   }
 
   String getColumnName(int column) {

@@ -2,7 +2,10 @@ package dev.ridethrough.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ridethrough.core.codec.ByteReader;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,19 +16,32 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Appends one JSON value to a batch as a record. Jackson parses what the fast path declines. */
 final class JsonRecordParser {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
+  private static final ObjectReader SCHEMA_READER =
+      JsonMapper.shared().reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   private static final String ARRAY_ERROR =
       "the record is not a JSON object; an array of records has the format application/json";
   private static final int MAX_COMPARED_KEYS = 64;
 
+  /** Kafka Connect's JsonConverter starts a record with this, unless schemas.enable is false. */
+  private static final byte[] ENVELOPE_PREFIX = "{\"schema\":{".getBytes(UTF_8);
+
   private final BatchBuilder builder;
   private final ColumnNames names;
   private final FlatJsonScanner scanner;
+  private final boolean readsPayload;
   private final List<String> undeclaredKeys = new ArrayList<>();
+  private final List<String> undeclaredKeysWithValue = new ArrayList<>();
+
+  /** The columns below a null, or beyond the end of an array. */
+  private final BitSet nullColumns = new BitSet();
 
   /** The columns whose name is a nested key of the current record, and the key around each. */
   private final Map<Integer, String> misplacedColumns = new HashMap<>();
@@ -33,28 +49,33 @@ final class JsonRecordParser {
   /** The first error of the current record. */
   private @Nullable String error;
 
+  /** Those of the current record. */
+  private ConnectTypes types = ConnectTypes.NONE;
+
   /** {@code multiLine} says whether a record may contain line ends. */
   JsonRecordParser(BatchBuilder builder, boolean multiLine) {
     this.builder = builder;
     names = new ColumnNames(builder.getSource());
+    readsPayload = names.isParentPath("payload");
     scanner = new FlatJsonScanner(builder, names, multiLine);
   }
 
   /** Parses the line at {@code start} as one record, and returns the end of the line. */
   int parseLine(byte[] bytes, int start) {
-    if (scanner.scanObject(bytes, start, bytes.length)
+    if (tryFastPath(bytes, start, bytes.length)
         && (scanner.getEnd() == bytes.length || Utf8.isLineEnd(bytes[scanner.getEnd()]))) {
       builder.finishSparseRow();
       return scanner.getEnd();
     }
     builder.clearRow();
     int end = Utf8.findLineEnd(bytes, start, bytes.length);
-    parseRecord(bytes, start, end);
+    parseRecord(bytes, start, end, ConnectTypes.NONE);
     return end;
   }
 
   /** Parses a range as one record. A syntax error rejects it. */
-  void parseRecord(byte[] bytes, int start, int end) {
+  void parseRecord(byte[] bytes, int start, int end, ConnectTypes schemaTypes) {
+    types = schemaTypes;
     error = null;
     try {
       int valueEnd = readValue(bytes, start, end);
@@ -78,16 +99,32 @@ final class JsonRecordParser {
     return end;
   }
 
+  private boolean tryFastPath(byte[] bytes, int start, int limit) {
+    return types.isEmpty()
+        && !isEnvelope(bytes, start, limit)
+        && scanner.scanObject(bytes, start, limit);
+  }
+
+  private boolean isEnvelope(byte[] bytes, int start, int limit) {
+    return readsPayload && Utf8.startsWith(bytes, start, limit, ENVELOPE_PREFIX);
+  }
+
   private void finishRow() {
     if (error == null) {
+      checkKeys();
       builder.finishSparseRow();
     } else {
       builder.finishInvalidRow(error);
     }
+    types = ConnectTypes.NONE;
+    undeclaredKeys.clear();
+    undeclaredKeysWithValue.clear();
+    misplacedColumns.clear();
+    nullColumns.clear();
   }
 
   private int readValue(byte[] bytes, int start, int limit) {
-    if (scanner.scanObject(bytes, start, limit)) {
+    if (tryFastPath(bytes, start, limit)) {
       return scanner.getEnd();
     }
     builder.clearRow();
@@ -99,7 +136,10 @@ final class JsonRecordParser {
     try (JsonParser parser =
         FACTORY.createParser(ObjectReadContext.empty(), bytes, start, limit - start)) {
       if (parser.nextToken() == JsonToken.START_OBJECT) {
-        readRecord(parser);
+        if (isEnvelope(bytes, start, limit)) {
+          readEnvelopeSchema(parser);
+        }
+        readFields(parser, "");
       } else {
         error = ARRAY_ERROR;
         parser.skipChildren();
@@ -123,20 +163,30 @@ final class JsonRecordParser {
     return end;
   }
 
-  private void readRecord(JsonParser parser) {
-    undeclaredKeys.clear();
-    misplacedColumns.clear();
-    readFields(parser, "");
-    boolean lacksColumn = false;
-    for (int column = 0; error == null && column < builder.getColumnCount(); column++) {
-      if (!builder.hasValue(column)) {
-        lacksColumn = true;
-        error = findMissingKeyError(column);
-      }
+  private void readEnvelopeSchema(JsonParser parser) {
+    undeclaredKeys.add(parser.nextName());
+    parser.nextToken();
+    types = ConnectTypes.fromEnvelopeSchema(SCHEMA_READER.readTree(parser));
+  }
+
+  private void checkKeys() {
+    if (undeclaredKeys.isEmpty() && misplacedColumns.isEmpty()) {
+      return;
     }
-    if (lacksColumn && error == null) {
-      builder.addUndeclaredKeys(undeclaredKeys);
+    BitSet columnsWithoutValue = new BitSet();
+    for (int column = 0; column < builder.getColumnCount(); column++) {
+      columnsWithoutValue.set(column, !builder.hasValue(column));
     }
+    if (columnsWithoutValue.isEmpty()) {
+      return;
+    }
+    BitSet absentColumns = (BitSet) columnsWithoutValue.clone();
+    absentColumns.andNot(nullColumns);
+    RecordKeys keys = new RecordKeys(absentColumns, undeclaredKeysWithValue, misplacedColumns);
+    RecordKeys version1Keys = new RecordKeys(columnsWithoutValue, undeclaredKeys, misplacedColumns);
+    builder.checkKeys(
+        () -> builder.getVersion1Rules().checkRecord(builder.getRowCount(), version1Keys),
+        rules -> keys.findError(builder.getSource(), rules));
   }
 
   /** Reads the rest of an object. {@code pathPrefix} is empty, or its path and a dot. */
@@ -176,14 +226,16 @@ final class JsonRecordParser {
         return;
       }
       if (token == JsonToken.START_ARRAY && names.isArrayPath(path)) {
-        for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
-          readField(parser, path + ".", Integer.toString(index));
-        }
+        readElements(parser, path);
         return;
       }
       if (token == JsonToken.VALUE_NULL) {
+        names.listNestedColumns(path).forEach(nullColumns::set);
         return;
       }
+    }
+    if (token != JsonToken.VALUE_NULL && undeclaredKeysWithValue.size() < MAX_COMPARED_KEYS) {
+      undeclaredKeysWithValue.add(path);
     }
     if (undeclaredKeys.size() < MAX_COMPARED_KEYS) {
       undeclaredKeys.add(path);
@@ -195,6 +247,16 @@ final class JsonRecordParser {
         checkNestedKey(parser.currentName(), path);
       }
     }
+  }
+
+  private void readElements(JsonParser parser, String path) {
+    BitSet columnsBeyondEnd = new BitSet();
+    names.listNestedColumns(path).forEach(columnsBeyondEnd::set);
+    for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+      names.listNestedColumns(path + "." + index).forEach(columnsBeyondEnd::clear);
+      readField(parser, path + ".", Integer.toString(index));
+    }
+    nullColumns.or(columnsBeyondEnd);
   }
 
   private void checkNestedKey(String key, String enclosingPath) {
@@ -215,12 +277,41 @@ final class JsonRecordParser {
       builder.getVector(column).appendNull();
       return;
     }
+    if (!types.isEmpty() && tryAppendTyped(parser, column)) {
+      return;
+    }
     String text = parser.getString();
     if (hasUnpairedSurrogate(text)) {
       throw new InvalidRecordException(getName(column) + " has an unpaired surrogate escape");
     }
     byte[] bytes = text.getBytes(UTF_8);
     builder.appendText(column, bytes, 0, bytes.length);
+  }
+
+  /** Returns false if the value means what its text says. */
+  private boolean tryAppendTyped(JsonParser parser, int column) throws InvalidRecordException {
+    String path = ColumnNames.normalizeName(getName(column));
+    TimeEncoding encoding = types.timeEncodings().get(path);
+    if (encoding != null
+        && parser.currentToken() == JsonToken.VALUE_NUMBER_INT
+        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+      new Cell(builder, column).setEncodedTime(parser.getLongValue(), encoding);
+      return true;
+    }
+    Integer scale = types.decimalScales().get(path);
+    if (scale == null || parser.currentToken() != JsonToken.VALUE_STRING) {
+      return false;
+    }
+    byte[] unscaled;
+    try {
+      unscaled = Base64.getDecoder().decode(parser.getString());
+    } catch (IllegalArgumentException _) {
+      throw builder
+          .getParser(column)
+          .describeError(parser.getString(), "is not a decimal in Base64");
+    }
+    new Cell(builder, column).readDecimal(new ByteReader(unscaled), unscaled.length, scale);
+    return true;
   }
 
   /** Encoding would replace such a character with '?', and so merge distinct keys. */
@@ -231,23 +322,6 @@ final class JsonRecordParser {
       }
     }
     return false;
-  }
-
-  /** Returns an error if the record seems to have the value of {@code column} under another key. */
-  private @Nullable String findMissingKeyError(int column) {
-    String enclosingPath = misplacedColumns.get(column);
-    if (enclosingPath != null) {
-      return ("the record has the key %s only inside %s; move it to the top level, name the column"
-              + " by its path (parent.%1$s), or add \"%1$s\": null")
-          .formatted(getName(column), Utf8.quoteText(enclosingPath));
-    }
-    for (String key : undeclaredKeys) {
-      if (names.resemblesColumn(key, column)) {
-        return "the record is missing the key %s but has %s; rename that key, or add \"%1$s\": null"
-            .formatted(getName(column), Utf8.quoteText(key));
-      }
-    }
-    return null;
   }
 
   private String getName(int column) {

@@ -4,22 +4,28 @@ import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.FormatException;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Parses Kafka messages to one row each. A message is a JSON object, or has the framing of a schema
- * registry: a zero byte, a schema ID, and then Avro, Protobuf or JSON. Not thread-safe.
+ * registry: the byte 0 and a numeric ID, or the byte 1 and a GUID, and then Avro, Protobuf or JSON.
+ * Not thread-safe.
  */
 public final class MessageParser {
+  public static final String SCHEMA_ID_HEADER = "__value_schema_id";
+
   /** {@link #formatMessage} needs at most this many bytes of a message. */
   public static final int MAX_FORMATTED_BYTES = 4 * RowBatch.MAX_ROW_TEXT_LENGTH;
 
-  private static final int FRAME_BYTES = 1 + Integer.BYTES;
+  private static final int ID_FRAME_BYTES = 1 + Integer.BYTES;
+  private static final int GUID_FRAME_BYTES = 1 + 2 * Long.BYTES;
   private static final int MAX_CACHED_READERS = 256;
 
   /** Adds one row for the bytes after the framing. */
@@ -31,7 +37,7 @@ public final class MessageParser {
   private final JsonRecordParser json;
   private final @Nullable SchemaResolver registry;
   private final ColumnVector[] textVectors;
-  private final Int2ObjectMap<PayloadParser> parsersBySchemaId = new Int2ObjectOpenHashMap<>();
+  private final Map<SchemaId, PayloadParser> parsersBySchemaId = new HashMap<>();
 
   public MessageParser(InputSchema schema, int expectedCount, @Nullable SchemaResolver registry) {
     this.registry = registry;
@@ -54,12 +60,25 @@ public final class MessageParser {
   /** Adds one row, or throws {@link SchemaUnavailableException} and adds none. */
   public void parseMessage(byte[] bytes, int start, int end) {
     if (isFramed(bytes, start, end)) {
-      int schemaId =
-          Integer.reverseBytes(new ByteReader(bytes, start + 1, Integer.BYTES).readInt());
-      findParser(schemaId).parsePayload(bytes, start + FRAME_BYTES, end);
+      ByteBuffer frame = ByteBuffer.wrap(bytes, start, end - start);
+      SchemaId id =
+          frame.get() == 0
+              ? new SchemaId.Numeric(frame.getInt())
+              : new SchemaId.Guid(new UUID(frame.getLong(), frame.getLong()));
+      findParser(id).parsePayload(bytes, frame.position(), end);
     } else {
-      parseJson(bytes, start, end);
+      parseJson(bytes, start, end, ConnectTypes.NONE);
     }
+  }
+
+  /** The same for a message whose framing is in the header {@link #SCHEMA_ID_HEADER}. */
+  public void parseMessage(byte[] frame, byte[] bytes, int start, int end) {
+    if (!isFramed(frame, 0, frame.length)) {
+      rejectMessage("the header " + SCHEMA_ID_HEADER + " has no schema ID");
+      return;
+    }
+    ByteBuffer message = ByteBuffer.allocate(frame.length + end - start);
+    parseMessage(message.put(frame).put(bytes, start, end - start).array(), 0, message.limit());
   }
 
   /** Adds an invalid row. */
@@ -90,19 +109,23 @@ public final class MessageParser {
   }
 
   private static boolean isFramed(byte[] bytes, int start, int end) {
-    return end - start >= FRAME_BYTES && bytes[start] == 0;
+    return (end - start >= ID_FRAME_BYTES && bytes[start] == 0)
+        || (end - start >= GUID_FRAME_BYTES && bytes[start] == 1);
   }
 
-  private void parseJson(byte[] bytes, int start, int end) {
+  private void parseJson(byte[] bytes, int start, int end, ConnectTypes types) {
     if (start == end) {
       rejectMessage("the message has no value");
     } else {
       json.parseRecord(
-          bytes, bytes[start] == '{' ? start : Utf8.skipByteOrderMark(bytes, start, end), end);
+          bytes,
+          bytes[start] == '{' ? start : Utf8.skipByteOrderMark(bytes, start, end),
+          end,
+          types);
     }
   }
 
-  private PayloadParser findParser(int schemaId) {
+  private PayloadParser findParser(SchemaId schemaId) {
     PayloadParser parser = parsersBySchemaId.get(schemaId);
     if (parser == null) {
       if (parsersBySchemaId.size() == MAX_CACHED_READERS) {
@@ -114,14 +137,15 @@ public final class MessageParser {
     return parser;
   }
 
-  private PayloadParser createParser(int schemaId) {
+  private PayloadParser createParser(SchemaId schemaId) {
     if (registry == null) {
       return (_, _, _) ->
           rejectMessage("the message starts with a schema ID; set source.kafka.schema_registry");
     }
     return switch (registry.findSchema(schemaId)) {
-      case null -> (_, _, _) -> rejectMessage("the registry has no schema with id=" + schemaId);
-      case WriterSchema.Json _ -> this::parseJson;
+      case null -> (_, _, _) -> rejectMessage("the registry has no schema with " + schemaId);
+      case WriterSchema.Json(ConnectTypes types) ->
+          (bytes, start, end) -> parseJson(bytes, start, end, types);
       case WriterSchema.Avro avro ->
           wrapReader(AvroReader.compileSchema(avro.schema(), new RecordTarget(builder)), schemaId);
       case WriterSchema.Protobuf protobuf ->
@@ -129,7 +153,7 @@ public final class MessageParser {
     };
   }
 
-  private PayloadParser wrapReader(FieldReader reader, int schemaId) {
+  private PayloadParser wrapReader(FieldReader reader, SchemaId schemaId) {
     return (bytes, start, end) -> {
       try {
         reader.readValue(new ByteReader(bytes, start, end - start));
@@ -138,7 +162,7 @@ public final class MessageParser {
         rejectMessage(e.getMessage());
       } catch (FormatException e) {
         rejectMessage(
-            "the message does not match the schema with id=%d: %s"
+            "the message does not match the schema with %s: %s"
                 .formatted(schemaId, e.getMessage()));
       }
     };

@@ -1,9 +1,6 @@
 package dev.ridethrough.formats;
 
-import dev.ridethrough.core.block.ColumnVector;
-import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.ValueRange;
-import java.time.Duration;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
@@ -11,22 +8,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Detects dates that are written as numbers, such as 20270106 or the spreadsheet serial 46393. One
- * such number among others is epoch milliseconds, but a whole batch of them is a column of dates.
- * See journal/silent-misreads.md.
+ * Detects numbers that are dates in a common notation as well as epoch milliseconds, such as
+ * 20270106 or the spreadsheet serial 46393. See journal/single-record-input-rules.md.
  */
 final class NumericDates {
-  /** The years 1990 to 2049. */
-  private static final ValueRange SERIAL_RANGE = new ValueRange(32_874, 54_788);
+  /** Days since 1970 from the year 1997 on, and spreadsheet serials up to the year 2050. */
+  private static final ValueRange DAY_COUNT_RANGE = new ValueRange(10_000, 55_000);
 
-  /** With a shorter pane, times within the first minute of 1970 are plausible test data. */
-  private static final long MIN_SERIAL_PANE_MILLIS = Duration.ofMinutes(10).toMillis();
-
-  /** A batch of multiples of this is milliseconds. */
-  private static final long ROUND_MILLIS = 100;
+  private static final long SECOND_MILLIS = 1_000;
 
   private static final List<CompactFormat> COMPACT_FORMATS =
       List.of(
@@ -55,35 +47,17 @@ final class NumericDates {
 
   private NumericDates() {}
 
-  /** If every value of {@code column} is a date, rejects their rows or adds a warning. */
-  static void checkColumn(RowBatch batch, int column, InputSchema schema) {
-    ColumnVector vector = batch.getColumn(column);
-    int[] rows =
-        IntStream.range(0, batch.getRowCount())
-            .filter(row -> !batch.isRejected(row) && !vector.isNull(row))
-            .toArray();
-    long[] numbers = Arrays.stream(rows).mapToLong(vector::getLong).toArray();
-    Optional<String> problem = rows.length == 0 ? Optional.empty() : findProblem(numbers);
-    if (problem.isEmpty()) {
-      return;
+  /** Returns null if {@code number} is epoch milliseconds without a declared format. */
+  static @Nullable String findProblem(long number) {
+    if (DAY_COUNT_RANGE.containsValue(number) && number % SECOND_MILLIS != 0) {
+      return "may be a spreadsheet date serial number or a count of days since 1970; write the time"
+          + " in ISO 8601, or set source.timestamp_format to epoch_millis";
     }
-    String message =
-        "%s is a number such as %s in every record of the batch, which %s"
-            .formatted(schema.getColumnName(column), numbers[0], problem.get());
-    if (SERIAL_RANGE.containsValue(numbers[0]) && schema.paneMillis() < MIN_SERIAL_PANE_MILLIS) {
-      batch.addWarning(message);
-    } else {
-      Arrays.stream(rows).forEach(row -> batch.rejectRow(row, message));
-    }
+    return findCompactDateProblem(number).orElse(null);
   }
 
-  private static Optional<String> findProblem(long[] numbers) {
-    if (Arrays.stream(numbers).allMatch(SERIAL_RANGE::containsValue)
-        && Arrays.stream(numbers).anyMatch(number -> number % ROUND_MILLIS != 0)) {
-      return Optional.of(
-          "looks like a spreadsheet date serial number; write the time in ISO 8601, or set"
-              + " source.timestamp_format to epoch_millis");
-    }
+  /** Returns a problem if all {@code numbers} are dates in one pattern. */
+  static Optional<String> findCompactDateProblem(long... numbers) {
     return COMPACT_FORMATS.stream()
         .filter(format -> Arrays.stream(numbers).allMatch(format::matchesNumber))
         .map(CompactFormat::pattern)

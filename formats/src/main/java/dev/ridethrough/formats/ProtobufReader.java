@@ -10,14 +10,17 @@ import com.google.protobuf.WrappersProto;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.plan.ColumnType;
-import dev.ridethrough.formats.RecordTarget.Cell;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,9 @@ final class ProtobufReader implements FieldReader {
   private static final int MAX_DEPTH = 100;
   private static final int TAG_TYPE_BITS = 3;
   private static final String DECIMAL_TYPE = "confluent.type.Decimal";
+
+  private static final TimeEncoding DATE_ENCODING =
+      new TimeEncoding("google.type.Date", TimeUnit.DAYS, true);
 
   /** Gives a column the value that a message omits. */
   private interface DefaultSetter {
@@ -154,6 +160,7 @@ final class ProtobufReader implements FieldReader {
     Cell cell = Objects.requireNonNull(target.bindColumn(path));
     return switch (type.getFullName()) {
       case "google.protobuf.Timestamp" -> input -> readTimestamp(input, cell);
+      case "google.type.Date" -> input -> readDate(input, cell);
       case DECIMAL_TYPE -> input -> readDecimal(input, cell);
       default -> target.refuseCompound(path, type.getFullName());
     };
@@ -167,6 +174,10 @@ final class ProtobufReader implements FieldReader {
       case STRING -> input -> cell.readText(input, input.readVarInt());
       case BYTES -> input -> cell.readBytes(input, input.readVarInt());
       case ENUM -> input -> setEnum(field, (int) input.readVarLong(), cell);
+      case INT32, SINT32, UINT32, FIXED32, SFIXED32 -> {
+        ToLongFunction<ByteReader> integer = selectIntegerReader(field);
+        yield input -> cell.setInt32(integer.applyAsLong(input));
+      }
       default -> {
         ToLongFunction<ByteReader> integer = selectIntegerReader(field);
         boolean isSigned = isSigned(field);
@@ -178,6 +189,7 @@ final class ProtobufReader implements FieldReader {
   private static ToLongFunction<ByteReader> selectIntegerReader(FieldDescriptor field) {
     return switch (field.getType()) {
       case INT32 -> input -> (int) input.readVarLong();
+      case UINT32 -> input -> Integer.toUnsignedLong((int) input.readVarLong());
       case SINT32, SINT64 -> ByteReader::readSignedVarLong;
       case FIXED32 -> input -> Integer.toUnsignedLong(input.readInt());
       case SFIXED32 -> ByteReader::readInt;
@@ -331,6 +343,20 @@ final class ProtobufReader implements FieldReader {
       cell.setTime(millis, false);
     } else {
       cell.setInteger(millis, true);
+    }
+  }
+
+  private static void readDate(ByteReader input, Cell cell) throws InvalidRecordException {
+    int year = (int) findField(input, 1 << TAG_TYPE_BITS).readVarLong();
+    int month = (int) findField(input, 2 << TAG_TYPE_BITS).readVarLong();
+    int day = (int) findField(input, 3 << TAG_TYPE_BITS).readVarLong();
+    try {
+      // The year 0 marks a date without a year.
+      LocalDate date = LocalDate.of(ChronoField.YEAR_OF_ERA.checkValidIntValue(year), month, day);
+      cell.setEncodedTime(date.toEpochDay(), DATE_ENCODING);
+    } catch (DateTimeException _) {
+      throw cell.createTypeError(
+          "google.type.Date with year=%d, month=%d and day=%d".formatted(year, month, day));
     }
   }
 

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /** A schema registry. Thread-safe. */
 public interface SchemaResolver {
   /**
-   * Returns null if the registry has confirmed that it has no such schema. May block, and throws
-   * {@link SchemaUnavailableException} without an answer.
+   * Returns null if messages with {@code id} are invalid. May block, and throws {@link
+   * SchemaUnavailableException} if they must wait.
    */
-  @Nullable WriterSchema findSchema(int schemaId);
+  @Nullable WriterSchema findSchema(SchemaId id);
 }

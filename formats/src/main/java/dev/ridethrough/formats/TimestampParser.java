@@ -2,6 +2,7 @@ package dev.ridethrough.formats;
 
 import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.core.plan.TextFormat;
+import dev.ridethrough.core.plan.TimestampPattern;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
@@ -18,10 +19,12 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -48,22 +51,8 @@ final class TimestampParser {
 
   private static final int MAX_ROUNDED_DIGITS = 7;
 
-  /** Adjacent quoted text and characters that are not pattern letters or brackets. */
-  private static final Pattern LITERAL = Pattern.compile("(?:'[^']*+'|[^A-Za-z\\[\\]'])++");
-
   /** Its texts can look like ISO 8601 with the month and the day exchanged. */
   private static final Pattern YEAR_DAY_FORMAT = Pattern.compile("[yu]'?-'?d");
-
-  /** Matches a pattern's literal that names only UTC, unlike GMT+1 or GMT/BST. */
-  private static final Pattern UTC_LITERAL =
-      Pattern.compile("([ 0.:,_(\\[-]*(Z|(ETC/)?(UTC|GMT)|\\+ ?0| -00:?00))+[ 0.:,_)\\]-]*");
-
-  /** Finds a quoted name of UTC beside other literal text that is no offset or second zone. */
-  private static final Pattern QUOTED_UTC_NAME =
-      Pattern.compile("[\\d'] ?(Z|UTC|GMT)'(?![' (]*(\\+[' ]*|-'?)\\d|'?/'?\\p{L})");
-
-  /** Finds the offset +00:00 at the end of a literal that also has constant digits of the time. */
-  private static final Pattern TRAILING_UTC_OFFSET = Pattern.compile("\\d[' ]*\\+00(:?00)?[' ]*$");
 
   private static final DateTimeFormatter ISO_FORMATTER =
       new DateTimeFormatterBuilder()
@@ -86,38 +75,38 @@ final class TimestampParser {
 
   private final boolean isYearDayFormat;
 
+  private final boolean isVersion1;
+  private final BiPredicate<Long, Long> equivalenceTest;
   private final long millisPerUnit;
   private boolean hasUnusualNumber;
 
   TimestampParser(TextFormat format) {
+    this(format, false, (_, _) -> false);
+  }
+
+  /**
+   * {@code equivalenceTest} gets both meanings, in order, of a local time that a clock change skips
+   * or repeats. If it passes, the time is the earlier one.
+   */
+  TimestampParser(TextFormat format, boolean isVersion1, BiPredicate<Long, Long> equivalenceTest) {
+    this.isVersion1 = isVersion1;
+    this.equivalenceTest = equivalenceTest;
     declaredFormat = format.timestampFormat();
     zone = format.timeZone() == null ? null : ZoneId.of(format.timeZone());
     millisPerUnit = EPOCH_SECONDS.equals(declaredFormat) ? 1000 : 1;
     patternFormatter =
         declaredFormat == null || List.of(EPOCH_SECONDS, EPOCH_MILLIS).contains(declaredFormat)
             ? null
-            : createFormatter(declaredFormat);
+            : TimestampPattern.createFormatter(declaredFormat);
     zoneFields = declaredFormat == null ? List.of() : ZoneNames.listFields(declaredFormat);
     String pattern = declaredFormat == null ? "" : declaredFormat;
     String localPattern =
-        LITERAL.matcher(pattern).replaceAll(literal -> namesUtc(literal.group()) ? "\0" : "$0");
-    localFormatter = localPattern.equals(pattern) ? null : createFormatter(localPattern);
+        TimestampPattern.disableLiterals(
+            pattern,
+            isVersion1 ? Version1TimestampRules::namesUtc : TimestampPattern::namesOnlyUtc);
+    localFormatter =
+        localPattern.equals(pattern) ? null : TimestampPattern.createFormatter(localPattern);
     isYearDayFormat = YEAR_DAY_FORMAT.matcher(pattern).find();
-  }
-
-  private static DateTimeFormatter createFormatter(String pattern) {
-    return new DateTimeFormatterBuilder()
-        .parseCaseInsensitive()
-        .appendPattern(pattern)
-        .parseDefaulting(ChronoField.ERA, 1)
-        .toFormatter(Locale.ENGLISH)
-        .withResolverStyle(ResolverStyle.STRICT);
-  }
-
-  private static boolean namesUtc(String literal) {
-    return UTC_LITERAL.matcher(literal.replace("'", "").toUpperCase(Locale.ROOT)).matches()
-        || QUOTED_UTC_NAME.matcher(literal).find()
-        || TRAILING_UTC_OFFSET.matcher(literal).find();
   }
 
   /** Returns whether the pattern gives an ISO 8601 text another meaning. */
@@ -140,7 +129,7 @@ final class TimestampParser {
         && position.getIndex() == text.length();
   }
 
-  /** Returns whether a number that may be a date was read as milliseconds by default. */
+  /** Returns whether parser version 1 has read a number that may be a date as milliseconds. */
   boolean hasUnusualNumber() {
     return hasUnusualNumber;
   }
@@ -156,7 +145,8 @@ final class TimestampParser {
         && number >= 0
         && (millisPerUnit == 1 ? number <= MAX_MILLIS : number <= MAX_MILLIS / 1000)
         && !isAmbiguous(number)
-        && !contradictsZone(number);
+        && !contradictsZone(number)
+        && findDateProblem(number) == null;
   }
 
   long scaleEpochNumber(long number) {
@@ -222,8 +212,12 @@ final class TimestampParser {
     return declaredFormat == null && zone != null && Math.abs(number) < MIN_AMBIGUOUS_NUMBER;
   }
 
+  private @Nullable String findDateProblem(long number) {
+    return declaredFormat != null || isVersion1 ? null : NumericDates.findProblem(number);
+  }
+
   private void recordNumber(long number) {
-    hasUnusualNumber |= declaredFormat == null && !USUAL_MILLIS.containsValue(number);
+    hasUnusualNumber |= isVersion1 && declaredFormat == null && !USUAL_MILLIS.containsValue(number);
   }
 
   private long convertEpochNumber(BigDecimal number) throws InvalidRecordException {
@@ -253,6 +247,10 @@ final class TimestampParser {
           "looks like a date or a spreadsheet serial number, since as epoch milliseconds it is"
               + " within 2 days of 1970-01-01; write the time in ISO 8601, or set"
               + " source.timestamp_format to a pattern such as yyyyMMdd, or to epoch_millis");
+    }
+    String dateProblem = findDateProblem(number.longValue());
+    if (dateProblem != null) {
+      throw new InvalidRecordException(dateProblem);
     }
     recordNumber(number.longValue());
     NumberConverter.checkFloatingInteger(number);
@@ -302,15 +300,21 @@ final class TimestampParser {
     return zone;
   }
 
-  private static long convertLocalTime(LocalDateTime time, ZoneId zone)
-      throws InvalidRecordException {
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
-    if (offsets.size() != 1) {
-      throw new InvalidRecordException(
-          "%s in %s because of a clock change; add the UTC offset, or set source.time_zone to a"
-                  .formatted(offsets.isEmpty() ? "does not exist" : "occurs twice", zone)
-              + " fixed offset");
+  private long convertLocalTime(LocalDateTime time, ZoneId timeZone) throws InvalidRecordException {
+    ZoneOffsetTransition change = timeZone.getRules().getTransition(time);
+    if (change == null) {
+      return checkRange(time.atZone(timeZone).toInstant().toEpochMilli());
     }
-    return checkRange(time.toInstant(offsets.getFirst()).toEpochMilli());
+    long earlierMillis =
+        time.toInstant(change.isGap() ? change.getOffsetAfter() : change.getOffsetBefore())
+            .toEpochMilli();
+    if (!equivalenceTest.test(
+        checkRange(earlierMillis), earlierMillis + change.getDuration().abs().toMillis())) {
+      throw new InvalidRecordException(
+          ("%s in %s because of a clock change; add the UTC offset, or if the sender's clock never"
+                  + " changes, set source.time_zone to its fixed offset")
+              .formatted(change.isGap() ? "does not exist" : "occurs twice", timeZone));
+    }
+    return earlierMillis;
   }
 }

@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.TextFormat;
 import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.function.Supplier;
 
 /** Converts input values to one column's type, and appends them to a vector. Not thread-safe. */
 final class ValueParser {
@@ -31,6 +32,11 @@ final class ValueParser {
   private long lastValue;
 
   ValueParser(Column column, TextFormat format) {
+    this(column, format, () -> new TimestampParser(format));
+  }
+
+  /** Calls {@code timestampParserFactory} only for a TIMESTAMP column. */
+  ValueParser(Column column, TextFormat format, Supplier<TimestampParser> timestampParserFactory) {
     this.column = column;
     kind = column.type().kind();
     NumberConverter exactConverter = NumberConverter.forType(column.type());
@@ -38,7 +44,10 @@ final class ValueParser {
         format.roundedColumns().contains(column.name())
             ? exactConverter.copyWithRounding()
             : exactConverter;
-    timestamps = new TimestampParser(kind == Kind.TIMESTAMP ? format : TextFormat.DEFAULT);
+    timestamps =
+        kind == Kind.TIMESTAMP
+            ? timestampParserFactory.get()
+            : new TimestampParser(TextFormat.DEFAULT);
     verbatimRange =
         switch (kind) {
           case TIMESTAMP -> timestamps.getVerbatimRange();

@@ -13,6 +13,8 @@ import java.util.SequencedMap;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The schema with which a producer has written a message. Immutable. */
 public sealed interface WriterSchema {
@@ -23,8 +25,17 @@ public sealed interface WriterSchema {
 
   record Protobuf(FileDescriptor file) implements WriterSchema {}
 
-  /** JSON describes itself, and is not validated against its schema. */
-  record Json() implements WriterSchema {}
+  /** JSON is not validated against its schema. */
+  record Json(ConnectTypes types) implements WriterSchema {}
+
+  /** Throws IllegalArgumentException if {@code document} is not JSON. */
+  static WriterSchema parseJson(Document document) {
+    try {
+      return new Json(ConnectTypes.fromJsonSchema(JsonMapper.shared().readTree(document.text)));
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException("its JSON Schema is not valid JSON", e);
+    }
+  }
 
   /**
    * Parses the last of {@code documents}, each of which follows those that it refers to. Throws

@@ -36,6 +36,7 @@ import org.apache.avro.io.EncoderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -150,7 +151,16 @@ class AvroMessageTest {
         createSchema(List.of(2), "id BIGINT", "ts TIMESTAMP", "wh BIGINT", "note VARCHAR");
     MessageParser parser =
         new MessageParser(
-            schema, 0, id -> id < 2 ? versions.get(id) : id == 2 ? new WriterSchema.Json() : null);
+            schema,
+            0,
+            Map.<SchemaId, WriterSchema>of(
+                    new SchemaId.Numeric(0),
+                    versions.get(0),
+                    new SchemaId.Numeric(1),
+                    versions.get(1),
+                    new SchemaId.Numeric(2),
+                    new WriterSchema.Json(ConnectTypes.NONE))
+                ::get);
     byte[] json = "{\"id\": 7, \"ts\": 5, \"wh\": 3}".getBytes(UTF_8);
     List<byte[]> payloads =
         List.of(
@@ -186,7 +196,7 @@ class AvroMessageTest {
     endless[endless.length - 2] = 1;
 
     assertRejection(
-        writer, "v BIGINT", List.of(2), valid, "has no field v (undeclared fields: 'nulls')");
+        writer, "v BIGINT", List.of(2), valid, "missing the key v but has the undeclared 'nulls'");
     assertRejection(
         writer, "nulls BIGINT", List.of(), valid, "nulls is of type array, not a value");
     assertRejection(
@@ -339,7 +349,11 @@ class AvroMessageTest {
     WriterSchema.Avro writer = parseSchema("{'name': 'energyWh', 'type': 'long'}");
 
     assertRejection(
-        writer, "energy_wh BIGINT", List.of(0, 2), encodeRecord(writer, 5L), "but has 'energyWh'");
+        writer,
+        "energy_wh BIGINT",
+        List.of(0, 2),
+        encodeRecord(writer, 5L),
+        "but has the undeclared 'energyWh'");
   }
 
   @Test
@@ -365,18 +379,27 @@ class AvroMessageTest {
     InputSchema columns =
         createSchema(List.of(), "id BIGINT", "ts TIMESTAMP", "wh BIGINT", "import_wh BIGINT");
     InputSchema schema =
-        new InputSchema(columns.source(), 10_000, List.of(List.of(2), List.of(3)), 3);
+        new InputSchema(
+            columns.source(),
+            10_000,
+            List.of(List.of(2), List.of(3)),
+            3,
+            TestSources.createSchema(columns.source(), 1, 10_000, List.of()).epochs());
 
     assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L, 6L))))
         .containsExactly(Arrays.asList(7L, TIME_MILLIS, null, 5L));
   }
 
-  @Test
-  void acceptsAnUnrelatedFieldThatSharesAWordWithAnAbsentColumn() {
-    WriterSchema.Avro writer = parseSchema("{'name': 'voltage_class', 'type': 'long'}");
-    InputSchema schema = createSchema(List.of(0, 2), "id BIGINT", "ts TIMESTAMP", "voltage BIGINT");
+  @ParameterizedTest
+  @CsvSource({"1, voltage_class, 1", "1, volt_age, 0", "2, voltage_class, 0"})
+  void acceptsAnUnrelatedFieldBesideAnAbsentColumnOnlyUnderParserVersion1(
+      int parserVersion, String field, int expectedRowCount) {
+    WriterSchema.Avro writer = parseSchema("{'name': '%s', 'type': 'long'}".formatted(field));
+    var source = createSchema(List.of(), "id BIGINT", "ts TIMESTAMP", "voltage BIGINT").source();
+    InputSchema schema = TestSources.createSchema(source, parserVersion, 10_000, List.of(0, 2));
 
-    assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L)))).hasSize(1);
+    assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L))))
+        .hasSize(expectedRowCount);
   }
 
   private static RowBatch parseLocalTimestamp(byte[] storedEndpoint) {

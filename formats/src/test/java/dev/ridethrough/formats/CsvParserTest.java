@@ -44,11 +44,11 @@ class CsvParserTest {
   @ParameterizedTest
   @CsvSource({
     "20240229, 20270106, 2",
-    "20240229, 20270100, 0",
-    "20230229, 20270106, 0",
+    "20240229, 20270100, 1",
+    "20230229, 20270106, 1",
     "0, 45000, 0"
   })
-  void rejectsEventTimesOnlyIfAllAreCompactDates(long first, long second, int expectedCount) {
+  void rejectsEachEventTimeThatIsACompactDate(long first, long second, int expectedCount) {
     RowBatch batch =
         parseBody(InputFormat.CSV, HEADER + "1,%d,,,,\n2,%d,,,,".formatted(first, second));
     assertThat(batch.listRejections())

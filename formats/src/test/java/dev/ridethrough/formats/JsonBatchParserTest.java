@@ -43,7 +43,7 @@ class JsonBatchParserTest {
           {"id":1,"ts":5,"count":"x"}       | count='x'
           {"id":1,"ts":5,"count":[1]}       | object or array
           {"id":1,"ts":5,"ID":2}            | key id twice
-          {"id":1,"ts":5,"price_eur":2}     | missing the key price
+          {"id":1,"ts":5,"_price":2}        | missing the key price
           {"id":1,"ts":5,"name":"\\ud800"}  | surrogate
           {"ts":5}                          | partition key
           {}                                | partition key

@@ -22,23 +22,31 @@ final class TestMessages {
 
   /** Each column is a name and a type. The first is the key, and the second the event time. */
   static InputSchema createSchema(List<Integer> aggregatedColumns, String... columns) {
-    SourcePlan source =
-        new SourcePlan(
-            "events",
-            Stream.of(columns).map(TestMessages::parseColumn).toList(),
-            0,
-            1,
-            0,
-            10_000,
-            1 << 30,
-            new TextFormat(',', "epoch_millis", "+01:00", '.', List.of(), List.of()),
-            null);
-    return new InputSchema(source, 10_000, aggregatedColumns);
+    return TestSources.createSchema(
+        createSource(new TextFormat(',', "epoch_millis", "+01:00"), columns),
+        2,
+        10_000,
+        aggregatedColumns);
+  }
+
+  static SourcePlan createSource(TextFormat format, String... columns) {
+    return new SourcePlan(
+        "events",
+        Stream.of(columns).map(TestMessages::parseColumn).toList(),
+        0,
+        1,
+        0,
+        10_000,
+        1 << 30,
+        format,
+        null);
   }
 
   /** Frames each payload, and places it in the middle of an array. */
   static RowBatch parsePayloads(InputSchema schema, WriterSchema writer, byte[]... payloads) {
-    MessageParser parser = new MessageParser(schema, 0, id -> id == SCHEMA_ID ? writer : null);
+    MessageParser parser =
+        new MessageParser(
+            schema, 0, id -> id.equals(new SchemaId.Numeric(SCHEMA_ID)) ? writer : null);
     for (byte[] payload : payloads) {
       ByteBuffer bytes = ByteBuffer.allocate(payload.length + 9).position(2);
       bytes.put((byte) 0).putInt(SCHEMA_ID).put(payload);

@@ -7,12 +7,14 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A source with a column of every type, and views of the batches parsed for it. */
@@ -33,7 +35,22 @@ final class TestSources {
             new Column("name", ColumnType.of(Kind.VARCHAR)),
             new Column("flag", ColumnType.of(Kind.BOOLEAN)));
     SourcePlan source = new SourcePlan("events", columns, 0, 1, 0, 10_000, 1 << 30, format, null);
-    return new InputSchema(source, 10_000, List.of());
+    return createSchema(source, 2, 10_000, List.of());
+  }
+
+  /** Returns the schema of a job without updates, whose queries read only the summed columns. */
+  static InputSchema createSchema(
+      SourcePlan source, int parserVersion, long paneMillis, List<Integer> summedColumns) {
+    var rules =
+        new EpochRules(
+            0,
+            parserVersion,
+            Set.copyOf(summedColumns),
+            List.of(),
+            PaneLayout.fromQueries(paneMillis, List.of()),
+            false);
+    return new InputSchema(
+        source, paneMillis, List.of(summedColumns), source.columns().size(), List.of(rules));
   }
 
   static RowBatch parseBody(InputFormat format, String body) {

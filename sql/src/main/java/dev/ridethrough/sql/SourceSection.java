@@ -7,6 +7,7 @@ import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.SourceMode;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
+import dev.ridethrough.core.plan.TimestampPattern;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code source} section of the job file. */
 final class SourceSection {
+  private static final Set<String> EPOCH_FORMATS = Set.of("epoch_seconds", "epoch_millis");
   private static final int MAX_PATTERN_LENGTH = 1_000;
   private static final long DEFAULT_WATERMARK_DELAY_MILLIS = 500;
   private static final long DEFAULT_PRODUCER_TIMEOUT_MILLIS = 10_000;
@@ -78,6 +80,10 @@ final class SourceSection {
       throw eventTime.createError(
           "the column is %s, and must be TIMESTAMP".formatted(columns.get(eventTimeIndex).type()));
     }
+    TextFormat textFormat = readTextFormat(source, columns);
+    if (running == null) {
+      source.findChild("timestamp_format").ifPresent(value -> checkPattern(value, textFormat));
+    }
     return new SourcePlan(
         Settings.checkName(source.getChild("name").readText(), source.getChild("name")),
         columns,
@@ -95,7 +101,7 @@ final class SourceSection {
             .findChild("max_log_size")
             .map(value -> Settings.readBytes(value, 1 << 20, 1L << 50))
             .orElse(DEFAULT_MAX_LOG_BYTES),
-        readTextFormat(source, columns),
+        textFormat,
         source.findChild("kafka").map(Settings::readKafkaSource).orElse(null),
         readLateness(source, running),
         source
@@ -296,7 +302,7 @@ final class SourceSection {
       throw value.createError("the pattern exceeds %d characters".formatted(MAX_PATTERN_LENGTH));
     }
     try {
-      if (!text.equals("epoch_seconds") && !text.equals("epoch_millis")) {
+      if (!EPOCH_FORMATS.contains(text)) {
         DateTimeFormatter _ = DateTimeFormatter.ofPattern(text, Locale.ROOT);
       }
       return text;
@@ -304,6 +310,25 @@ final class SourceSection {
       throw value.createError(
           "'%s' is not epoch_seconds, epoch_millis or a date-time pattern (%s)"
               .formatted(text, error.getMessage()));
+    }
+  }
+
+  private static void checkPattern(YamlValue value, TextFormat format) {
+    String pattern = value.readText();
+    if (EPOCH_FORMATS.contains(pattern)) {
+      return;
+    }
+    if (!TimestampPattern.mayReadDate(pattern)) {
+      throw value.createError(
+          "'%s' reads no complete date; use Java's pattern letters, whose case matters, as in dd/MM/yyyy HH:mm:ss"
+              .formatted(pattern));
+    }
+    String literal = TimestampPattern.findAmbiguousLiteral(pattern, format.timeZone()).orElse(null);
+    if (literal != null) {
+      throw value.createError(
+          ("the literal text %s may name a time zone; read it with the letters XXX, O or z, or set"
+                  + " source.time_zone to the fixed offset that it means, such as UTC")
+              .formatted(literal.strip()));
     }
   }
 }

@@ -3,23 +3,25 @@ package dev.ridethrough.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MessageParser;
-import dev.ridethrough.sql.ClusterSize;
-import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parses records for a planned job as HTTP bodies, Kafka messages and files. */
 class AbsentJsonColumnTest {
@@ -42,7 +44,15 @@ class AbsentJsonColumnTest {
   void rejectsRecordsWithValueUnderAnotherKey(
       String column, String aggregate, int recordCount, String fields, String expectedMessage)
       throws IOException {
-    JobPlan plan = planJob(column, aggregate);
+    String yaml = formatJobFile(column, aggregate, "");
+    for (JobPlan plan : List.of(TestPlans.planJob(yaml), TestPlans.planVersion1Job(yaml))) {
+      assertRejected(plan, recordCount, fields, column, expectedMessage);
+    }
+  }
+
+  private void assertRejected(
+      JobPlan plan, int recordCount, String fields, String column, String expectedMessage)
+      throws IOException {
     for (RowBatch batch : parseEveryWay(plan, recordCount, fields)) {
       assertThat(batch.getRejectedCount()).isEqualTo(recordCount);
       assertThat(batch.listRejections().getFirst().message()).contains(column, expectedMessage);
@@ -74,14 +84,14 @@ class AbsentJsonColumnTest {
           load_kw  | COUNT(load_kw)            | 100 | "firmware":3                |   | 1
           load_kw  | SUM(COALESCE(load_kw, 0)) | 100 | "firmware":3                |   | 1
           """)
-  void readsPathsAndOptionalKeys(
+  void readsPathsAndOptionalKeysUnderParserVersion1(
       String column,
       String aggregate,
       int recordCount,
       String fields,
       Long expectedValue,
       int expectedWarningCount) {
-    for (RowBatch batch : parseEveryWay(planJob(column, aggregate), recordCount, fields)) {
+    for (RowBatch batch : parseEveryWay(planVersion1Job(column, aggregate), recordCount, fields)) {
       assertThat(batch.listRejections()).isEmpty();
       assertThat(batch.getColumn(2).getValue(0)).isEqualTo(expectedValue);
       assertThat(batch.listWarnings())
@@ -90,9 +100,110 @@ class AbsentJsonColumnTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SUM(load_kw)", "COUNT(DISTINCT load_kw)", "SUM(COALESCE(load_kw, 0))"})
+  void rejectsAnyUndeclaredKeyBesideAReadColumnUnlessItIsOptional(String aggregate)
+      throws IOException {
+    JobPlan plan = TestPlans.planJob(formatJobFile("load_kw", aggregate, ""));
+    assertRejected(plan, 1, "\"road_kw\":7", "load_kw", "source.optional_columns");
+
+    plan = TestPlans.planJob(formatJobFile("load_kw", aggregate, "optional_columns: [load_kw]"));
+    for (RowBatch batch : parseEveryWay(plan, 100, "\"road_kw\":7")) {
+      assertThat(batch.listRejections()).isEmpty();
+      assertThat(batch.listWarnings()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          load_kw | SUM(load_kw)  |
+          load_kw | SUM(load_kw)  | "firmware":null
+          load_kw | SUM(load_kw)  | "firmware":3,"load_kw":null
+          load_kw | COUNT(*)      | "load":3
+          m.kw    | SUM("m.kw")   | "firmware":3,"m":null
+          m.1.kw  | SUM("m.1.kw") | "m":[{"kw":1,"volts":230}]
+          """)
+  void readsNullWhereNoOtherKeyCanChangeAResult(String column, String aggregate, String fields) {
+    for (RowBatch batch :
+        parseEveryWay(TestPlans.planJob(formatJobFile(column, aggregate, "")), 100, fields)) {
+      assertThat(batch.listRejections()).isEmpty();
+      assertThat(batch.getColumn(2).getValue(0)).isNull();
+    }
+  }
+
+  @Test
+  void judgesARecordTheSameInEveryBatch() {
+    JobPlan plan =
+        TestPlans.planJob(
+            formatJobFile("load_kw", "SUM(load_kw)", "")
+                .replace("timestamp_format: epoch_millis", ""));
+    List<String> fields =
+        List.of("", ",\"load_kw\":1", ",\"kw\":1", ",\"power\":1", ",\"a\":{\"load_kw\":1}");
+    long[] times = {5, 46_393, 20_270_106, 1_800_000_000_000L};
+    Random random = new Random(1);
+    for (int round = 0; round < 50; round++) {
+      List<String> records =
+          Stream.generate(
+                  () ->
+                      "{\"id\":1,\"ts\":%d%s}"
+                          .formatted(
+                              times[random.nextInt(times.length)],
+                              fields.get(random.nextInt(fields.size()))))
+              .limit(random.nextInt(2, 120))
+              .toList();
+      RowBatch batch = parseMessages(records, plan);
+      for (int row = 0; row < records.size(); row++) {
+        assertThat(batch.isRejected(row))
+            .as(records.get(row))
+            .isEqualTo(parseMessages(List.of(records.get(row)), plan).isRejected(0));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, '', 1", "2, 'optional_columns: [wh]', 0"})
+  void changesTheRulesOnlyFromTheBoundaryOfAnUpdate(
+      int parserVersion, String sourceKey, int expectedRejectedRow) {
+    String yaml = formatJobFile("wh", "SUM(wh)", "");
+    JobPlan submitted =
+        parserVersion == 1 ? TestPlans.planVersion1Job(yaml) : TestPlans.planJob(yaml);
+    JobPlan plan =
+        TestPlans.updateJob(
+            submitted, yaml, formatJobFile("wh: BIGINT, added", "SUM(wh)", sourceKey), 10_000);
+
+    RowBatch batch =
+        parseMessages(
+            List.of("{\"id\":1,\"ts\":9999,\"x\":1}", "{\"id\":1,\"ts\":10000,\"x\":1}"), plan);
+
+    assertThat(batch.listRejections()).map(Rejection::index).containsExactly(expectedRejectedRow);
+    assertThat(batch.getMaxPlanRejectedTimeMillis()).isEqualTo(9_999 + expectedRejectedRow);
+  }
+
+  @Test
+  void requiresNoColumnThatOnlyAnAddedQueryReadsButRejectsItsOtherSpelling() {
+    String yaml = formatJobFile("load_kw", "COUNT(*)", "");
+    JobPlan plan =
+        TestPlans.updateJob(
+            TestPlans.planJob(yaml),
+            yaml,
+            formatJobFile("load_kw", "SUM(load_kw)", "").replace("totals", "sums"),
+            0);
+
+    RowBatch batch =
+        parseMessages(
+            List.of("{\"id\":1,\"ts\":50000,\"x\":1}", "{\"id\":1,\"ts\":50000,\"loadKw\":1}"),
+            plan);
+
+    assertThat(batch.listRejections()).map(Rejection::index).containsExactly(1);
+  }
+
   @Test
   void warnsOfColumnOnlyIfNullInWholeFile() throws IOException {
-    JobPlan plan = planJob("load_kw", "SUM(load_kw)");
+    JobPlan plan = planVersion1Job("load_kw", "SUM(load_kw)");
     try (PreparedInput input = readFile(plan, List.of("{\"id\":1,\"ts\":5}"))) {
       assertThat(input.listWarnings()).singleElement().asString().contains("load_kw");
     }
@@ -105,7 +216,7 @@ class AbsentJsonColumnTest {
   }
 
   @Test
-  void reportsRecordsThatAreInvalidOnlyInTheirSortedBatch() throws IOException {
+  void reportsRecordsThatAreInvalidOnlyInTheirSortedBatchUnderParserVersion1() throws IOException {
     List<String> records =
         IntStream.range(0, 600)
             .mapToObj(
@@ -113,7 +224,7 @@ class AbsentJsonColumnTest {
                     "{\"id\":1,\"ts\":%d,\"site\":1%s}"
                         .formatted(pane * 10_000, pane < 200 || pane >= 550 ? ",\"wh\":1" : ""))
             .toList();
-    try (PreparedInput input = readFile(planJob("wh", "SUM(wh)"), records)) {
+    try (PreparedInput input = readFile(planVersion1Job("wh", "SUM(wh)"), records)) {
       assertThat(input.checkBatches()).isEqualTo(600 - 256);
       assertThat(input.getInvalidSummary().counts()).containsEntry("invalid", 256L);
       assertThat(input.getInvalidSummary().examples().getFirst().line()).isEqualTo(257);
@@ -149,24 +260,27 @@ class AbsentJsonColumnTest {
         recordCount, "{\"id\":1,\"ts\":5" + (fields == null ? "" : "," + fields) + "}");
   }
 
-  private static JobPlan planJob(String column, String aggregate) {
-    return JobPlanner.planJob(
-        """
-        name: job
-        source:
-          name: events
-          columns: {id: BIGINT, ts: TIMESTAMP, %s: BIGINT}
-          partition_key: id
-          event_time: ts
-          timestamp_format: epoch_millis
-        queries:
-          totals:
-            sql: >
-              SELECT window_start, window_end, %s AS total
-              FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND))
-              GROUP BY window_start, window_end
-        """
-            .formatted(column, aggregate),
-        new ClusterSize(1, 1));
+  private static JobPlan planVersion1Job(String column, String aggregate) {
+    return TestPlans.planVersion1Job(formatJobFile(column, aggregate, ""));
+  }
+
+  private static String formatJobFile(String column, String aggregate, String sourceKey) {
+    return """
+    name: job
+    source:
+      name: events
+      columns: {id: BIGINT, ts: TIMESTAMP, %s: BIGINT}
+      partition_key: id
+      event_time: ts
+      timestamp_format: epoch_millis
+      %s
+    queries:
+      totals:
+        sql: >
+          SELECT window_start, window_end, %s AS total
+          FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+          GROUP BY window_start, window_end
+    """
+        .formatted(column, sourceKey, aggregate);
   }
 }

@@ -17,13 +17,14 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A record with an undeclared key that resembles "note" is invalid until that key is a column. */
+/** A record with an undeclared key instead of "note" is invalid until that key is a column. */
 class LoadIdentityTest {
-  private static final JobPlan SUBMITTED_PLAN =
-      JobPlanner.planJob(PreparedInputTest.JOB_FILE, new ClusterSize(1, 1));
+  private static final String JOB_FILE =
+      PreparedInputTest.JOB_FILE.replace("COUNT(*)", "COUNT(note)");
+  private static final JobPlan SUBMITTED_PLAN = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
 
   private final List<InputFile> files = new ArrayList<>();
-  private String jobFile = PreparedInputTest.JOB_FILE;
+  private String jobFile = JOB_FILE;
   private JobPlan plan = SUBMITTED_PLAN;
 
   @TempDir Path directory;

@@ -59,7 +59,8 @@ class PreparedInputTest {
     for (int line = 3; text.length() < 9 << 20; line += 3, recordCount++) {
       text.append(
           "%d,%d,\"a\n%s\"\n\n"
-              .formatted(line, random.nextInt(10_000_000), "b".repeat(random.nextInt(400))));
+              .formatted(
+                  line, 60_000 + random.nextInt(10_000_000), "b".repeat(random.nextInt(400))));
     }
     List<FileRecord> records = new ArrayList<>();
     try (PreparedInput input =

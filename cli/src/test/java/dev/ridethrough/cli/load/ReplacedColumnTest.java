@@ -8,8 +8,6 @@ import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MessageParser;
 import dev.ridethrough.formats.WriterSchema;
-import dev.ridethrough.sql.ClusterSize;
-import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.UpdatePlanner;
 import java.util.List;
 import java.util.Set;
@@ -48,17 +46,17 @@ class ReplacedColumnTest {
     "COUNT(*), other, 0",
     "SUM(joules), other, 100"
   })
-  void requiresAnAggregatedColumnOfAnyVersion(
+  void requiresAnAggregatedColumnOfAnyUpdateUnderParserVersion1(
       String aggregate, String field, int expectedRejectedCount) {
     String yaml = JOB_TEMPLATE.formatted("", "old_totals", "SUM(wh)");
-    JobPlan submitted = JobPlanner.planJob(yaml, new ClusterSize(1, 1));
+    JobPlan submitted = TestPlans.planVersion1Job(yaml);
     JobPlan plan =
         UpdatePlanner.planUpdate(
                 yaml,
                 submitted,
                 JOB_TEMPLATE.formatted(", joules: BIGINT", "totals", aggregate),
                 Set.of("old_totals"))
-            .createPlan(submitted, new JobUpdate.Position(0, 0, 0, 0));
+            .createPlan(submitted, new JobUpdate.Position(10_000, 0, 0, 0));
     byte[] json =
         "{\"id\": 1, \"ts\": 1, \"%s\": 1, \"wh_limit\": 1}".formatted(field).getBytes(UTF_8);
     byte[] avro = {0, 0, 0, 0, 1, 2, 2, 2};

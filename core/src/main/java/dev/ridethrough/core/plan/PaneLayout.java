@@ -31,7 +31,7 @@ public record PaneLayout(List<WindowSpec> windows, long fromMillis, @Nullable Pa
     return new PaneLayout(List.of(new WindowSpec(paneMillis, paneMillis)));
   }
 
-  static PaneLayout fromQueries(long paneMillis, List<QueryPlan> queries) {
+  public static PaneLayout fromQueries(long paneMillis, List<QueryPlan> queries) {
     PaneLayout uniform = createUniform(paneMillis);
     for (QueryPlan query : queries) {
       if (!uniform.windows.getFirst().containsEndsOf(query.window())) {

@@ -14,6 +14,7 @@ import dev.ridethrough.runtime.kafka.CommittedRecords;
 import dev.ridethrough.runtime.kafka.MessageCursor;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import dev.ridethrough.runtime.kafka.SourcePosition;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * goes, and stops at the first message of a partition that does not fit.
  */
 final class SourceDecoder {
+  private static final byte[] SCHEMA_ID_HEADER =
+      MessageParser.SCHEMA_ID_HEADER.getBytes(StandardCharsets.US_ASCII);
+
   /** A task of this size takes about a millisecond. */
   private static final int MIN_TASK_MESSAGE_COUNT = 5_000;
 
@@ -196,9 +200,9 @@ final class SourceDecoder {
         if ((maxMessageCount > 0 && parser.getRowCount() == maxMessageCount) || parser.isFull()) {
           return createStop(cursor.getPosition(), null);
         }
-        if (maxMessageCount == 0 || !reserveMemory(cursor.getValueLength())) {
+        if (maxMessageCount == 0 || !reserveMemory(countLoadedBytes(cursor))) {
           String shortage =
-              SourceClient.describeMemoryShortage("a message", cursor.getValueLength());
+              SourceClient.describeMemoryShortage("a message", countLoadedBytes(cursor));
           return createStop(
               cursor.getPosition(), parser.getRowCount() > firstRow ? null : shortage);
         }
@@ -220,15 +224,26 @@ final class SourceDecoder {
       return new Stop(parser.getRowCount(), next, failure);
     }
 
-    private static void parseMessage(MessageCursor cursor, MessageParser parser) {
+    /** Headers are read only for their schema ID. */
+    private int countLoadedBytes(MessageCursor cursor) {
+      return registry == null ? cursor.getValueLength() : cursor.getValueAndHeadersLength();
+    }
+
+    private void parseMessage(MessageCursor cursor, MessageParser parser) {
       int length = cursor.getValueLength();
-      if (length > MessageCursor.MAX_VALUE_BYTES) {
+
+      if (countLoadedBytes(cursor) > MessageCursor.MAX_VALUE_BYTES) {
         parser.rejectMessage(
             "the message has %d bytes, above the limit of %d"
-                .formatted(length, MessageCursor.MAX_VALUE_BYTES));
-      } else {
-        int start = cursor.loadValue(length);
+                .formatted(countLoadedBytes(cursor), MessageCursor.MAX_VALUE_BYTES));
+        return;
+      }
+      byte[] frame = registry == null ? null : cursor.findHeader(SCHEMA_ID_HEADER);
+      int start = cursor.loadValue(length);
+      if (frame == null) {
         parser.parseMessage(cursor.getBytes(), start, start + length);
+      } else {
+        parser.parseMessage(frame, cursor.getBytes(), start, start + length);
       }
     }
 

@@ -89,7 +89,7 @@ final class SourceSupervisor {
     KafkaEndpoint endpoint = Objects.requireNonNull(job.getPlan().source().kafka());
     try {
       while (sourceJobIds.contains(job.getId())) {
-        try (SourceReader reader = createReader(job.getId(), endpoint)) {
+        try (SourceReader reader = createReader(job, endpoint)) {
           runCycles(job, reader);
         } catch (RuntimeException | LinkageError e) {
           // A compression codec whose native library cannot be loaded throws a LinkageError.
@@ -115,7 +115,8 @@ final class SourceSupervisor {
     }
   }
 
-  private SourceReader createReader(UUID jobId, KafkaEndpoint endpoint) {
+  private SourceReader createReader(JobState job, KafkaEndpoint endpoint) {
+    UUID jobId = job.getId();
     Supplier<MemoryPool.Reservation> reservations =
         () -> memoryPool.createReservation("Kafka sources", MEMORY_SHARE);
     KafkaClientSettings endpointSettings =
@@ -135,7 +136,7 @@ final class SourceSupervisor {
             clientSettings,
             new SourceClient<>(clientSettings, endpoint.topic(), reservations.get()),
             new SourceCommitter(jobId, client, counters),
-            () -> settings.findSchemaRegistry(endpoint),
+            () -> settings.findSchemaRegistry(job.getPlan().source(), (_, _) -> {}),
             reservations));
   }
 

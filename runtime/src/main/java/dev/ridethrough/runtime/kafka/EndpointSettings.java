@@ -1,8 +1,11 @@
 package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.registry.RegistryConnection;
+import dev.ridethrough.runtime.registry.SchemaRegistry;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +37,7 @@ public final class EndpointSettings {
 
   private final Set<String> brokers;
   private final List<ExternalCluster> clusters;
-  private final RegistryConnection anonymousRegistry = new RegistryConnection(Map.of());
+  private final RegistryConnection anonymousRegistry = new RegistryConnection(Map::of);
 
   /**
    * @param bootstrapServers this cluster's own brokers
@@ -84,8 +88,10 @@ public final class EndpointSettings {
   }
 
   /** Returns a new client of the source's schema registry, or null if it names none. */
-  public @Nullable SchemaResolver findSchemaRegistry(KafkaEndpoint endpoint) {
-    if (endpoint.schemaRegistry() == null) {
+  public @Nullable SchemaResolver findSchemaRegistry(
+      SourcePlan source, ObjLongConsumer<String> schemaBinder) {
+    KafkaEndpoint endpoint = source.kafka();
+    if (endpoint == null || endpoint.schemaRegistry() == null) {
       return null;
     }
     List<String> urls = RegistryConnection.parseUrls(endpoint.schemaRegistry());
@@ -95,7 +101,7 @@ public final class EndpointSettings {
             .filter(registry -> registry.appliesTo(urls))
             .findFirst()
             .orElse(anonymousRegistry);
-    return new SchemaRegistry(urls, connection, System::nanoTime);
+    return new SchemaRegistry(source, urls, connection, schemaBinder, System::nanoTime);
   }
 
   /** The brokers of release 0.1.0 were Kafka, so a job may name them. */
@@ -135,7 +141,8 @@ public final class EndpointSettings {
           parseServers(servers),
           properties,
           isDefault.equals("true"),
-          new RegistryConnection(properties));
+          new RegistryConnection(
+              () -> KafkaClientSettings.readProperties("external-kafka-config", file)));
     } catch (KafkaException e) {
       throw new ConfigurationException(
           "external-kafka-config=%s: %s".formatted(file, KafkaErrors.describeCauses(e)), e);

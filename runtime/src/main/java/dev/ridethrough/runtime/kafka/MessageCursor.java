@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import org.apache.kafka.common.InvalidRecordException;
@@ -101,6 +102,32 @@ public final class MessageCursor implements AutoCloseable {
   /** Returns 0 for a message without a value. */
   public int getValueLength() {
     return valueLength;
+  }
+
+  /** Returns the size of the value and the headers, which follow it. */
+  public int getValueAndHeadersLength() {
+    return Math.toIntExact(trailingBytes);
+  }
+
+  /** Loads the value and the headers, and returns the value of the last header with {@code key}. */
+  public byte @Nullable [] findHeader(byte[] key) {
+    int headersLength = getValueAndHeadersLength() - valueLength;
+    if (headersLength <= key.length) {
+      return null;
+    }
+    int headersStart = loadValue(getValueAndHeadersLength()) + valueLength;
+    ByteReader headers = new ByteReader(bytes, headersStart, headersLength);
+    byte[] value = null;
+    for (long count = headers.readSignedVarLong(); count > 0; count--) {
+      int keyStart = headers.skipBytes(Math.toIntExact(headers.readSignedVarLong()));
+      boolean hasKey = Arrays.equals(bytes, keyStart, headers.getPosition(), key, 0, key.length);
+      int length = Math.toIntExact(headers.readSignedVarLong());
+      int start = headers.skipBytes(Math.max(0, length));
+      if (hasKey) {
+        value = length < 0 ? null : Arrays.copyOfRange(bytes, start, start + length);
+      }
+    }
+    return value;
   }
 
   /** Loads the first {@code byteCount} bytes of the value, and returns their index in the bytes. */

@@ -1,9 +1,8 @@
-package dev.ridethrough.runtime.kafka;
+package dev.ridethrough.runtime.registry;
 
 import dev.ridethrough.formats.WriterSchema;
-import dev.ridethrough.formats.WriterSchema.Document;
 import java.time.Duration;
-import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -11,6 +10,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A schema that is compared with the registry's while it is in use, because a recreated registry
@@ -18,8 +18,6 @@ import java.util.concurrent.TimeoutException;
  */
 final class CachedSchema {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
-
-  record Definition(String type, List<Document> documents) {}
 
   /**
    * A token bucket for the time that a reader waits for comparisons, so that a slow registry delays
@@ -50,8 +48,8 @@ final class CachedSchema {
   }
 
   private final WriterSchema schema;
-  private final Definition definition;
-  private final Callable<Definition> fetcher;
+  private final SchemaDefinition definition;
+  private final Callable<@Nullable SchemaDefinition> fetcher;
 
   /** Its result is whether the registry has another definition. */
   private Future<Boolean> check = CompletableFuture.completedFuture(false);
@@ -59,7 +57,10 @@ final class CachedSchema {
   private long checkNanos;
 
   CachedSchema(
-      WriterSchema schema, Definition definition, Callable<Definition> fetcher, long nowNanos) {
+      WriterSchema schema,
+      SchemaDefinition definition,
+      Callable<@Nullable SchemaDefinition> fetcher,
+      long nowNanos) {
     this.schema = schema;
     this.definition = definition;
     this.fetcher = fetcher;
@@ -70,7 +71,7 @@ final class CachedSchema {
     return schema;
   }
 
-  Definition getDefinition() {
+  SchemaDefinition getDefinition() {
     return definition;
   }
 
@@ -79,7 +80,9 @@ final class CachedSchema {
     if (check.isDone()
         && !hasFoundDifference()
         && nowNanos - checkNanos >= CHECK_INTERVAL.toNanos()) {
-      FutureTask<Boolean> task = new FutureTask<>(() -> !fetcher.call().equals(definition));
+      FutureTask<Boolean> task =
+          new FutureTask<>(
+              () -> !Objects.requireNonNullElse(fetcher.call(), definition).equals(definition));
       check = task;
       checkNanos = nowNanos;
       Thread.startVirtualThread(task);
