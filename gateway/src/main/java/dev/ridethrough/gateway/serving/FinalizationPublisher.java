@@ -1,14 +1,12 @@
 package dev.ridethrough.gateway.serving;
 
-import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Log;
-import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -18,19 +16,17 @@ import java.util.stream.IntStream;
 final class FinalizationPublisher {
   private static final long INTERVAL_MILLIS = 1_000;
 
-  private final NodeEnvironment environment;
-  private final UUID jobId;
+  private final Clock clock;
   private final JobResults job;
   private long nextAppendMillis = Long.MIN_VALUE;
 
-  FinalizationPublisher(NodeEnvironment environment, UUID jobId, JobResults job) {
-    this.environment = environment;
-    this.jobId = jobId;
+  FinalizationPublisher(Clock clock, JobResults job) {
+    this.clock = clock;
     this.job = job;
   }
 
   void publishFinalWindows(List<TimeRanges> finalEnds) {
-    long nowMillis = environment.clock().getMonotonicMillis();
+    long nowMillis = clock.getMonotonicMillis();
     if (nowMillis < nextAppendMillis) {
       return;
     }
@@ -43,13 +39,9 @@ final class FinalizationPublisher {
       return;
     }
     nextAppendMillis = nowMillis + INTERVAL_MILLIS;
-    environment
-        .log()
-        .appendRecord(
-            Topics.getResults(jobId),
-            Math.max(0, environment.clock().getEpochMillis()),
-            ResultRecordCodec.encodeFinalization(WindowEnds.limitToOneRecord(newEnds)),
-            Log.AppendMode.BATCHED,
-            Callback.ignoreOutcome());
+    job.appendRecord(
+        ResultRecordCodec.encodeFinalization(WindowEnds.limitToOneRecord(newEnds)),
+        Log.AppendMode.BATCHED,
+        Callback.ignoreOutcome());
   }
 }

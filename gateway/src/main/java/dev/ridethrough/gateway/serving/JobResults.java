@@ -3,6 +3,7 @@ package dev.ridethrough.gateway.serving;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
@@ -13,12 +14,12 @@ import dev.ridethrough.gateway.commit.UnreleasedInput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -47,17 +48,19 @@ final class JobResults {
   /** {@code closedBytes} is the part for closed windows, which expire without further input. */
   record IndexForecast(long totalBytes, long closedBytes) {}
 
+  /** {@code server} completes {@code callback} and returns true if the index has new versions. */
   private record Poll(
-      Subscription subscription, long deadlineMillis, Callback<Subscription.Batch> callback) {}
+      BooleanSupplier server, Runnable timeoutHandler, long deadlineMillis, Callback<?> callback) {}
 
   private final NodeEnvironment environment;
 
+  private final UUID jobId;
   private final LogPartition partition;
   private final FragmentStore fragmentStore;
   private final ResultReader reader;
   private final ReadBarrier barrier;
   private final MemoryPool.Reservation indexMemory;
-  private final Map<Integer, StreamPosition> sinkPositionsByQueryIndex = new HashMap<>();
+
   private final Queue<Poll> newPolls = new ArrayDeque<>();
 
   /** Polls for which the index had nothing at {@code polledNextOffset}, by deadline. */
@@ -71,6 +74,7 @@ final class JobResults {
 
   JobResults(NodeEnvironment environment, UUID jobId, JobPlan plan, FragmentStore fragmentStore) {
     this.environment = environment;
+    this.jobId = jobId;
     this.plan = plan;
     this.partition = Topics.getResults(jobId);
     this.fragmentStore = fragmentStore;
@@ -80,11 +84,20 @@ final class JobResults {
             environment,
             partition,
             plan,
-            () -> reader.getIndex().findDeliveredTimeMillis(sinkPositionsByQueryIndex));
+            topic -> reader.getIndex().findDeliveredTimeMillis(topic));
     this.indexMemory =
         environment
             .memory()
             .createReservation("result index of job=" + plan.name(), INDEX_POOL_SHARE);
+  }
+
+  /** The instance changes when a snapshot is restored. */
+  ResultIndex getIndex() {
+    return reader.getIndex();
+  }
+
+  QueryHandle createHandle(int queryIndex) {
+    return new QueryHandle(jobId, plan, queryIndex);
   }
 
   QueryIndex getQuery(int queryIndex) {
@@ -116,6 +129,15 @@ final class JobResults {
   long computeOverlapBytes() {
     return WINDOW_INDEX_BYTES
         * plan.queries().stream().mapToLong(query -> query.window().getSliceCount() - 1).sum();
+  }
+
+  /** Returns the index size of the windows that end within the watermark delay. */
+  long computeDelayBytes() {
+    long delayMillis = plan.source().watermarkDelayMillis();
+    return WINDOW_INDEX_BYTES
+        * plan.queries().stream()
+            .mapToLong(query -> delayMillis / query.window().slideMillis())
+            .sum();
   }
 
   /** Returns whether the job was live at the latest {@link #forecastIndex}. */
@@ -162,8 +184,9 @@ final class JobResults {
     reader.setRetentionMillis(plan.resultRetentionMillis());
   }
 
-  void recordSinkPosition(Subscription subscription) {
-    sinkPositionsByQueryIndex.put(subscription.query().queryIndex(), subscription.position());
+  void appendRecord(byte[] record, Log.AppendMode mode, Callback<Long> callback) {
+    long timestampMillis = Math.max(0, environment.clock().getEpochMillis());
+    environment.log().appendRecord(partition, timestampMillis, record, mode, callback);
   }
 
   ReadBarrier getBarrier() {
@@ -215,9 +238,21 @@ final class JobResults {
   }
 
   void pollSubscription(Subscription subscription, Callback<Subscription.Batch> callback) {
+    Runnable timeoutHandler =
+        () -> {
+          StreamPosition position =
+              StreamPosition.ofLaterVersions(
+                  jobId, getIndex().getNextOffset() - 1, getIndex().getMaxAppendTimeMillis());
+          callback.handleSuccess(new Subscription.Batch(List.of(), subscription.moveTo(position)));
+        };
+    addPoll(() -> tryServeBatch(subscription, callback), timeoutHandler, callback);
+  }
+
+  /** Calls {@code server} after each change of the index, until it returns true or times out. */
+  void addPoll(BooleanSupplier server, Runnable timeoutHandler, Callback<?> callback) {
     long nowMillis = environment.clock().getMonotonicMillis();
     streamedUntilMillis = nowMillis + IDLE_BARRIER_INTERVAL_MILLIS;
-    newPolls.add(new Poll(subscription, nowMillis + POLL_TIMEOUT_MILLIS, callback));
+    newPolls.add(new Poll(server, timeoutHandler, nowMillis + POLL_TIMEOUT_MILLIS, callback));
   }
 
   int doWork() {
@@ -241,15 +276,7 @@ final class JobResults {
     }
     workCount += drainPolls(newPolls, this::servePoll);
     while (!waitingPolls.isEmpty() && waitingPolls.element().deadlineMillis() <= nowMillis) {
-      Poll poll = waitingPolls.remove();
-      Subscription subscription = poll.subscription();
-      StreamPosition position =
-          StreamPosition.ofLaterVersions(
-              subscription.query().jobId(),
-              nextOffset - 1,
-              reader.getIndex().getMaxAppendTimeMillis());
-      poll.callback()
-          .handleSuccess(new Subscription.Batch(List.of(), subscription.moveTo(position)));
+      waitingPolls.remove().timeoutHandler().run();
     }
     return workCount;
   }
@@ -277,23 +304,25 @@ final class JobResults {
   }
 
   private void servePoll(Poll poll) {
-    Subscription subscription = poll.subscription();
+    if (!poll.server().getAsBoolean()) {
+      waitingPolls.add(poll);
+    }
+  }
+
+  private boolean tryServeBatch(Subscription subscription, Callback<Subscription.Batch> callback) {
     if (plan.isDiscarded(subscription.query().queryIndex())) {
       String message = "query=%s was discarded".formatted(subscription.query().getQuery().name());
-      poll.callback().handleFailure(new ServingException(ServingException.Kind.NOT_FOUND, message));
-      return;
+      callback.handleFailure(new ServingException(ServingException.Kind.NOT_FOUND, message));
+      return true;
     }
     List<ResultVersion> versions = selectNextVersions(subscription);
     if (versions.isEmpty()) {
-      waitingPolls.add(poll);
-      return;
+      return false;
     }
     Subscription next = subscription.moveTo(subscription.position().advanceTo(versions.getLast()));
     loadResults(
-        subscription.query(),
-        versions,
-        results -> new Subscription.Batch(results, next),
-        poll.callback());
+        subscription.query(), versions, results -> new Subscription.Batch(results, next), callback);
+    return true;
   }
 
   private List<ResultVersion> selectNextVersions(Subscription subscription) {
@@ -345,14 +374,20 @@ final class JobResults {
   }
 
   /** Also caches the records, with one read of the log for all versions. */
+  void readFirstFragments(List<ResultVersion> versions, Callback<Map<Long, byte[]>> callback) {
+    fragmentStore.readRecords(
+        partition,
+        versions.stream().flatMap(version -> listFirstOffsets(version).stream()).toList(),
+        callback);
+  }
+
   private <T> void loadResults(
       QueryHandle query,
       List<ResultVersion> versions,
       Function<List<ServedResult>, T> wrapper,
       Callback<T> callback) {
-    fragmentStore.readRecords(
-        partition,
-        versions.stream().flatMap(version -> listFirstOffsets(version).stream()).toList(),
+    readFirstFragments(
+        versions,
         Callback.of(
             records -> {
               List<ServedResult> results = new ArrayList<>();

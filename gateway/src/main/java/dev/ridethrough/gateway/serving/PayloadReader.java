@@ -5,7 +5,6 @@ import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.codec.GroupHeader;
 import dev.ridethrough.core.result.codec.ResultPayloadCodec;
-import dev.ridethrough.core.result.codec.ResultRecord;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -119,8 +118,7 @@ public final class PayloadReader {
 
   /** Replaces the buffer with its unread bytes, followed by the fragment. */
   private void loadFragment(int index) {
-    byte[] fragment =
-        ((ResultRecord.Candidate) codec.decodeRecord(recordSource.apply(index))).payload().bytes();
+    byte[] fragment = codec.decodePayload(recordSource.apply(index));
     int unreadBytes = reader.getRemainingBytes();
     byte[] joined = fragment;
     if (unreadBytes > 0) {

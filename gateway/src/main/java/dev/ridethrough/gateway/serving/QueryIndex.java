@@ -151,6 +151,27 @@ final class QueryIndex {
     }
   }
 
+  /** Each new version has the record at {@code offset} as its only fragment. */
+  void applyUnavailableRange(
+      long offset, long timeMillis, ResultRecord.WindowRange range, long payloadBytes) {
+    List<Long> fragmentOffsets = List.of(offset);
+    for (int windowIndex = 0; windowIndex < range.windowCount(); windowIndex++) {
+      long endMillis = range.firstEndMillis() + windowIndex * range.stepMillis();
+      if (!hasVersion(endMillis) && !finishedEnds.containsTime(endMillis)) {
+        setVersion(
+            new ResultVersion(
+                endMillis,
+                offset,
+                ResultStatus.UNAVAILABLE,
+                range.closedAtMillis(),
+                timeMillis,
+                fragmentOffsets,
+                payloadBytes),
+            new byte[0]);
+      }
+    }
+  }
+
   /** A window that finishes without an exact candidate has no groups. */
   void applyProgress(long offset, long timeMillis, TimeRanges ends) {
     // The incomplete candidates of windows that had finished before belong to revisions.

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Proves that a index holds every record that was durable when a request arrived: it reads the last
@@ -38,7 +38,7 @@ final class ReadBarrier {
 
   private final NodeEnvironment environment;
   private final LogPartition partition;
-  private final LongSupplier sinkTimeSupplier;
+  private final ToLongFunction<String> sinkTimeByTopic;
 
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final SortedMap<Long, DurableAttempt> attemptsByOffset = new TreeMap<>();
@@ -58,8 +58,8 @@ final class ReadBarrier {
       NodeEnvironment environment,
       LogPartition partition,
       JobPlan plan,
-      LongSupplier sinkTimeSupplier) {
-    this.sinkTimeSupplier = sinkTimeSupplier;
+      ToLongFunction<String> sinkTimeByTopic) {
+    this.sinkTimeByTopic = sinkTimeByTopic;
     this.environment = environment;
     this.partition = partition;
     this.plan = plan;
@@ -157,7 +157,8 @@ final class ReadBarrier {
     byte[] marker =
         plan.resultSink() == null
             ? codec.encodeBarrier(epochMillis)
-            : codec.encodeSinkBarrier(sinkTimeSupplier.getAsLong(), epochMillis);
+            : codec.encodeSinkBarrier(
+                sinkTimeByTopic.applyAsLong(plan.resultSink().topic()), epochMillis);
     if (isMarkerDue) {
       environment
           .log()

@@ -5,11 +5,12 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.result.codec.ResultRecord;
+import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,11 +28,12 @@ final class ResultIndex {
   /** Longer than the interval between an idle job's barriers. */
   private static final long MIN_CLOCK_STEP_MILLIS = 120_000;
 
-  /** Version 2 adds open windows, and version 3 the fields on the log's clock. */
-  private static final int SNAPSHOT_VERSION = 3;
+  /** Version 2 adds open windows, 3 the fields on the log's clock, and 4 the sink's states. */
+  private static final int SNAPSHOT_VERSION = 4;
 
   private final boolean allowsLateness;
   private final List<QueryIndex> queries;
+  private final SortedMap<UUID, SinkState> sinkStatesByTopicKey = new TreeMap<>();
   private ResultRecord.Retention retention;
   private long nextOffset;
 
@@ -72,6 +74,9 @@ final class ResultIndex {
       resultIndex.isLogClockBehind = reader.readBoolean();
       resultIndex.expiryStartMillis = reader.readVarLong();
     }
+    if (version >= 4) {
+      reader.readList(() -> SinkState.readFrom(reader)).forEach(resultIndex::applySinkState);
+    }
     resultIndex.applyRetention(ResultRecord.Retention.readFrom(reader));
     return resultIndex;
   }
@@ -84,12 +89,14 @@ final class ResultIndex {
     long capturedTimeMillis = maxAppendTimeMillis;
     boolean wasLogClockBehind = isLogClockBehind;
     long capturedExpiryStartMillis = expiryStartMillis;
+    List<SinkState> sinkStates = List.copyOf(sinkStatesByTopicKey.values());
     ResultRecord.Retention capturedRetention = retention;
     return () -> {
       ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION);
       writer.writeList(queryWriters, queryWriter -> queryWriter.accept(writer));
       writer.writeVarLong(capturedOffset).writeVarLong(capturedTimeMillis);
       writer.writeBoolean(wasLogClockBehind).writeVarLong(capturedExpiryStartMillis);
+      writer.writeList(sinkStates, state -> state.writeTo(writer));
       return capturedRetention.writeTo(writer).toByteArray();
     };
   }
@@ -144,25 +151,21 @@ final class ResultIndex {
         .orElse(nextOffset);
   }
 
-  /**
-   * Returns a time before which no version was published, or will be, that follows its query's
-   * position. Every version of a query without a position does.
-   */
-  long findDeliveredTimeMillis(Map<Integer, StreamPosition> positionsByQueryIndex) {
-    long timeMillis = maxAppendTimeMillis;
-    for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
-      StreamPosition position = positionsByQueryIndex.get(queryIndex);
-      QueryIndex query = queries.get(queryIndex);
-      Iterator<ResultVersion> versions =
-          (position == null
-                  ? query.selectChangesAfter(0, 0)
-                  : query.selectChangesAfter(position.version(), position.windowEndMillis()))
-              .iterator();
-      if (versions.hasNext()) {
-        timeMillis = Math.min(timeMillis, versions.next().publishedAtMillis());
-      }
-    }
-    return timeMillis;
+  @Nullable SinkState findSinkState(UUID topicKey) {
+    return sinkStatesByTopicKey.get(topicKey);
+  }
+
+  ChangeCursor openChangeCursor(SinkPosition afterPosition) {
+    return new ChangeCursor(queries, afterPosition);
+  }
+
+  /** Returns a time before which no version was published, or will be, that {@code topic} lacks. */
+  long findDeliveredTimeMillis(String topic) {
+    SinkState state = findSinkState(SinkFeed.computeTopicKey(topic));
+    ChangeCursor.Change change =
+        openChangeCursor(state == null ? SinkPosition.START : state.progress().committed())
+            .pollChange();
+    return change == null ? maxAppendTimeMillis : change.version().publishedAtMillis();
   }
 
   /** Applies the record at {@link #getNextOffset}. */
@@ -204,8 +207,19 @@ final class ResultIndex {
               query -> query.expireVersions(cutoffMillis, MAX_EXPIRED_COUNT_PER_BARRIER));
         }
       }
+      case ResultRecord.UnavailableWindows(String reason, var ranges) ->
+          ranges.forEach(
+              range ->
+                  openQuery(range.queryIndex())
+                      .applyUnavailableRange(offset, maxAppendTimeMillis, range, reason.length()));
+      case ResultRecord.SinkProgress progress ->
+          applySinkState(new SinkState(progress, appendTimeMillis));
       case ResultRecord.Snapshot _ -> {}
     }
+  }
+
+  private void applySinkState(SinkState state) {
+    sinkStatesByTopicKey.merge(state.progress().topicKey(), state, SinkState::mergeState);
   }
 
   private QueryIndex openQuery(int queryIndex) {

@@ -68,7 +68,8 @@ final class ResultReader implements StateMachine<ResultIndex> {
   @Override
   public void applyRecord(LogRecord logRecord) {
     ResultRecord record = codec.decodeRecord(logRecord.value());
-    if (record instanceof ResultRecord.Candidate) {
+    if (record instanceof ResultRecord.Candidate
+        || record instanceof ResultRecord.UnavailableWindows) {
       fragmentStore.cacheRecord(partition, logRecord);
     }
     resultIndex.applyRecord(logRecord.timestampMillis(), record);

@@ -34,24 +34,6 @@ public final class ResultService implements Agent {
 
   private static final int MAX_BACKFILL_WINDOW_COUNT = 500_000;
 
-  /** Below it, a short peak of other owners in the memory pool does not pause a live job. */
-  private static final double MIN_LIVE_INDEX_POOL_SHARE = 0.5;
-
-  /** A backfill keeps this share of its limit, because other jobs' forecasts may be too high. */
-  private static final double MIN_BACKFILL_INDEX_SHARE = 0.1;
-
-  /** Divided by the number of jobs, it is what a live job may always have in pending windows. */
-  private static final double MIN_LIVE_PENDING_POOL_SHARE = 0.1;
-
-  /** Backlogs pause once all indexes would take it, since many equal shares leave reads nothing. */
-  private static final double MAX_BACKLOG_POOL_SHARE = 0.75;
-
-  /** While the forecasts of all jobs exceed it, {@link #MIN_HOLDER_INDEX_SHARE} applies. */
-  private static final double MAX_FORECAST_POOL_SHARE = 0.8;
-
-  /** The holder is always served while closed windows take at most this share of the limit. */
-  private static final double MIN_HOLDER_INDEX_SHARE = 0.25;
-
   /**
    * Windows that only expect rows are published while inexact ones take this share of the limit.
    */
@@ -80,20 +62,22 @@ public final class ResultService implements Agent {
   private final NodeEnvironment environment;
   private final FragmentStore fragmentStore;
   private final SortedMap<UUID, JobResults> jobs = new TreeMap<>();
+  private final IndexAdmission admission;
   private final SortedMap<UUID, UnavailablePublisher> publishers = new TreeMap<>();
   private final SortedMap<UUID, FinalizationPublisher> finalizers = new TreeMap<>();
 
   public ResultService(NodeEnvironment environment) {
     this.environment = environment;
     this.fragmentStore = new FragmentStore(environment);
+    this.admission = new IndexAdmission(environment.memory(), jobs.values());
   }
 
   /** Starts to apply the job's results topic. {@code plan} is the submitted version. */
   public void openJob(UUID jobId, JobPlan plan) {
     JobResults job = new JobResults(environment, jobId, plan, fragmentStore);
     jobs.put(jobId, job);
-    publishers.put(jobId, new UnavailablePublisher(environment, jobId, job));
-    finalizers.put(jobId, new FinalizationPublisher(environment, jobId, job));
+    publishers.put(jobId, new UnavailablePublisher(environment.clock(), job));
+    finalizers.put(jobId, new FinalizationPublisher(environment.clock(), job));
   }
 
   /** Gives an open job its current plan. */
@@ -192,12 +176,9 @@ public final class ResultService implements Agent {
         job -> job.pollSubscription(subscription, callback));
   }
 
-  /** Lets the versions up to the subscription's position expire: the sink has committed them. */
-  public void recordSinkPosition(Subscription subscription) {
-    JobResults job = jobs.get(subscription.query().jobId());
-    if (job != null) {
-      job.recordSinkPosition(subscription);
-    }
+  /** Applies {@code call} to the job's feed, or fails {@code callback} if the job is deleted. */
+  public void callSinkFeed(UUID jobId, Callback<?> callback, Consumer<SinkFeed> call) {
+    callJob(jobId, callback, job -> call.accept(new SinkFeed(job)));
   }
 
   /** Reports the records of one or more consecutive fragments of a version, and caches them. */
@@ -237,7 +218,7 @@ public final class ResultService implements Agent {
     if (publisher == null || job == null) {
       return;
     }
-    long limitBytes = computeIndexLimitBytes(job, true);
+    long limitBytes = admission.computeIndexLimitBytes(job, true);
     if (job.getIndexBytes() <= limitBytes
         && job.getInexactBytes() <= limitBytes * EXPECTED_INDEX_SHARE) {
       publisher.publishOverdueWindows(closedWindows);
@@ -273,61 +254,7 @@ public final class ResultService implements Agent {
   public ResultIndexLimit.@Nullable Refusal findIndexRefusal(
       UUID jobId, boolean isLive, UnreleasedInput input) {
     JobResults job = jobs.get(jobId);
-    if (job == null) {
-      return null;
-    }
-    JobResults.IndexForecast forecast = job.forecastIndex(isLive, input);
-    long minBytes = isLive ? 0 : (long) (job.getIndexLimitBytes(0) * MIN_BACKFILL_INDEX_SHARE);
-    long limitBytes = Math.max(minBytes, computeIndexLimitBytes(job, isLive));
-    ResultIndexLimit.Refusal backlogRefusal = isLive ? findBacklogRefusal(job, forecast) : null;
-    return forecast.totalBytes() <= limitBytes
-        ? backlogRefusal
-        : new ResultIndexLimit.Refusal(
-            "the job's retained and pending result windows fill the gateway's heap; it continues as"
-                + " they expire, so shorten results.retention, repair a failing sink, or raise the"
-                + " heap",
-            forecast.closedBytes() <= Math.max(minBytes, limitBytes * computeHolderShare())
-                && (backlogRefusal == null || backlogRefusal.exemptsHolder()));
-  }
-
-  /**
-   * Returns null unless a live job has many pending windows that do not fit beside those of other
-   * jobs. A backfill's forecast may stay too high for long, so it only counts against closed
-   * windows, which stop being pending without further input.
-   */
-  private ResultIndexLimit.@Nullable Refusal findBacklogRefusal(
-      JobResults job, JobResults.IndexForecast forecast) {
-    double minPendingBytes =
-        environment.memory().getCapacityBytes() * MIN_LIVE_PENDING_POOL_SHARE / jobs.size();
-    // Overlapping sliding windows are pending without any backlog.
-    if (job.getPendingBytes() <= minPendingBytes + job.computeOverlapBytes()) {
-      return null;
-    }
-    boolean hasClosedBacklog = forecast.closedBytes() - job.getIndexBytes() > minPendingBytes;
-    long otherPendingBytes =
-        jobs.values().stream()
-                .filter(each -> hasClosedBacklog || each.isLive())
-                .mapToLong(JobResults::getPendingBytes)
-                .sum()
-            - job.getPendingBytes();
-    return forecast.totalBytes()
-            <= Math.min(
-                computeLiveLimitBytes(job, otherPendingBytes),
-                computeBacklogLimitBytes(job, otherPendingBytes))
-        ? null
-        : new ResultIndexLimit.Refusal(
-            "the pending result windows of this job and others would fill the gateway's heap; it"
-                + " continues as they are published and expire, so shorten results.retention or"
-                + " raise the heap",
-            !hasClosedBacklog);
-  }
-
-  private double computeHolderShare() {
-    long forecastBytes =
-        jobs.values().stream().mapToLong(job -> job.getIndexBytes() + job.getPendingBytes()).sum();
-    return forecastBytes <= environment.memory().getCapacityBytes() * MAX_FORECAST_POOL_SHARE
-        ? 1
-        : MIN_HOLDER_INDEX_SHARE;
+    return job == null ? null : admission.findRefusal(job, isLive, input);
   }
 
   /** Counts the job's pending windows against other jobs. Must be repeated periodically. */
@@ -336,34 +263,6 @@ public final class ResultService implements Agent {
     if (job != null) {
       job.forecastIndex(isLive, input);
     }
-  }
-
-  /** A forecast may be too high, so those of other jobs do not lower a live job's limit. */
-  private long computeIndexLimitBytes(JobResults job, boolean isLive) {
-    if (!isLive) {
-      long pendingBytes = jobs.values().stream().mapToLong(JobResults::getPendingBytes).sum();
-      long otherPendingBytes = pendingBytes - job.getPendingBytes();
-      return Math.min(
-          job.getIndexLimitBytes(otherPendingBytes),
-          computeBacklogLimitBytes(job, otherPendingBytes));
-    }
-    return computeLiveLimitBytes(job, 0);
-  }
-
-  private long computeBacklogLimitBytes(JobResults job, long otherPendingBytes) {
-    long maxBytes = (long) (environment.memory().getCapacityBytes() * MAX_BACKLOG_POOL_SHARE);
-    return Math.max(0, maxBytes - sumOtherIndexBytes(job) - otherPendingBytes);
-  }
-
-  private long sumOtherIndexBytes(JobResults job) {
-    return jobs.values().stream().mapToLong(JobResults::getIndexBytes).sum() - job.getIndexBytes();
-  }
-
-  private long computeLiveLimitBytes(JobResults job, long otherPendingBytes) {
-    long otherIndexBytes = sumOtherIndexBytes(job);
-    long minBytes = (long) (environment.memory().getCapacityBytes() * MIN_LIVE_INDEX_POOL_SHARE);
-    return Math.max(
-        job.getIndexLimitBytes(otherPendingBytes), minBytes - otherIndexBytes - otherPendingBytes);
   }
 
   /** Returns the window ends whose results this gateway serves as final, with allowed lateness. */

@@ -1,30 +1,31 @@
 package dev.ridethrough.gateway.serving;
 
-import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Log;
-import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
-import dev.ridethrough.core.result.ResultStatus;
-import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.result.codec.ResultRecord;
+import dev.ridethrough.core.result.codec.ResultRecord.WindowRange;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.ingest.OpenInput;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes {@code unavailable} for a window that has rows and no result, even if it is still open.
- * Gateways do this, since every worker may be dead. The index keeps the first such candidate, and
- * none after a result.
+ * Gateways do this, since every worker may be dead. The index keeps the first such version, and
+ * none after a result. One record covers the windows of all queries, and a job has at most one
+ * append in flight.
  */
 final class UnavailablePublisher {
   /** Leaves 2 s of the promised 15 s for the append and the delivery. */
@@ -39,7 +40,9 @@ final class UnavailablePublisher {
   /** The ledger has an entry at least this often while a source or a gateway delays a close. */
   private static final long LEDGER_INTERVAL_MILLIS = 1_000;
 
-  private static final int MAX_APPENDS_PER_ROUND = 64;
+  /** Bounds the growth of the index between two checks of its limit. */
+  private static final int MAX_ROUND_WINDOWS_PER_QUERY = 64;
+
   private static final String REASON =
       "the workers have produced no result within the error budget yet; the exact result follows"
           + " once they have read this window's input";
@@ -52,22 +55,21 @@ final class UnavailablePublisher {
       "this window was still open at its deadline, because it waits for %s; the exact result"
           + " follows once it has closed";
 
-  private final NodeEnvironment environment;
-  private final UUID jobId;
+  private record OverdueWindow(
+      int queryIndex, long endMillis, long closedAtMillis, String reason) {}
+
+  private final Clock clock;
   private final JobResults job;
-  private final ResultRecordCodec codec;
 
   /** The monotonic times at which this gateway first saw the recent closed times. */
   private final NavigableMap<Long, Long> observedMillisByClosedTime = new TreeMap<>();
 
-  /** Whether the barrier before a round of appends is outstanding. */
+  /** Whether a round's barrier or one of its appends is outstanding. */
   private boolean publishing;
 
-  UnavailablePublisher(NodeEnvironment environment, UUID jobId, JobResults job) {
-    this.environment = environment;
-    this.jobId = jobId;
+  UnavailablePublisher(Clock clock, JobResults job) {
+    this.clock = clock;
     this.job = job;
-    this.codec = new ResultRecordCodec(job.getPlan());
   }
 
   /** Looks again after a barrier, so that a gateway that is behind appends nothing needless. */
@@ -78,14 +80,14 @@ final class UnavailablePublisher {
       job.getBarrier()
           .awaitBarrier(
               Callback.of(
-                  _ -> appendCandidates(listOverdueWindows(closedWindows)),
+                  _ -> appendRecords(encodeRecords(listOverdueWindows(closedWindows)).iterator()),
                   _ -> publishing = false));
     }
   }
 
   /** Of the closes that are older than every deadline, it keeps only the latest. */
   private void recordClosedTime(long closedTimeMillis) {
-    long nowMillis = environment.clock().getMonotonicMillis();
+    long nowMillis = clock.getMonotonicMillis();
     observedMillisByClosedTime.putIfAbsent(closedTimeMillis, nowMillis);
     observedMillisByClosedTime.descendingMap().entrySet().stream()
         .filter(entry -> nowMillis - entry.getValue() > LAST_DEADLINE_MILLIS)
@@ -98,33 +100,60 @@ final class UnavailablePublisher {
   private long findObservedCloseMillis(long endMillis) {
     long observedMillis =
         Objects.requireNonNull(observedMillisByClosedTime.ceilingEntry(endMillis)).getValue();
-    return environment.clock().getEpochMillis()
-        - (environment.clock().getMonotonicMillis() - observedMillis);
+    return clock.getEpochMillis() - (clock.getMonotonicMillis() - observedMillis);
   }
 
-  private void appendCandidates(List<WindowResult> results) {
-    publishing = false;
-    for (WindowResult result : results) {
-      for (byte[] fragment : codec.encodeCandidate(result, environment.random().nextLong())) {
-        environment
-            .log()
-            .appendRecord(
-                Topics.getResults(jobId),
-                environment.clock().getEpochMillis(),
-                fragment,
-                Log.AppendMode.IMMEDIATE,
-                Callback.ignoreOutcome());
-      }
+  private void appendRecords(Iterator<byte[]> records) {
+    publishing = records.hasNext();
+    if (publishing) {
+      job.appendRecord(
+          records.next(),
+          Log.AppendMode.IMMEDIATE,
+          Callback.of(_ -> appendRecords(records), _ -> publishing = false));
+    }
+  }
+
+  /** Returns one record for each reason. Windows that do not fit are left to the next round. */
+  private static List<byte[]> encodeRecords(List<OverdueWindow> windows) {
+    Map<String, List<WindowRange>> rangesByReason = new LinkedHashMap<>();
+    windows.forEach(
+        window ->
+            addWindow(
+                rangesByReason.computeIfAbsent(window.reason, _ -> new ArrayList<>()), window));
+    return rangesByReason.entrySet().stream()
+        .map(entry -> new ResultRecord.UnavailableWindows(entry.getKey(), entry.getValue()))
+        .map(ResultRecordCodec::encodeUnavailableWindows)
+        .toList();
+  }
+
+  /** Extends the last range downwards if possible. A query's windows arrive newest first. */
+  private static void addWindow(List<WindowRange> ranges, OverdueWindow window) {
+    WindowRange last = ranges.isEmpty() ? null : ranges.getLast();
+    long stepMillis = last == null ? 0 : last.firstEndMillis() - window.endMillis;
+    if (last != null
+        && last.queryIndex() == window.queryIndex
+        && last.closedAtMillis() == window.closedAtMillis
+        && (last.windowCount() == 1 || last.stepMillis() == stepMillis)) {
+      ranges.set(
+          ranges.size() - 1,
+          new WindowRange(
+              window.queryIndex,
+              window.endMillis,
+              stepMillis,
+              last.windowCount() + 1,
+              window.closedAtMillis));
+    } else if (ranges.size() < WindowEnds.MAX_RANGES_PER_RECORD) {
+      ranges.add(new WindowRange(window.queryIndex, window.endMillis, 0, 1, window.closedAtMillis));
     }
   }
 
   /** Lists the newest windows first, because a backlog of old ones must not delay them. */
-  private List<WindowResult> listOverdueWindows(ClosedWindows closedWindows) {
-    List<WindowResult> results = new ArrayList<>();
+  private List<OverdueWindow> listOverdueWindows(ClosedWindows closedWindows) {
+    List<OverdueWindow> overdueWindows = new ArrayList<>();
     for (int queryIndex = 0; queryIndex < job.getPlan().queries().size(); queryIndex++) {
       WindowSpec window = job.getPlan().queries().get(queryIndex).window();
       QueryIndex query = job.getQuery(queryIndex);
-      int maxSize = results.size() + MAX_APPENDS_PER_ROUND;
+      int maxSize = overdueWindows.size() + MAX_ROUND_WINDOWS_PER_QUERY;
       TimeRanges lostEnds = WindowEnds.findOverlappingEnds(window, closedWindows.lostPanes());
       TimeRanges unfinishedEnds =
           WindowEnds.findOverlappingEnds(window, closedWindows.populatedTimes())
@@ -135,25 +164,25 @@ final class UnavailablePublisher {
               .intersectRanges(job.getPlan().getActiveEnds(queryIndex));
       for (TimeRange range : unfinishedEnds.ranges().reversed()) {
         for (long endMillis = window.getSliceStart(range.endMillis() - 1);
-            endMillis >= range.startMillis() && results.size() < maxSize;
+            endMillis >= range.startMillis() && overdueWindows.size() < maxSize;
             endMillis = window.getPreviousEnd(endMillis)) {
-          WindowResult result =
+          OverdueWindow overdue =
               query.hasVersion(endMillis)
                   ? null
                   : endMillis > closedWindows.closedTimeMillis()
-                      ? createOpenResultIfDue(queryIndex, endMillis, closedWindows.openInput())
-                      : createClosedResultIfDue(
+                      ? createOpenWindowIfDue(queryIndex, endMillis, closedWindows.openInput())
+                      : createClosedWindowIfDue(
                           queryIndex,
                           endMillis,
                           closedWindows.closedAtMillisByEnd().applyAsLong(endMillis),
                           lostEnds.containsTime(endMillis));
-          if (result != null) {
-            results.add(result);
+          if (overdue != null) {
+            overdueWindows.add(overdue);
           }
         }
       }
     }
-    return results;
+    return overdueWindows;
   }
 
   /** Returns the open windows that have or expect rows, and are past their watermark delay. */
@@ -169,12 +198,10 @@ final class UnavailablePublisher {
   }
 
   /** The ledger's clock must agree, so that one gateway's wrong clock publishes no window early. */
-  private @Nullable WindowResult createOpenResultIfDue(
+  private @Nullable OverdueWindow createOpenWindowIfDue(
       int queryIndex, long endMillis, OpenInput input) {
     long nowMillis =
-        Math.min(
-            environment.clock().getEpochMillis(),
-            input.ledgerTimeMillis() + LEDGER_INTERVAL_MILLIS);
+        Math.min(clock.getEpochMillis(), input.ledgerTimeMillis() + LEDGER_INTERVAL_MILLIS);
     long closeDueMillis = endMillis + job.getPlan().source().watermarkDelayMillis();
     if (nowMillis < computeDeadlineMillis(endMillis, closeDueMillis)) {
       return null;
@@ -183,23 +210,17 @@ final class UnavailablePublisher {
         input.holderName() == null
             ? "the requests that a gateway has in progress"
             : "the watermark of producer " + input.holderName();
-    return createResult(queryIndex, endMillis, ResultVersion.OPEN, OPEN_REASON.formatted(cause));
+    return new OverdueWindow(
+        queryIndex, endMillis, ResultVersion.OPEN, OPEN_REASON.formatted(cause));
   }
 
-  private @Nullable WindowResult createClosedResultIfDue(
+  private @Nullable OverdueWindow createClosedWindowIfDue(
       int queryIndex, long endMillis, long closedAtMillis, boolean isLost) {
-    // On Kafka, closedAtMillis is by one broker's clock, which may be ahead.
+    // closedAtMillis is by the log's clock, which may be ahead.
     long closeMillis = Math.min(closedAtMillis, findObservedCloseMillis(endMillis));
-    return isLost
-            || environment.clock().getEpochMillis() >= computeDeadlineMillis(endMillis, closeMillis)
-        ? createResult(queryIndex, endMillis, closedAtMillis, isLost ? LOSS_REASON : REASON)
+    return isLost || clock.getEpochMillis() >= computeDeadlineMillis(endMillis, closeMillis)
+        ? new OverdueWindow(queryIndex, endMillis, closedAtMillis, isLost ? LOSS_REASON : REASON)
         : null;
-  }
-
-  private static WindowResult createResult(
-      int queryIndex, long endMillis, long closedAtMillis, String reason) {
-    return new WindowResult(
-        queryIndex, endMillis, closedAtMillis, ResultStatus.UNAVAILABLE, reason, List.of());
   }
 
   private static long computeDeadlineMillis(long endMillis, long closedAtMillis) {

@@ -4,53 +4,77 @@ import static dev.ridethrough.core.result.ResultStatus.EXACT;
 import static dev.ridethrough.core.result.ResultStatus.UNAVAILABLE;
 import static dev.ridethrough.gateway.serving.ResultFixture.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.core.result.ResultStatus;
-import dev.ridethrough.simulator.SimulatedProcess;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink's topic and position outlast a restore of the log, which a second fixture stands for. */
 class RestoredSinkTest {
   private static final long DAY_MILLIS = 86_400_000;
 
-  private final List<ResultStatus> writtenStatuses = new ArrayList<>();
+  private final SimulatedSinkTopic topic = new SimulatedSinkTopic("output");
+  private final ResultFixture original = createBackupState(topic);
+  private final ResultFixture restored = createBackupState(new SimulatedSinkTopic("output"));
 
-  @Test
-  @ExpectedToFail(
-      value = "a restored log has no record of the versions that the sink wrote after the backup",
-      withExceptions = AssertionError.class)
-  void writesNoUnavailableVersionAfterAnExactOne() {
-    ResultFixture original = new ResultFixture(1, DAY_MILLIS);
-    original.publishResult(2 * WINDOW_MILLIS, EXACT, "in the backup");
-    original.publishResult(WINDOW_MILLIS, EXACT, "after the backup");
-    StreamPosition position =
-        copyResults(original, StreamPosition.ofFirstVersion(original.query.jobId()));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesNoUnavailableVersionAfterAnExactOne(boolean hasGroupExpired) {
+    divergeHistories();
+    topic.groupPosition = hasGroupExpired ? null : topic.groupPosition;
 
-    ResultFixture restored = new ResultFixture(1, DAY_MILLIS);
-    restored.publishResult(2 * WINDOW_MILLIS, EXACT, "in the backup");
-    restored.scheduler.runFor(60_000);
-    restored.publishResult(WINDOW_MILLIS, UNAVAILABLE, "");
-    var _ = copyResults(restored, position);
+    assertThatThrownBy(() -> topic.copyResults(restored))
+        .hasMessageContainingAll("restore", "results.kafka.topic");
 
-    assertThat(writtenStatuses).doesNotContainSubsequence(EXACT, UNAVAILABLE);
+    assertThat(topic.messages).map(ResultVersion::status).containsExactly(EXACT, EXACT);
   }
 
-  private StreamPosition copyResults(ResultFixture fixture, StreamPosition position) {
-    SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
-    Subscription subscription =
-        fixture.call(
-            gateway,
-            (service, callback) ->
-                service.openSubscription(fixture.query, null, position, callback));
-    Subscription.Batch batch =
-        fixture.call(
-            gateway, (service, callback) -> service.pollSubscription(subscription, callback));
-    batch.results().stream()
-        .filter(result -> result.version().windowEndMillis() == WINDOW_MILLIS)
-        .forEach(result -> writtenStatuses.add(result.version().status()));
-    return batch.next().position();
+  @Test
+  void writesAllResultsToANewTopicAndStillRefusesTheEarlierOne() {
+    divergeHistories();
+    IntStream.rangeClosed(3, 50)
+        .forEach(number -> restored.publishResult(number * WINDOW_MILLIS, EXACT, "later"));
+    SimulatedSinkTopic newTopic = new SimulatedSinkTopic("output-2");
+
+    newTopic.copyResults(restored);
+
+    assertThat(newTopic.listWindowNumbers()).hasSize(50).doesNotHaveDuplicates();
+    assertThatThrownBy(() -> topic.copyResults(restored)).hasMessageContaining("restore");
+  }
+
+  @Test
+  void continuesIfNothingWasWrittenAfterTheBackup() {
+    topic.copyResults(original);
+    restored.publishResult(WINDOW_MILLIS, EXACT, "after the restore");
+
+    topic.copyResults(restored);
+
+    assertThat(topic.listWindowNumbers()).containsExactly(2, 1);
+  }
+
+  @Test
+  void refusesThePositionOfAnEarlierReleaseThatTheLogLacks() {
+    SimulatedSinkTopic legacyTopic = new SimulatedSinkTopic("legacy");
+    legacyTopic.legacyPositions =
+        Map.of(0, new StreamPosition(restored.query.jobId(), false, 1_000, WINDOW_MILLIS));
+
+    assertThatThrownBy(() -> legacyTopic.copyResults(restored)).hasMessageContaining("restore");
+  }
+
+  private void divergeHistories() {
+    original.publishResult(WINDOW_MILLIS, EXACT, "after the backup");
+    topic.copyResults(original);
+    restored.scheduler.runFor(60_000);
+    restored.publishResult(WINDOW_MILLIS, UNAVAILABLE, "");
+  }
+
+  private static ResultFixture createBackupState(SimulatedSinkTopic topic) {
+    ResultFixture fixture = new ResultFixture(1, DAY_MILLIS);
+    fixture.publishResult(2 * WINDOW_MILLIS, EXACT, "in the backup");
+    topic.copyResults(fixture);
+    return fixture;
   }
 }

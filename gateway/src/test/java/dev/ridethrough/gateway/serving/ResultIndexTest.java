@@ -23,6 +23,7 @@ import dev.ridethrough.core.result.WindowResult.Group;
 import dev.ridethrough.core.result.WindowResult.Row;
 import dev.ridethrough.core.result.codec.ResultRecord;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
+import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -30,7 +31,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -157,23 +157,57 @@ class ResultIndexTest {
   @Test
   void expiresAResultOnlyOnceTheSinkHasItsFinalVersion() {
     appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
-    StreamPosition position = StreamPosition.ofFirstVersion(new UUID(0, 0)).advanceTo(getVersion());
-    long earlierSinkTimeMillis = resultIndex.findDeliveredTimeMillis(Map.of(0, position));
+    SinkPosition position = new SinkPosition(getVersion().version(), 0, END_MILLIS);
+    appendSinkProgress("output", position);
+    long earlierSinkTimeMillis = resultIndex.findDeliveredTimeMillis("output");
     appendCandidate(createResult(EXACT, EXACT));
     appendTimeMillis += 2 * RETENTION_MILLIS;
 
     appendRecord(codec.encodeSinkBarrier(earlierSinkTimeMillis, appendTimeMillis));
-    appendSinkBarrier(Map.of());
-    appendSinkBarrier(Map.of(0, position));
+    appendSinkBarrier("output");
+    appendSinkProgress("output", new SinkPosition(getVersion().version(), 0, END_MILLIS));
+    appendSinkBarrier("unwritten-topic");
     assertThat(getVersion().status()).isEqualTo(EXACT);
 
-    appendSinkBarrier(Map.of(0, position.advanceTo(getVersion())));
+    // The delayed record of a fenced session must not lower the position.
+    appendSinkProgress("output", position);
+    resultIndex = ResultIndex.decodeSnapshot(PLAN, resultIndex.captureSnapshot().get());
+    appendSinkBarrier("output");
     assertThat(getVersion()).isNull();
   }
 
-  private void appendSinkBarrier(Map<Integer, StreamPosition> positions) {
+  private void appendSinkProgress(String topic, SinkPosition position) {
     appendRecord(
-        codec.encodeSinkBarrier(resultIndex.findDeliveredTimeMillis(positions), appendTimeMillis));
+        ResultRecordCodec.encodeSinkProgress(
+            new ResultRecord.SinkProgress(
+                SinkFeed.computeTopicKey(topic), new UUID(1, 1), position, position)));
+  }
+
+  private void appendSinkBarrier(String topic) {
+    appendRecord(
+        codec.encodeSinkBarrier(resultIndex.findDeliveredTimeMillis(topic), appendTimeMillis));
+  }
+
+  @Test
+  void appliesAnUnavailableRangeOnlyToWindowsWithoutAResult() {
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+    appendRecord(codec.encodeProgress(List.of(TimeRanges.of(20_001, 30_001))));
+    var range = new ResultRecord.WindowRange(0, END_MILLIS, 10_000, 4, 41_000);
+    byte[] record =
+        ResultRecordCodec.encodeUnavailableWindows(
+            new ResultRecord.UnavailableWindows("no worker", List.of(range)));
+
+    appendRecord(record);
+    appendRecord(record);
+    resultIndex = ResultIndex.decodeSnapshot(PLAN, resultIndex.captureSnapshot().get());
+
+    var versions = resultIndex.getQuery(0).selectWindows(0, Long.MAX_VALUE);
+    assertThat(versions.keySet()).containsExactly(10_000L, 20_000L, 40_000L);
+    assertThat(versions.values()).map(ResultVersion::version).containsExactly(0L, 2L, 2L);
+    QueryHandle query = new QueryHandle(new UUID(0, 0), PLAN, 0);
+    assertThat(new ServedResult(query, versions.get(40_000L), List.of(record)).decodeResult())
+        .isEqualTo(new WindowResult(0, 40_000, 41_000, UNAVAILABLE, "no worker", List.of()));
+    assertThat(versions.get(40_000L).fragmentOffsets()).containsExactly(2L);
   }
 
   @Test

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultServiceTest {
   private static final long DAY_MILLIS = 86_400_000;
@@ -227,10 +226,7 @@ class ResultServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing limits the unavailable versions in flight",
-      withExceptions = AssertionError.class)
-  void repeatsAFullRoundOfUnavailableVersionsOnlyAfterItsAppendsHaveEnded() {
+  void keepsOneAppendOfUnavailableVersionsInFlight() {
     AtomicBoolean isBlocked = new AtomicBoolean();
     List<Callback<?>> blockedAppends = new ArrayList<>();
     SimulatedProcess<ResultService> gateway =
@@ -261,11 +257,11 @@ class ResultServiceTest {
         };
 
     runRounds.run();
-    assertThat(blockedAppends.size()).isEqualTo(64);
+    assertThat(blockedAppends.size()).isEqualTo(1);
 
     blockedAppends.forEach(callback -> callback.handleFailure(new TimeoutException()));
     runRounds.run();
-    assertThat(blockedAppends.size()).isEqualTo(128);
+    assertThat(blockedAppends.size()).isEqualTo(2);
   }
 
   /** Returns an environment whose log only collects appends while {@code isBlocked} is set. */

@@ -2,9 +2,7 @@ package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
-import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.entry.EndpointRole;
@@ -26,7 +24,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.InterruptException;
@@ -62,13 +59,16 @@ public final class ResultSinks {
   /** The producer's buffer, and as much for the fragments and the message that are in progress. */
   private static final long SESSION_BYTES = 2L * SinkTopic.BUFFER_BYTES;
 
+  /** A change of the job's topic gives another value, and so another session. */
+  private record Sink(UUID jobId, String jobName, KafkaEndpoint endpoint) {}
+
   private final EndpointSettings settings;
   private final NodeRuntime runtime;
   private final GatewayNode gateway;
   private final AgentCaller caller;
-  private final Map<UUID, Thread> threadsByJobId = new HashMap<>();
-  private final Map<UUID, Integer> maxMessageBytesByJobId = new ConcurrentHashMap<>();
-  private final Map<UUID, Duration> transactionTimeoutsByJobId = new ConcurrentHashMap<>();
+  private final Map<Sink, Thread> threads = new HashMap<>();
+  private final Map<Sink, Integer> maxMessageBytesBySink = new ConcurrentHashMap<>();
+  private final Map<Sink, Duration> transactionTimeouts = new ConcurrentHashMap<>();
   private final Map<String, Set<UUID>> fencedJobIdsByServers = new ConcurrentHashMap<>();
   private final Counter failures =
       Counter.builder()
@@ -77,7 +77,7 @@ public final class ResultSinks {
           .labelNames("job_name")
           .register();
 
-  /** As of the latest {@link #findAssignedJobs}. */
+  /** As of the latest {@link #findAssignedSinks}. */
   private volatile Set<UUID> ownedJobIds = Set.of();
 
   public ResultSinks(EndpointSettings settings, NodeRuntime runtime, GatewayNode gateway) {
@@ -95,22 +95,22 @@ public final class ResultSinks {
 
   private void updateSessions() {
     try {
-      Map<UUID, JobState> assignedJobs =
+      Set<Sink> assignedSinks =
           caller.readState(
-              () -> findAssignedJobs(gateway.getMember().getControlClient().getState()));
-      maxMessageBytesByJobId.keySet().retainAll(assignedJobs.keySet());
-      transactionTimeoutsByJobId.keySet().retainAll(assignedJobs.keySet());
-      threadsByJobId.values().removeIf(thread -> !thread.isAlive());
-      threadsByJobId.forEach(
-          (jobId, thread) -> {
-            if (!assignedJobs.containsKey(jobId)) {
+              () -> findAssignedSinks(gateway.getMember().getControlClient().getState()));
+      maxMessageBytesBySink.keySet().retainAll(assignedSinks);
+      transactionTimeouts.keySet().retainAll(assignedSinks);
+      threads.values().removeIf(thread -> !thread.isAlive());
+      threads.forEach(
+          (sink, thread) -> {
+            if (!assignedSinks.contains(sink)) {
               thread.interrupt();
             }
           });
-      if (!threadsByJobId.keySet().containsAll(assignedJobs.keySet())) {
+      if (!threads.keySet().containsAll(assignedSinks)) {
         // A new session fences the running one, so a gateway with a stale view must not start it.
         caller
-            .callAndRead(gateway::readClusterState, this::findAssignedJobs)
+            .callAndRead(gateway::readClusterState, this::findAssignedSinks)
             .forEach(this::startSession);
       }
     } catch (ServingException e) {
@@ -118,7 +118,7 @@ public final class ResultSinks {
     }
   }
 
-  private Map<UUID, JobState> findAssignedJobs(ClusterState state) {
+  private Set<Sink> findAssignedSinks(ClusterState state) {
     ownedJobIds =
         state.listOwnedJobs(runtime.getEnvironment().identity()).stream()
             .map(JobState::getId)
@@ -126,7 +126,13 @@ public final class ResultSinks {
     return state.listJobs().stream()
         .filter(job -> job.getPlan().resultSink() != null)
         .filter(job -> ownedJobIds.contains(job.getId()) || isRequestedStandby(state, job))
-        .collect(Collectors.toMap(JobState::getId, job -> job));
+        .map(
+            job ->
+                new Sink(
+                    job.getId(),
+                    job.getPlan().name(),
+                    Objects.requireNonNull(job.getPlan().resultSink())))
+        .collect(Collectors.toSet());
   }
 
   private boolean isRequestedStandby(ClusterState state, JobState job) {
@@ -138,91 +144,94 @@ public final class ResultSinks {
         && runtime.getEnvironment().identity().equals(state.findStandbyGateway(job));
   }
 
-  private void startSession(UUID jobId, JobState job) {
-    threadsByJobId.computeIfAbsent(
-        jobId,
+  private void startSession(Sink sink) {
+    threads.computeIfAbsent(
+        sink,
         _ ->
             Thread.ofPlatform()
-                .name("sink-" + job.getPlan().name())
+                .name("sink-" + sink.jobName)
                 .daemon()
-                .start(() -> runSession(jobId, job)));
+                .start(() -> runSession(sink)));
   }
 
-  private void runSession(UUID jobId, JobState job) {
-    JobPlan plan = job.getPlan();
-    KafkaEndpoint sink = Objects.requireNonNull(plan.resultSink());
-    int maxMessageBytes = maxMessageBytesByJobId.getOrDefault(jobId, SinkTopic.MAX_MESSAGE_BYTES);
-    MemoryPool.Reservation memory =
-        runtime.getEnvironment().memory().createReservation("Kafka sinks", POOL_SHARE);
-    if (!memory.tryResize(SESSION_BYTES)) {
-      reportFailure(
-          jobId,
-          plan,
-          "the gateway cannot reserve %d bytes for the sink; increase its heap"
-              .formatted(SESSION_BYTES),
-          /* hasFencedWriters= */ false);
-      return;
+  private void runSession(Sink sink) {
+    try (MemoryPool.Reservation memory =
+        runtime.getEnvironment().memory().createReservation("Kafka sinks", POOL_SHARE)) {
+      if (!memory.tryResize(SESSION_BYTES)) {
+        reportFailure(
+            sink,
+            "the gateway cannot reserve %d bytes for the sink; increase its heap"
+                .formatted(SESSION_BYTES),
+            /* hasFencedWriters= */ false);
+        return;
+      }
+      SinkSession session =
+          new SinkSession(caller, gateway.getResultService(), sink.jobId, sink.endpoint.topic());
+      writeTopic(sink, session, session.registerTopic());
+    } catch (ServingException e) {
+      LOGGER.debug("Cannot start the sink of job={}: {}", sink.jobName, e.getMessage());
     }
-    Duration timeout =
-        transactionTimeoutsByJobId.getOrDefault(jobId, SinkTopic.MIN_TRANSACTION_TIMEOUT);
+  }
+
+  private void writeTopic(Sink sink, SinkSession session, long scanFromMillis) {
+    int maxMessageBytes = maxMessageBytesBySink.getOrDefault(sink, SinkTopic.MAX_MESSAGE_BYTES);
+    Duration timeout = transactionTimeouts.getOrDefault(sink, SinkTopic.MIN_TRANSACTION_TIMEOUT);
+    Set<UUID> fencedJobIds =
+        fencedJobIdsByServers.computeIfAbsent(
+            Objects.requireNonNullElse(sink.endpoint.bootstrapServers(), ""),
+            _ -> ConcurrentHashMap.newKeySet());
     boolean hasFencedWriters = false;
-    try (memory;
-        SinkTopic topic =
-            new SinkTopic(
-                settings.chooseSettings(sink), sink.topic(), jobId, maxMessageBytes, timeout)) {
+    try (SinkTopic topic =
+        new SinkTopic(
+            settings.chooseSettings(sink.endpoint),
+            sink.endpoint.topic(),
+            sink.jobId,
+            maxMessageBytes,
+            timeout)) {
       try {
-        copyResults(job, topic, timeout);
+        session.copyResults(
+            topic,
+            scanFromMillis,
+            () -> readJobContext(sink),
+            fencedJobIds,
+            () -> reportError(sink.jobId, null));
+      } catch (ServingException e) {
+        throw Thread.currentThread().isInterrupted()
+            ? new InterruptException("the session has ended")
+            : e;
       } finally {
         hasFencedWriters = topic.hasFencedWriters();
+        if (topic.getTransactionAge().compareTo(timeout.dividedBy(2)) > 0) {
+          transactionTimeouts.put(
+              sink, Collections.min(List.of(timeout.multipliedBy(4), MAX_TRANSACTION_TIMEOUT)));
+        }
       }
     } catch (InterruptedException | InterruptException e) {
-      LOGGER.info("Stopped writing job={} to topic={}", plan.name(), sink.topic());
+      LOGGER.info("Stopped writing job={} to topic={}", sink.jobName, sink.endpoint.topic());
     } catch (ExecutionException | RuntimeException e) {
       if (!hasFencedWriters) {
         // The brokers have refused the timeout, or an outage and no slow result has raised it.
-        transactionTimeoutsByJobId.remove(jobId);
+        transactionTimeouts.remove(sink);
       }
       // Halving needs no permission to describe the topic's configuration.
       if (isMessageTooLarge(e)) {
-        maxMessageBytesByJobId.put(jobId, Math.max(MIN_MESSAGE_BYTES, maxMessageBytes / 2));
+        maxMessageBytesBySink.put(sink, Math.max(MIN_MESSAGE_BYTES, maxMessageBytes / 2));
       }
-      reportFailure(jobId, plan, KafkaErrors.describeCauses(e), hasFencedWriters);
+      reportFailure(sink, KafkaErrors.describeCauses(e), hasFencedWriters);
     }
   }
 
-  private void copyResults(JobState job, SinkTopic topic, Duration timeout)
-      throws ExecutionException, InterruptedException {
-    String servers = Objects.requireNonNull(job.getPlan().resultSink()).bootstrapServers();
-    Set<UUID> fencedJobIds =
-        fencedJobIdsByServers.computeIfAbsent(
-            Objects.requireNonNullElse(servers, ""), _ -> ConcurrentHashMap.newKeySet());
-    try {
-      new SinkSession(runtime, gateway.getResultService(), topic)
-          .copyResults(
-              job,
-              () -> readRetiredJobIds(job.getId()),
-              fencedJobIds,
-              () -> reportError(job.getId(), null));
-    } finally {
-      if (topic.getTransactionAge().compareTo(timeout.dividedBy(2)) > 0) {
-        transactionTimeoutsByJobId.put(
-            job.getId(),
-            Collections.min(List.of(timeout.multipliedBy(4), MAX_TRANSACTION_TIMEOUT)));
-      }
-    }
-  }
-
-  /** Passes a control barrier. The result is empty if {@code jobId} no longer exists. */
-  private Future<Optional<List<UUID>>> readRetiredJobIds(UUID jobId) {
-    return runtime.callAsync(
-        callback ->
-            gateway.readClusterState(
-                Callback.of(
-                    state ->
-                        callback.handleSuccess(
-                            Optional.ofNullable(state.findJob(jobId))
-                                .map(_ -> state.listRetiredJobIds())),
-                    callback::handleFailure)));
+  private Optional<SinkSession.JobContext> readJobContext(Sink sink) {
+    return caller.callAndRead(
+        gateway::readClusterState,
+        (ClusterState state) ->
+            Optional.ofNullable(state.findJob(sink.jobId))
+                .map(JobState::getPlan)
+                .filter(plan -> sink.endpoint.equals(plan.resultSink()))
+                .map(
+                    plan ->
+                        new SinkSession.JobContext(
+                            plan.queries().size(), state.listRetiredJobIds())));
   }
 
   private static boolean isMessageTooLarge(Throwable failure) {
@@ -231,13 +240,13 @@ public final class ResultSinks {
         || (cause != null && isMessageTooLarge(cause));
   }
 
-  private void reportFailure(
-      UUID jobId, JobPlan plan, @Nullable String cause, boolean hasFencedWriters) {
-    failures.labelValues(plan.name()).inc();
-    String topic = Objects.requireNonNull(plan.resultSink()).topic();
+  private void reportFailure(Sink sink, @Nullable String cause, boolean hasFencedWriters) {
+    failures.labelValues(sink.jobName).inc();
+    UUID jobId = sink.jobId;
+    String topic = sink.endpoint.topic();
     if (!ownedJobIds.contains(jobId)) {
       LOGGER.warn(
-          "job={}: this standby gateway cannot write topic={}: {}", plan.name(), topic, cause);
+          "job={}: this standby gateway cannot write topic={}: {}", sink.jobName, topic, cause);
       try {
         Thread.sleep(STANDBY_RETRY_DELAY);
       } catch (InterruptedException _) {

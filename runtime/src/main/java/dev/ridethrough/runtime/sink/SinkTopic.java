@@ -1,18 +1,15 @@
 package dev.ridethrough.runtime.sink;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServedResult;
-import dev.ridethrough.gateway.serving.StreamPosition;
-import dev.ridethrough.gateway.serving.Subscription;
+import dev.ridethrough.gateway.serving.SinkTopicState;
 import dev.ridethrough.runtime.kafka.BoundedClients;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -21,34 +18,32 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeTransactionsResult;
 import org.apache.kafka.clients.admin.FenceProducersOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionDescription;
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A user's topic with one transactional writer for each job. A query's stream position is the
- * metadata of a consumer group's offset, which commits together with the messages.
- */
+/** A user's topic with one transactional writer for each job. */
 final class SinkTopic implements AutoCloseable {
   /** Kafka's default {@code max.message.bytes}. A topic's higher limit is not used. */
   static final int MAX_MESSAGE_BYTES = 1 << 20;
 
   /** The headers of a batch and a record, the key, and the framing of incompressible data. */
-  private static final int RECORD_OVERHEAD_BYTES = 512;
+  private static final int RECORD_OVERHEAD_BYTES = 768;
 
   /** The producer's buffer, which also bounds a message of one row. */
   static final int BUFFER_BYTES = 4 << 20;
@@ -69,15 +64,21 @@ final class SinkTopic implements AutoCloseable {
 
   private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(10);
 
-  private final TopicPartition firstPartition;
+  /** Kafka's default is 1, with which one disk can lose written results. */
+  private static final int TARGET_REPLICA_COUNT = 3;
+
+  private final String topic;
+  private final PositionGroups positionGroups;
+  private final TopicScanner scanner;
   private final int maxMessageBytes;
   private final Duration transactionTimeout;
   private final Admin admin;
   private final KafkaProducer<byte[], byte[]> producer;
-  private final Map<String, StreamPosition> storedPositions = new HashMap<>();
+
   private long nextRenewalNanos = System.nanoTime();
   private @Nullable Long transactionStartNanos;
   private boolean hasFencedWriters;
+  private Uuid topicId = Uuid.ZERO_UUID;
 
   SinkTopic(
       KafkaClientSettings settings,
@@ -87,9 +88,11 @@ final class SinkTopic implements AutoCloseable {
       Duration transactionTimeout) {
     this.maxMessageBytes = maxMessageBytes;
     this.transactionTimeout = transactionTimeout;
-    firstPartition = new TopicPartition(topic, 0);
+    this.topic = topic;
+    positionGroups = new PositionGroups(jobId, new TopicPartition(topic, 0));
     KafkaClientSettings distantSettings =
         settings.raiseTimeouts(transactionTimeout.dividedBy(10)).selectVerifiedServer();
+    scanner = new TopicScanner(distantSettings, topic, jobId);
     int deliveryTimeoutMillis = (int) transactionTimeout.toMillis() / 3 * 2;
     Map<String, Object> properties =
         distantSettings.createProducerProperties(
@@ -110,17 +113,20 @@ final class SinkTopic implements AutoCloseable {
 
   /** Creates the topic if it is missing. After this, the brokers refuse earlier writers. */
   void fenceOtherWriters() throws ExecutionException, InterruptedException {
-    String topic = firstPartition.topic();
     try {
-      admin.describeTopics(List.of(topic)).allTopicNames().get();
+      topicId =
+          Objects.requireNonNull(
+                  admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic))
+              .topicId();
     } catch (ExecutionException e) {
       if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
         throw e;
       }
-      admin
-          .createTopics(List.of(new NewTopic(topic, Optional.of(1), Optional.empty())))
-          .all()
-          .get();
+      topicId =
+          admin
+              .createTopics(List.of(new NewTopic(topic, 1, chooseReplicaCount())))
+              .topicId(topic)
+              .get();
     }
     producer.initTransactions();
     hasFencedWriters = true;
@@ -128,7 +134,7 @@ final class SinkTopic implements AutoCloseable {
 
   /**
    * Fences the writers of cancelled jobs, which may use this job's topic and keys, and aborts their
-   * transactions. If {@link #readPosition} has found a position, an earlier session has done that.
+   * transactions.
    *
    * @param fencedJobIds the retired jobs that need no further fence on this Kafka; is updated
    */
@@ -136,7 +142,7 @@ final class SinkTopic implements AutoCloseable {
       throws ExecutionException, InterruptedException {
     fencedJobIds.retainAll(Set.copyOf(retiredJobIds));
     List<UUID> jobIds = retiredJobIds.stream().filter(id -> !fencedJobIds.contains(id)).toList();
-    if (jobIds.isEmpty() || !storedPositions.isEmpty()) {
+    if (jobIds.isEmpty()) {
       return;
     }
     DescribeTransactionsResult descriptions =
@@ -161,47 +167,38 @@ final class SinkTopic implements AutoCloseable {
         : Duration.ofNanos(System.nanoTime() - transactionStartNanos);
   }
 
-  /** Without a stored position, the current version of every retained window is written. */
-  StreamPosition readPosition(QueryHandle query) throws ExecutionException, InterruptedException {
-    OffsetAndMetadata offset = readOffset(formatGroupId(query));
-    if (offset == null) {
-      offset = readOffset(formatVersion1GroupId(query));
-    }
-    if (offset == null) {
-      return StreamPosition.ofFirstVersion(query.jobId());
-    }
-    StreamPosition position = StreamPosition.parseEventId(offset.metadata());
-    storedPositions.put(formatGroupId(query), position);
-    return position;
+  /** Must follow {@link #fenceOtherWriters}. */
+  SinkTopicState readState(int queryCount, long scanFromMillis)
+      throws ExecutionException, InterruptedException {
+    PositionGroups.StoredPositions stored = positionGroups.readPositions(admin, queryCount);
+    return new SinkTopicState(
+        new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()),
+        stored.position(),
+        stored.position() == null ? scanner.findLastPosition(scanFromMillis) : SinkPosition.START,
+        stored.legacyPositions());
   }
 
-  /** Also stores the other queries' positions again when that is due. */
-  @SuppressWarnings("removal") // Only a consumer creates group metadata otherwise.
-  void writeBatches(
-      List<Subscription.Batch> batches,
+  /** Commits {@code results} with {@code position}, or the position alone if its renewal is due. */
+  void writeResults(
+      List<ServedResult> results,
+      SinkPosition position,
       Function<ServedResult, IntFunction<byte[]>> recordSourceFactory) {
-    Map<String, StreamPosition> positionsByGroupId = new HashMap<>();
-    if (System.nanoTime() - nextRenewalNanos >= 0) {
-      nextRenewalNanos = System.nanoTime() + POSITION_RENEWAL_INTERVAL.toNanos();
-      positionsByGroupId.putAll(storedPositions);
-    }
-    if (batches.isEmpty() && positionsByGroupId.isEmpty()) {
+    long nowNanos = System.nanoTime();
+    if (results.isEmpty()
+        && (nowNanos - nextRenewalNanos < 0 || position.equals(SinkPosition.START))) {
       return;
     }
-    transactionStartNanos = System.nanoTime();
+    transactionStartNanos = nowNanos;
+    nextRenewalNanos = nowNanos + POSITION_RENEWAL_INTERVAL.toNanos();
     producer.beginTransaction();
-    for (Subscription.Batch batch : batches) {
-      batch.results().forEach(result -> sendResult(result, recordSourceFactory.apply(result)));
-      positionsByGroupId.put(formatGroupId(batch.next().query()), batch.next().position());
+    for (ServedResult result : results) {
+      new ResultSplitter(
+              result, recordSourceFactory.apply(result), maxMessageBytes - RECORD_OVERHEAD_BYTES)
+          .writeMessages(value -> sendMessage(SinkMessages.createMessage(topic, result, value)));
     }
-    positionsByGroupId.forEach(
-        (groupId, position) ->
-            producer.sendOffsetsToTransaction(
-                Map.of(firstPartition, new OffsetAndMetadata(0, position.formatEventId())),
-                new ConsumerGroupMetadata(groupId)));
+    positionGroups.addToTransaction(producer, position);
     producer.commitTransaction();
     transactionStartNanos = null;
-    storedPositions.putAll(positionsByGroupId);
   }
 
   @Override
@@ -218,39 +215,38 @@ final class SinkTopic implements AutoCloseable {
     }
   }
 
-  /** The key sends all versions of a window to one partition, which keeps their order. */
-  private void sendResult(ServedResult result, IntFunction<byte[]> recordSource) {
-    String key =
-        result.query().getQuery().name()
-            + "/"
-            + Instant.ofEpochMilli(result.getWindowStartMillis());
-    new ResultSplitter(result, recordSource, maxMessageBytes - RECORD_OVERHEAD_BYTES)
-        .writeMessages(message -> sendMessage(key, message));
-  }
-
-  void sendMessage(String key, byte[] message) {
-    Future<RecordMetadata> delivery =
-        producer.send(
-            new ProducerRecord<>(
-                firstPartition.topic(),
-                null,
-                System.currentTimeMillis(),
-                key.getBytes(UTF_8),
-                message));
+  void sendMessage(ProducerRecord<byte[], byte[]> message) {
+    Future<RecordMetadata> delivery = producer.send(message);
     // Without metadata, each further message would block for max.block.ms before it fails too.
     if (delivery.state() == Future.State.FAILED) {
       throw new KafkaException("cannot send a message", delivery.exceptionNow());
     }
   }
 
-  private @Nullable OffsetAndMetadata readOffset(String groupId)
-      throws ExecutionException, InterruptedException {
-    return admin
-        .listConsumerGroupOffsets(
-            groupId, new ListConsumerGroupOffsetsOptions().requireStable(true))
-        .partitionsToOffsetAndMetadata()
-        .get()
-        .get(firstPartition);
+  private short chooseReplicaCount() throws ExecutionException, InterruptedException {
+    int brokerCount = admin.describeCluster().nodes().get().size();
+    return (short) Math.max(findDefaultReplicaCount(), Math.min(TARGET_REPLICA_COUNT, brokerCount));
+  }
+
+  /**
+   * Returns 1 if Kafka refuses its own default, or hides it for lack of {@code DescribeConfigs}.
+   */
+  private int findDefaultReplicaCount() throws ExecutionException, InterruptedException {
+    NewTopic defaults = new NewTopic(topic, Optional.of(1), Optional.empty());
+    try {
+      return admin
+          .createTopics(List.of(defaults), new CreateTopicsOptions().validateOnly(true))
+          .replicationFactor(topic)
+          .get();
+    } catch (ExecutionException e) {
+      return switch (e.getCause()) {
+        case TopicAuthorizationException _,
+            PolicyViolationException _,
+            UnsupportedVersionException _ ->
+            1;
+        case null, default -> throw e;
+      };
+    }
   }
 
   private void fenceWriter(String transactionalId) throws ExecutionException, InterruptedException {

@@ -3,7 +3,7 @@ package dev.ridethrough.runtime.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.gateway.serving.Subscription;
+import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,13 +15,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -69,12 +69,13 @@ class CancelledSinkTest {
   void endsSessionIfJobIsCancelledOnceItHasItsProducerEpoch() throws Exception {
     List<Boolean> fenceStatesAtBarrier = new ArrayList<>();
     try (SinkTopic topic = createSinkTopic()) {
-      new SinkSession(null, null, topic)
+      new SinkSession(null, null, JOB_ID, "output")
           .copyResults(
-              null,
+              topic,
+              0,
               () -> {
                 fenceStatesAtBarrier.add(topic.hasFencedWriters());
-                return CompletableFuture.completedFuture(Optional.empty());
+                return Optional.empty();
               },
               new HashSet<>(),
               () -> {});
@@ -133,15 +134,16 @@ class CancelledSinkTest {
   @Test
   @Timeout(90)
   void abortsOpenTransactionWhenSessionIsInterrupted() throws Exception {
-    Subscription.Batch batch = new Subscription.Batch(Collections.singletonList(null), null);
+
     try (SinkTopic topic = createSinkTopic()) {
       topic.fenceOtherWriters();
       assertThatThrownBy(
               () ->
-                  topic.writeBatches(
-                      List.of(batch),
+                  topic.writeResults(
+                      Collections.singletonList(null),
+                      SinkPosition.START,
                       _ -> {
-                        topic.sendMessage("key", new byte[1]);
+                        topic.sendMessage(new ProducerRecord<>("output", new byte[1]));
                         throw new IllegalStateException("the job is deleted");
                       }))
           .hasMessage("the job is deleted");

@@ -2,13 +2,14 @@ package dev.ridethrough.runtime.sink;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.gateway.serving.Subscription;
+import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +18,7 @@ class SinkSendFailureTest {
   /** A deleted topic leaves the producer without metadata, as a rebootstrap in an outage does. */
   @Test
   void failsAtTheFirstMessageWithoutMetadata(@TempDir Path directory) throws Exception {
-    Subscription.Batch batch = new Subscription.Batch(Collections.singletonList(null), null);
+
     try (EmbeddedKafka kafka = new EmbeddedKafka(directory);
         Admin admin = Admin.create(kafka.createSettings().createAdminProperties());
         SinkTopic topic =
@@ -35,10 +36,11 @@ class SinkSendFailureTest {
 
       assertThatThrownBy(
               () ->
-                  topic.writeBatches(
-                      List.of(batch),
+                  topic.writeResults(
+                      Collections.singletonList(null),
+                      SinkPosition.START,
                       _ -> {
-                        topic.sendMessage("key", new byte[1]);
+                        topic.sendMessage(new ProducerRecord<>("output", new byte[1]));
                         throw new IllegalStateException("sendMessage has ignored its timeout");
                       }))
           .hasCauseInstanceOf(TimeoutException.class);

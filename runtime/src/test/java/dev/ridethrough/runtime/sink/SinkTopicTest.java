@@ -1,8 +1,9 @@
 package dev.ridethrough.runtime.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.StreamPosition;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
@@ -11,57 +12,124 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SinkTopicTest {
+  private static final UUID JOB_ID = new UUID(1, 2);
+
+  private static EmbeddedKafka kafka;
+  private static Admin admin;
+
+  @BeforeAll
+  static void startKafka(@TempDir Path directory) throws Exception {
+    kafka = new EmbeddedKafka(directory);
+    kafka.startBroker(1);
+    admin = Admin.create(kafka.createSettings().createAdminProperties());
+    admin.fenceProducers(List.of("first-transaction")).all().get();
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    admin.close();
+    kafka.close();
+  }
+
+  /**
+   * The releases 312b88b and 37541fa wrote the groups without a suffix, and 9f0999b9 the others.
+   */
   @Test
-  void resumesFromThePositionOfAnEarlierReleaseWithoutChangingIt(@TempDir Path directory)
-      throws Exception {
-    UUID jobId = new UUID(1, 2);
-    QueryHandle query = new QueryHandle(jobId, null, 0);
-    String earlierGroupId = "ridethrough." + jobId + ".sink.0";
-    String earlierPosition = jobId + ".c7.10000";
-    TopicPartition partition = new TopicPartition("output", 0);
-    try (EmbeddedKafka kafka = new EmbeddedKafka(directory);
-        Admin admin = Admin.create(kafka.createSettings().createAdminProperties());
-        SinkTopic topic =
-            new SinkTopic(
-                kafka.createSettings(),
-                "output",
-                jobId,
-                SinkTopic.MAX_MESSAGE_BYTES,
-                Duration.ofMinutes(2))) {
-      kafka.createTopic("output", 0);
-      topic.fenceOtherWriters();
-      admin
-          .alterConsumerGroupOffsets(
-              earlierGroupId, Map.of(partition, new OffsetAndMetadata(0, earlierPosition)))
-          .all()
-          .get();
+  void readsThePositionsOfEarlierReleasesWithoutChangingThem() throws Exception {
+    try (SinkTopic topic = openTopic("upgraded")) {
+      storeMetadata("0", JOB_ID + ".c7.10000");
+      storeMetadata("1", JOB_ID + ".c3.10000");
+      storeMetadata("1.v2", JOB_ID + ".c9.20000.t21000");
+      Map<Integer, StreamPosition> expected =
+          Map.of(
+              0,
+              new StreamPosition(JOB_ID, false, 7, 10_000),
+              1,
+              new StreamPosition(JOB_ID, false, 9, 20_000, 21_000));
+      assertThat(topic.readState(3, 0).legacyPositions()).isEqualTo(expected);
+      assertThat(topic.readState(3, 0).groupPosition()).isNull();
 
-      StreamPosition position = topic.readPosition(query);
-      topic.writeBatches(List.of(), _ -> null);
+      topic.writeResults(List.of(), new SinkPosition(12, 2, 30_000), _ -> null);
 
-      assertThat(position).isEqualTo(new StreamPosition(jobId, false, 7, 10_000));
-      assertThat(topic.readPosition(query)).isEqualTo(position);
-      assertThat(readMetadata(admin, earlierGroupId, partition)).isEqualTo(earlierPosition);
-      assertThat(readMetadata(admin, earlierGroupId + ".v2", partition))
-          .isEqualTo(position.formatEventId());
+      assertThat(topic.readState(3, 0).legacyPositions()).isEqualTo(expected);
+      assertThat(topic.readState(3, 0).groupPosition()).isEqualTo(new SinkPosition(12, 2, 30_000));
     }
   }
 
-  private static String readMetadata(Admin admin, String groupId, TopicPartition partition)
-      throws Exception {
-    return admin
-        .listConsumerGroupOffsets(
-            groupId, new ListConsumerGroupOffsetsOptions().requireStable(true))
-        .partitionsToOffsetAndMetadata()
-        .get()
-        .get(partition)
-        .metadata();
+  @Test
+  void createsAMissingTopicWithAReplicaOnEachOfTwoBrokers() throws Exception {
+    try (SinkTopic topic = openTopic("replicated")) {
+      topic.writeResults(List.of(), new SinkPosition(1, 0, 1), _ -> null);
+      var description =
+          admin.describeTopics(List.of("replicated")).allTopicNames().get().get("replicated");
+
+      assertThat(description.partitions().getFirst().replicas()).hasSize(2);
+    }
+  }
+
+  @Test
+  void findsTheLastCommittedMessageOfItsJobWithoutAGroupPosition() throws Exception {
+    admin.createTopics(List.of(new NewTopic("shared", 2, (short) 1))).all().get();
+    Map<String, Object> properties = kafka.createSettings().createProducerProperties();
+    properties.put("transactional.id", "earlier-session");
+    try (SinkTopic topic = openTopic("shared");
+        KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(properties)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(createMessage(1, JOB_ID + "/3", 5)).get();
+      producer.send(createMessage(0, JOB_ID + "/2", 6)).get();
+      producer.send(createMessage(0, new UUID(9, 9) + "/0", 70)).get();
+      producer.send(new ProducerRecord<>("shared", new byte[1])).get();
+      producer.commitTransaction();
+      producer.beginTransaction();
+      producer.send(createMessage(1, JOB_ID + "/0", 8)).get();
+      producer.abortTransaction();
+      producer.beginTransaction();
+      producer.send(createMessage(1, new UUID(9, 9) + "/0", 71)).get();
+
+      assertThat(topic.readState(4, 0).messagePosition()).isEqualTo(new SinkPosition(6, 2, 10_000));
+    }
+  }
+
+  private static ProducerRecord<byte[], byte[]> createMessage(
+      int partition, String queryId, long version) {
+    String json =
+        "{\"part\":0,\"window_end\":\"1970-01-01T00:00:10Z\",\"version\":%d,\"groups\":[]}"
+            .formatted(version);
+    var message = new ProducerRecord<>("shared", partition, new byte[1], json.getBytes(UTF_8));
+    message.headers().add("query_id", queryId.getBytes(UTF_8));
+    return message;
+  }
+
+  private static SinkTopic openTopic(String name) throws Exception {
+    SinkTopic topic =
+        new SinkTopic(
+            kafka.createSettings(),
+            name,
+            JOB_ID,
+            SinkTopic.MAX_MESSAGE_BYTES,
+            Duration.ofMinutes(2));
+    topic.fenceOtherWriters();
+    return topic;
+  }
+
+  private static void storeMetadata(String groupSuffix, String metadata) throws Exception {
+    admin
+        .alterConsumerGroupOffsets(
+            "ridethrough." + JOB_ID + ".sink." + groupSuffix,
+            Map.of(new TopicPartition("upgraded", 0), new OffsetAndMetadata(0, metadata)))
+        .all()
+        .get();
   }
 }

@@ -7,14 +7,16 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultPage;
-import dev.ridethrough.gateway.serving.StreamPosition;
-import dev.ridethrough.gateway.serving.Subscription;
+import dev.ridethrough.gateway.serving.SinkFeed;
+import dev.ridethrough.gateway.serving.SinkSubscription;
+import dev.ridethrough.gateway.serving.SinkTopicState;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedProcess;
@@ -22,6 +24,7 @@ import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.worker.WorkerNode;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -59,7 +62,7 @@ class SinkOutageTest {
   private final Set<Long> deliveredEnds = new TreeSet<>();
   private SimulatedProcess<GatewayNode> gateway = startGateway();
   private QueryHandle query;
-  private StreamPosition sinkPosition;
+  private SinkPosition sinkPosition;
 
   @BeforeEach
   void submitJob() {
@@ -67,7 +70,6 @@ class SinkOutageTest {
     scheduler.runFor(5_000);
     UUID jobId = callGateway((node, callback) -> node.submitJob(JOB_FILE, PLAN, callback));
     query = new QueryHandle(jobId, PLAN, 0);
-    sinkPosition = StreamPosition.ofFirstVersion(jobId);
   }
 
   @Test
@@ -179,37 +181,49 @@ class SinkOutageTest {
     return isAccepted;
   }
 
-  /** Polls up to 256 KiB of versions each second, and commits the position as a sink does. */
+  /** Runs a session that commits one batch each second. */
   private void runSink(int seconds) {
     long endMillis = scheduler.getEpochMillis() + seconds * 1_000L;
+    this.<Long>callFeed((feed, callback) -> feed.registerTopic("output", callback));
+    var state = new SinkTopicState(new UUID(1, 1), sinkPosition, SinkPosition.START, Map.of());
+    SinkSubscription subscription =
+        callFeed((feed, callback) -> feed.openSubscription("output", state, callback));
     while (scheduler.getEpochMillis() < endMillis) {
-      Subscription subscription =
-          callGateway(
-              (node, callback) ->
-                  node.getResultService().openSubscription(query, null, sinkPosition, callback));
-      Subscription.Batch batch =
-          callGateway(
-              (node, callback) -> node.getResultService().pollSubscription(subscription, callback));
-      for (var result : batch.results()) {
-        sinkPosition = sinkPosition.advanceTo(result.version());
-        if (result.version().status() == ResultStatus.EXACT) {
-          deliveredEnds.add(result.version().windowEndMillis());
-        }
-      }
-      gateway
-          .getAgent()
-          .getResultService()
-          .recordSinkPosition(new Subscription(query, 0, sinkPosition));
-      for (int queryIndex = 1; queryIndex < PLAN.queries().size(); queryIndex++) {
-        QueryHandle smallQuery = new QueryHandle(query.jobId(), PLAN, queryIndex);
-        Subscription latest =
-            callGateway(
-                (node, callback) ->
-                    node.getResultService().openSubscription(smallQuery, null, null, callback));
-        gateway.getAgent().getResultService().recordSinkPosition(latest);
-      }
+      subscription = commitBatch(subscription);
       scheduler.runFor(1_000);
     }
+    var _ = pollBatch(subscription);
+  }
+
+  /** Commits up to 256 KiB of the next batch, so that some results stay unwritten for a while. */
+  private SinkSubscription commitBatch(SinkSubscription subscription) {
+    sinkPosition = subscription.position();
+    long byteCount = 0;
+    for (var result : pollBatch(subscription).results()) {
+      var version = result.version();
+      int queryIndex = result.query().queryIndex();
+      sinkPosition = new SinkPosition(version.version(), queryIndex, version.windowEndMillis());
+      if (queryIndex == 0 && version.status() == ResultStatus.EXACT) {
+        deliveredEnds.add(version.windowEndMillis());
+      }
+      byteCount += version.byteCount();
+      if (byteCount >= 256 << 10) {
+        break;
+      }
+    }
+    return new SinkSubscription(
+        subscription.topicKey(), subscription.topicId(), sinkPosition, Map.of());
+  }
+
+  private SinkSubscription.Batch pollBatch(SinkSubscription subscription) {
+    return callFeed((feed, callback) -> feed.pollSubscription(subscription, callback));
+  }
+
+  private <T> T callFeed(BiConsumer<SinkFeed, Callback<T>> call) {
+    return callGateway(
+        (node, callback) ->
+            node.getResultService()
+                .callSinkFeed(query.jobId(), callback, feed -> call.accept(feed, callback)));
   }
 
   private List<Long> listRetainedEnds() {

@@ -236,21 +236,18 @@ class ResultIndexMemoryTest extends GatewayFixture {
     assertThat(sentSeconds).isEqualTo(160);
   }
 
-  @Test
-  void acceptsCurrentRowsBesideALiveJobWhoseForecastExceedsThePool() {
-    submitHeldJob("producer_timeout: 1h", "24h");
-    submitDelayedLiveJob("delayed");
-    assertThat(postRows("leader", IntStream.range(0, 780), 780)).isTrue();
-    submitJobFile(SOURCE_TEXT.replace("clicks", "live"), "producer_timeout: 1h");
+  @ParameterizedTest
+  @ValueSource(strings = {"producer_timeout: 1h", "watermark_delay: 25s"})
+  void acceptsCurrentRowsBesideALiveJobWhoseForecastExceedsThePool(String sourceSetting) {
+    exceedPoolWithForecast();
+    submitJobFile(SOURCE_TEXT.replace("clicks", "live"), sourceSetting);
 
     assertThat(sendOneRowEachSecond(heldJobId, heldPlan, 30)).isEqualTo(30);
   }
 
   @Test
   void acceptsCurrentRowsOfSlidingWindowsBesideALiveJobWhoseForecastExceedsThePool() {
-    submitHeldJob("producer_timeout: 1h", "24h");
-    submitDelayedLiveJob("delayed");
-    assertThat(postRows("leader", IntStream.range(0, 780), 780)).isTrue();
+    exceedPoolWithForecast();
     submitJobFile(
         SOURCE_TEXT
             .replace("clicks", "live")
@@ -373,6 +370,12 @@ class ResultIndexMemoryTest extends GatewayFixture {
     assertThat(
             first.getAgent().getMember().getControlClient().getState().findJob(heldJobId).isLive())
         .isTrue();
+  }
+
+  private void exceedPoolWithForecast() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    submitDelayedLiveJob("delayed");
+    assertThat(postRows("leader", IntStream.range(0, 780), 780)).isTrue();
   }
 
   private void submitHeldJob(String sourceSetting, String retention) {

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ridethrough.verification.SharedCluster;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.Directories;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.http.ApiClient;
@@ -36,6 +38,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -46,8 +49,6 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class KafkaSinkIT {
   private static final String JOB_FILE =
@@ -148,9 +149,6 @@ class KafkaSinkIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each query's position takes its own round trip to Kafka",
-      withExceptions = AssertionFailedError.class)
   void writesResultsOf64QueriesWithinTwoSeconds() throws Exception {
     LocalCluster cluster = SharedCluster.getCluster();
     String servers = cluster.getKafkaServers();
@@ -198,9 +196,6 @@ class KafkaSinkIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the user's Kafka stores the sink's position",
-      withExceptions = AssertionError.class)
   void writesAVersionOnceIfThePositionExpiresWhileNoGatewayRuns() throws Exception {
     String servers = SharedCluster.getCluster().getKafkaServers();
     Map<String, Object> properties =
@@ -291,6 +286,71 @@ class KafkaSinkIT {
     }
   }
 
+  @Test
+  void distinguishesTheMessagesOfAResubmittedJobByTheirHeaders() {
+    LocalCluster cluster = SharedCluster.getCluster();
+    try (var job = new CountingJob(cluster.getGateway(0), SharedCluster.createJobName("again"));
+        var reader = new TopicReader(cluster.getKafkaServers(), job.name())) {
+      List<String> queryIds = new ArrayList<>();
+      for (int submission = 1; submission <= 2; submission++) {
+        job.gateway().deleteJob(job.name());
+        var _ = publishResult(job.gateway(), job.name(), cluster.getKafkaServers(), 1);
+        queryIds.add(job.getStatus().at("/queries/0/id").asString());
+
+        var headers = reader.waitForMessages(submission).getLast().headers();
+
+        assertThat(headers.lastHeader("job").value()).asString(US_ASCII).isEqualTo(job.name());
+        assertThat(headers.lastHeader("query_id").value())
+            .asString(US_ASCII)
+            .isEqualTo(queryIds.getLast());
+      }
+      assertThat(queryIds).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void stopsAfterARestoreUntilAnUpdateNamesANewTopic(@TempDir Path directory) throws Exception {
+    String servers = SharedCluster.getCluster().getKafkaServers();
+    String name = SharedCluster.createJobName("restored");
+    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1));
+        var firstReader = new TopicReader(servers, name);
+        var secondReader = new TopicReader(servers, name + "-2")) {
+      CountingJob job = new CountingJob(cluster.getGateway(0), name);
+      var _ = publishResult(job.gateway(), name, servers, 1);
+      firstReader.waitForMessages(1);
+      String backup = directory.resolve("backup").toString();
+      cluster.stopAllNodes();
+      Commands.runChecked("cp", "-a", cluster.getDataDirectory().toString(), backup);
+      cluster.startAllNodes();
+      closeWindowWithOneRow(job, HISTORY_MILLIS + 1_000);
+      firstReader.waitForMessages(2);
+
+      cluster.stopAllNodes();
+      Directories.deleteTree(cluster.getDataDirectory());
+      Commands.runChecked("cp", "-a", backup, cluster.getDataDirectory().toString());
+      cluster.startAllNodes();
+      closeWindowWithOneRow(job, HISTORY_MILLIS + 2_000);
+      Waits.waitUntil(
+          "sink_error",
+          Duration.ofMinutes(1),
+          () -> job.getStatus().path("problems").toString().contains("restore from a backup"));
+      String jobFile =
+          JOB_FILE.formatted(name, servers).replace("topic: " + name, "topic: " + name + "-2");
+      job.gateway().updateJob(name, "", jobFile).requireStatus(200);
+
+      assertThat(secondReader.waitForMessages(2))
+          .map(ConsumerRecord::key)
+          .containsExactly(
+              "counts/" + Instant.ofEpochMilli(HISTORY_MILLIS),
+              "counts/" + Instant.ofEpochMilli(HISTORY_MILLIS + 2_000));
+      Waits.waitUntil(
+          "the end of sink_error",
+          Duration.ofMinutes(1),
+          () -> job.getStatus().path("problems").isEmpty());
+      assertThat(firstReader.waitForMessages(2)).hasSize(2);
+    }
+  }
+
   /** The producers stand in for a paused gateway, and for a sink of another cluster. */
   @Test
   void fencesOnlyTheWriterOfTheCancelledJobBeforeWriting() {
@@ -322,7 +382,7 @@ class KafkaSinkIT {
     String jobFile = JOB_FILE.replace(", bootstrap_servers: \"%2$s\"", "").formatted(name);
     String jobId = gateway.submitJob(jobFile).requireStatus(201).parseJson().get("id").asString();
     closeWindowWithOneRow(new CountingJob(gateway, name), HISTORY_MILLIS);
-    String groupId = "ridethrough." + jobId + ".sink.0.v2";
+    String groupId = "ridethrough." + jobId + ".sink.v3";
     Waits.waitUntil("a position", Duration.ofSeconds(90), () -> hasPosition(admin, groupId));
     return gateway.getJobStatus(name).hasNonNull("sink_error");
   }
@@ -377,7 +437,7 @@ class KafkaSinkIT {
             .collect(Collectors.joining("\n", "id,ts\n", ""));
     gateway.postRecords(name, "text/csv", body).requireStatus(200);
     gateway.postWatermark(name, HISTORY_MILLIS + 1_000).requireStatus(200);
-    return "ridethrough." + jobId + ".sink.0.v2";
+    return "ridethrough." + jobId + ".sink.v3";
   }
 
   /** A position commits together with the messages of its result. */

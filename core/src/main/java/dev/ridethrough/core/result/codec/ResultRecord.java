@@ -6,6 +6,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A decoded record of a job's results topic. */
@@ -39,6 +40,53 @@ public sealed interface ResultRecord {
 
   /** For each query, the window ends that get no further version. Only with allowed lateness. */
   record Finalization(List<TimeRanges> finalEnds) implements ResultRecord {}
+
+  /** Gives an unavailable version to each window of {@code ranges} that has no result. */
+  record UnavailableWindows(String reason, List<WindowRange> ranges) implements ResultRecord {}
+
+  /**
+   * Equally spaced windows of one query that closed together. It states the spacing, because a
+   * reader may not know an added query yet.
+   */
+  record WindowRange(
+      int queryIndex, long firstEndMillis, long stepMillis, int windowCount, long closedAtMillis) {
+    static WindowRange readFrom(ByteReader reader) {
+      return new WindowRange(
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.readSignedVarLong());
+    }
+
+    void writeTo(ByteWriter writer) {
+      writer.writeVarLong(queryIndex).writeVarLong(firstEndMillis).writeVarLong(stepMillis);
+      writer.writeVarLong(windowCount).writeSignedVarLong(closedAtMillis);
+    }
+  }
+
+  /**
+   * Bounds what a sink has written to one Kafka topic. It must stay below 128 bytes, which a full
+   * disk still accepts, since only the sink's progress lets results expire.
+   *
+   * @param topicKey a hash of the topic's name
+   * @param topicId Kafka's ID of the topic that has the versions up to {@code committed}
+   * @param reserved no later version has been sent to a topic of this name
+   */
+  record SinkProgress(UUID topicKey, UUID topicId, SinkPosition committed, SinkPosition reserved)
+      implements ResultRecord {
+    public static SinkProgress readFrom(ByteReader reader) {
+      return new SinkProgress(
+          reader.readUuid(),
+          reader.readUuid(),
+          SinkPosition.readFrom(reader),
+          SinkPosition.readFrom(reader));
+    }
+
+    public ByteWriter writeTo(ByteWriter writer) {
+      return reserved.writeTo(committed.writeTo(writer.writeUuid(topicKey).writeUuid(topicId)));
+    }
+  }
 
   /** One fragment of the index after every record before {@code nextOffset}. */
   record Snapshot(long nextOffset, Fragment state) implements ResultRecord {}

@@ -16,8 +16,11 @@ import java.util.List;
 
 /** Encodes and decodes the records of a job's results topic. */
 public final class ResultRecordCodec {
-  /** Version 1 has the same layout, but no candidate of an open window and no sink barrier. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Version 2 adds candidates of open windows and sink barriers, and version 3 unavailable windows
+   * and sink progress. The layout of a kind is the same in all versions.
+   */
+  private static final int FORMAT_VERSION = 3;
 
   private static final int CANDIDATE = 0;
   private static final int PROGRESS = 1;
@@ -26,6 +29,8 @@ public final class ResultRecordCodec {
   private static final int REVISABLE_CANDIDATE = 8;
   private static final int FINALIZATION = 9;
   private static final int SINK_BARRIER = 10;
+  private static final int UNAVAILABLE_WINDOWS = 11;
+  private static final int SINK_PROGRESS = 12;
   private static final int MAX_FRAGMENT_BYTES = Log.MAX_RECORD_BYTES / 2;
 
   /** More than the size limit of a plan allows. A reader may not know an added query yet. */
@@ -103,6 +108,15 @@ public final class ResultRecordCodec {
     return writer.writeList(finalEnds, ends -> ends.writeTo(writer)).toByteArray();
   }
 
+  public static byte[] encodeUnavailableWindows(ResultRecord.UnavailableWindows windows) {
+    ByteWriter writer = startRecord(UNAVAILABLE_WINDOWS).writeString(windows.reason());
+    return writer.writeList(windows.ranges(), range -> range.writeTo(writer)).toByteArray();
+  }
+
+  public static byte[] encodeSinkProgress(ResultRecord.SinkProgress progress) {
+    return progress.writeTo(startRecord(SINK_PROGRESS)).toByteArray();
+  }
+
   public byte[] encodeSnapshotFragment(SnapshotFragment fragment) {
     ByteWriter writer = startRecord(SNAPSHOT).writeVarLong(fragment.baseOffset());
     return finishFragment(writer, fragment.bytes(), fragment.index(), fragment.count());
@@ -138,8 +152,23 @@ public final class ResultRecordCodec {
       case SNAPSHOT -> new ResultRecord.Snapshot(reader.readVarLong(), readFragment(reader));
       case BARRIER -> readBarrier(reader, Long.MAX_VALUE);
       case SINK_BARRIER -> readBarrier(reader, reader.readVarLong());
+      case UNAVAILABLE_WINDOWS ->
+          new ResultRecord.UnavailableWindows(
+              reader.readString(),
+              reader.readList(() -> ResultRecord.WindowRange.readFrom(reader)));
+      case SINK_PROGRESS -> ResultRecord.SinkProgress.readFrom(reader);
       default -> throw new FormatException("result record has unknown kind=" + kind);
     };
+  }
+
+  /** Returns the fragment of a version's payload that the record {@code bytes} holds. */
+  public byte[] decodePayload(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.readVersion("result record", FORMAT_VERSION);
+    // Each of the record's windows calls this, so its ranges are not decoded.
+    return reader.readByte() == UNAVAILABLE_WINDOWS
+        ? ResultPayloadCodec.encodePayload(reader.readString(), List.of())
+        : ((ResultRecord.Candidate) decodeRecord(bytes)).payload().bytes();
   }
 
   private ResultRecord readCandidate(ByteReader reader, long round, boolean isFinal) {

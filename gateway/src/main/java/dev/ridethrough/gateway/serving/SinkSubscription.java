@@ -1,0 +1,31 @@
+package dev.ridethrough.gateway.serving;
+
+import dev.ridethrough.core.result.codec.SinkPosition;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * A sink session's state. The topic has the versions up to {@code position}, and those of each
+ * query up to its entry in {@code legacyPositions}.
+ */
+public record SinkSubscription(
+    UUID topicKey,
+    UUID topicId,
+    SinkPosition position,
+    Map<Integer, StreamPosition> legacyPositions) {
+
+  /** The versions of one transaction, which may be none, and the state once it has committed. */
+  public record Batch(List<ServedResult> results, SinkSubscription next) {}
+
+  SinkSubscription moveTo(SinkPosition newPosition) {
+    return new SinkSubscription(topicKey, topicId, newPosition, legacyPositions);
+  }
+
+  boolean isWrittenByEarlierRelease(SinkPosition change) {
+    StreamPosition legacy = legacyPositions.get(change.queryIndex());
+    return legacy != null
+        && !change.isAfter(
+            new SinkPosition(legacy.version(), change.queryIndex(), legacy.windowEndMillis()));
+  }
+}

@@ -1,0 +1,20 @@
+package dev.ridethrough.gateway.serving;
+
+import dev.ridethrough.core.result.codec.SinkPosition;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What Kafka says about a sink's topic, once all earlier sessions are fenced.
+ *
+ * @param groupPosition the position of the last committed transaction; null if Kafka has none
+ * @param messagePosition without {@code groupPosition}, that of the job's last committed message
+ *     since {@link SinkFeed#registerTopic}'s time, or else the start
+ * @param legacyPositions by query index, the positions that earlier releases stored
+ */
+public record SinkTopicState(
+    UUID topicId,
+    @Nullable SinkPosition groupPosition,
+    SinkPosition messagePosition,
+    Map<Integer, StreamPosition> legacyPositions) {}
