@@ -29,7 +29,9 @@ public final class BrokerFleet {
                     new BrokerMachine(
                         cluster, ids.get(index), "rack-" + index % RACK_COUNT, addresses))
             .toList();
-    connectClients(cluster, addresses);
+    if (!addresses.isEmpty()) {
+      connectClients(cluster, addresses);
+    }
   }
 
   /** Returns whether the log survives the loss of a rack. */
