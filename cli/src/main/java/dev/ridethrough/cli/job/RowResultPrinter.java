@@ -20,7 +20,8 @@ import tools.jackson.databind.node.MissingNode;
 /**
  * Prints one line for each row of a result, as a table or as CSV. An unavailable group or window
  * takes one line without values, so that it cannot be mistaken for one without records. So does a
- * version without groups that may replace earlier lines.
+ * version without groups that may replace earlier lines. A table also shows the first window
+ * without groups after one with groups, so that its last lines are never a cleared alert.
  */
 final class RowResultPrinter implements ResultPrinter {
   private static final JsonNode ABSENT = MissingNode.getInstance();
@@ -44,6 +45,8 @@ final class RowResultPrinter implements ResultPrinter {
   /** Null for CSV. */
   private final @Nullable TextTable table;
 
+  private boolean previousResultHasGroups;
+
   RowResultPrinter(PrintWriter output, JsonNode query, boolean asCsv, boolean hasRevisions) {
     this.hasRevisions = hasRevisions;
     this.output = output;
@@ -61,7 +64,8 @@ final class RowResultPrinter implements ResultPrinter {
   public void printResult(QueryResult result) {
     if (result.status() == QueryResult.Status.UNAVAILABLE
         || (result.groups().isEmpty()
-            && (result.getRevision() > 0
+            && ((table != null && previousResultHasGroups)
+                || result.getRevision() > 0
                 || printedOpenWindowStarts.contains(result.windowStart())))) {
       printRow(result, result.status(), ABSENT, ABSENT);
     }
@@ -71,6 +75,7 @@ final class RowResultPrinter implements ResultPrinter {
       }
       group.rows().forEach(row -> printRow(result, group.status(), group.key(), row));
     }
+    previousResultHasGroups = !result.groups().isEmpty();
     if (result.isFinal()) {
       printedOpenWindowStarts.remove(result.windowStart());
     }

@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -94,6 +95,31 @@ class RowResultPrinterTest {
     assertThat(printCsv(QUERY, exact)).hasSize(1);
     assertThat(printCsv(QUERY, createResult(Status.UNAVAILABLE, List.of()), exact))
         .endsWith(WINDOW + ",,exact,7,,");
+  }
+
+  @Test
+  void endsGroupsInTableWithOneLineForTheNextWindowsWithoutGroups() {
+    Group group =
+        new Group(parseJson("{'site':1}"), Status.EXACT, List.of(parseJson("{'total':5}")));
+    QueryResult[] results =
+        IntStream.range(0, 3)
+            .mapToObj(
+                index ->
+                    new QueryResult(
+                        Instant.ofEpochSecond(10L * index),
+                        Instant.ofEpochSecond(10L * index + 10),
+                        7,
+                        Status.EXACT,
+                        index == 0 ? List.of(group) : List.of(),
+                        QUERY))
+            .toArray(QueryResult[]::new);
+
+    assertThat(printResults(ResultPrinter.Format.TABLE, QUERY, results))
+        .hasSize(3)
+        .last()
+        .asString()
+        .matches("1970-01-01T00:00:10Z +1970-01-01T00:00:20Z +exact *");
+    assertThat(printCsv(QUERY, results)).hasSize(2);
   }
 
   private static QueryResult createResult(Status status, List<Group> groups) {

@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** Every version of one query's windows that any client has received, checked against P2 to P4. */
 public final class QueryHistory {
@@ -116,10 +115,10 @@ public final class QueryHistory {
     return query.window();
   }
 
-  /** Returns the windows that need an exact version: those with a group, or with any version. */
+  /** Returns the windows that need an exact version: those with a row, or with any version. */
   public SortedSet<Long> listRequiredEnds() {
     SortedSet<Long> ends = listEndsWithRows();
-    ends.removeIf(endMillis -> evaluateWindow(endMillis).isEmpty());
+
     ends.addAll(versionsByEnd.keySet());
     return ends;
   }
@@ -131,9 +130,8 @@ public final class QueryHistory {
         NavigableMap<Long, Version> versions = versionsByEnd.get(endMillis);
         WindowResult result = versions == null ? null : versions.lastEntry().getValue().result();
         if (result == null
-            ? !evaluateWindow(endMillis).isEmpty()
-            : result.status() != ResultStatus.EXACT
-                || !revisions.matchesRows(result, LatePosition.MAX)) {
+            || result.status() != ResultStatus.EXACT
+            || !revisions.matchesRows(result, LatePosition.MAX)) {
           return false;
         }
         revisedEnds.add(endMillis);
@@ -266,10 +264,6 @@ public final class QueryHistory {
       case APPROXIMATE -> RunReport.Counter.APPROXIMATE_VERSION;
       case UNAVAILABLE -> RunReport.Counter.UNAVAILABLE_VERSION;
     };
-  }
-
-  private Map<List<@Nullable Object>, List<Oracle.ExpectedRow>> evaluateWindow(long endMillis) {
-    return revisions.evaluateWindow(endMillis, LatePosition.MAX);
   }
 
   private static boolean wasSeenBefore(Map<Long, Version> versions, long timeMicros) {

@@ -63,7 +63,6 @@ final class QueryAssembler {
   private final int queryIndex;
   private final TaskRunner tasks;
   private final JobMemory memory;
-  private final boolean isRevision;
 
   private final Map<Integer, Input> inputsByAggregation = new TreeMap<>();
   private final Set<Long> changedApproximateEnds = new TreeSet<>();
@@ -122,9 +121,7 @@ final class QueryAssembler {
       int queryIndex,
       List<OperatorPlan> operators,
       TaskRunner tasks,
-      JobMemory memory,
-      boolean isRevision) {
-    this.isRevision = isRevision;
+      JobMemory memory) {
     this.memory = memory;
     this.queryIndex = queryIndex;
     this.tasks = tasks;
@@ -313,9 +310,7 @@ final class QueryAssembler {
         : window;
   }
 
-  /**
-   * Returns null if an approximation serves no group, or a result that replaces none has no groups.
-   */
+  /** Returns null if an approximation is unavailable. */
   private @Nullable WindowResult buildResult(
       WindowInput window, ResultStatus expectedStatus, long outputBytes) {
     List<ReducedTable> tables = buildTables(window.query, window.mergers);
@@ -334,10 +329,7 @@ final class QueryAssembler {
             || BuildEstimator.estimateKeptBytes(window.query.output(), result) > outputBytes)) {
       return exact ? createOversizedResult(window) : null;
     }
-    return (result.groups().isEmpty() && !isRevision)
-            || (!exact && result.status() != expectedStatus)
-        ? null
-        : result;
+    return !exact && result.status() == ResultStatus.UNAVAILABLE ? null : result;
   }
 
   /** Omits the measures that only other queries of a shared aggregation read. */

@@ -97,8 +97,7 @@ final class ResultPublisher {
     codec = new ResultRecordCodec(plan);
     assemblers.forEach(assembler -> assembler.applyPlan(plan));
     for (int queryIndex = assemblers.size(); queryIndex < plan.queries().size(); queryIndex++) {
-      assemblers.add(
-          new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory, round > 0));
+      assemblers.add(new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory));
 
       unreportedEnds.add(TimeRanges.EMPTY);
     }

@@ -37,7 +37,7 @@ class QueryAssemblerTest {
     List<OperatorPlan> operators = OperatorPlan.listOperators(plan);
     QueryAssembler assembler =
         new QueryAssembler(
-            plan, 0, operators, worker, new JobMemory(worker.getMemoryPool(), "job"), false);
+            plan, 0, operators, worker, new JobMemory(worker.getMemoryPool(), "job"));
     assembler.addBatch(operators.getFirst(), createBatch(false));
     assertThat(assembler.getRetainedBytes()).isEqualTo(100);
 

@@ -33,10 +33,12 @@ public final class BackupDecoder {
   public static Segment decodeBackups(SegmentOwner state, List<byte[]> backups) {
     KeySlots slots = KeySlots.createDense(state.getSchema().measureKinds());
     boolean exact = true;
+    boolean empty = true;
     for (int index = 0; index < backups.size(); index++) {
       ByteReader reader = new ByteReader(backups.get(index));
       BackupHeader header = BackupHeader.readFrom(reader);
       exact &= header.exact();
+      empty &= header.empty();
       int keyCount = readKeyCount(reader, state.getDictionary());
       int slotCount = IntegerCodec.checkRange(reader.readVarLong(), keyCount + 1);
       int[] keyIds = reader.readOptional(() -> IntegerCodec.readInts(reader, slotCount, keyCount));
@@ -61,7 +63,7 @@ public final class BackupDecoder {
         slots.addEntries(keyIds, measures, state.getDictionary().getKeyCount());
       }
     }
-    return new Segment(state, slots, exact);
+    return new Segment(state, slots, exact, empty);
   }
 
   private static int readKeyCount(ByteReader reader, KeyDictionary dictionary) {

@@ -67,7 +67,7 @@ public final class BackupEncoder {
             && Arrays.stream(shiftsByMeasure).allMatch(shifts -> shifts.length == 0);
     int expectedBytes = 256 + table.slotCount() / 4 + 3 * keptSlots.countBits();
     ByteWriter writer = new ByteWriter(expectedBytes);
-    new BackupHeader(exact, incremental, omitsValues).writeTo(writer);
+    new BackupHeader(exact, incremental, omitsValues, snapshot.empty()).writeTo(writer);
     writeKeys(writer);
     if (omitsValues) {
       writeSummary(writer);

@@ -85,6 +85,7 @@ public record SummaryReducer(SegmentOwner state, Summary summary) {
     SlotGroups groups =
         new SlotGroups(
             table.groupOfSlot(), IntMapping.createIdentity(table.groupCount()), dictionary);
-    return new Snapshot(state.getSchema(), dictionary, table, groups, new BackupTracker(), false);
+    return new Snapshot(
+        state.getSchema(), dictionary, table, groups, new BackupTracker(), false, false);
   }
 }

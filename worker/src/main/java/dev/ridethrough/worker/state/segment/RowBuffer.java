@@ -49,12 +49,11 @@ public final class RowBuffer {
     queues = queueByColumn.values().toArray(ColumnQueue[]::new);
   }
 
-  /** Adds the partition's rows that pass the filter, and returns whether there is any. */
+  /** Adds the partition's rows that pass the filter. Returns whether the partition has any row. */
   public boolean addRows(Segment segment, Block block) {
     AggregationSchema schema = state.getSchema();
     int blockEndRow = block.getFirstRow(partition + 1);
-    int row = schema.findAcceptedRow(block, block.getFirstRow(partition), blockEndRow);
-    if (row == blockEndRow) {
+    if (block.getFirstRow(partition) == blockEndRow) {
       return false;
     }
     // A new pane means that an older one will soon be sealed, whose aggregation would delay its
@@ -62,6 +61,7 @@ public final class RowBuffer {
     if (segment.isEmpty()) {
       aggregateRows();
     }
+    int row = schema.findAcceptedRow(block, block.getFirstRow(partition), blockEndRow);
     while (row < blockEndRow) {
       QueuedBatch batch = openBatch(segment);
       int maxEndRow = Math.min(blockEndRow, row + QueuedBatch.MAX_ROW_COUNT - batch.rowCount);

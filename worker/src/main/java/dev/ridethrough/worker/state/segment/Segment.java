@@ -31,11 +31,11 @@ public final class Segment {
   }
 
   /** Takes ownership of decoded {@code slots}. */
-  public Segment(SegmentOwner state, KeySlots slots, boolean exact) {
+  public Segment(SegmentOwner state, KeySlots slots, boolean exact, boolean empty) {
     this.state = state;
     this.slots = slots;
     this.exact = exact;
-    empty = slots.getPresentSlots().countBits() == 0;
+    this.empty = empty;
   }
 
   public Segment(SegmentOwner state, Summary summary) {
@@ -98,7 +98,10 @@ public final class Segment {
     return exact;
   }
 
-  /** Returns whether it has no row that passed the aggregation's filter. */
+  /**
+   * Returns whether it has no row. Rows that failed the aggregation's filter count although they
+   * have no key, because their window must have a result.
+   */
   public boolean isEmpty() {
     return empty;
   }

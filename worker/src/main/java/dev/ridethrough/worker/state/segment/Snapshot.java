@@ -20,7 +20,8 @@ public record Snapshot(
     MemberTable table,
     SlotGroups groups,
     BackupTracker tracker,
-    boolean exact) {
+    boolean exact,
+    boolean empty) {
 
   public static Snapshot fromSegments(SegmentOwner state, List<Segment> parts) {
     Segment sum = addSegments(state, parts);
@@ -40,7 +41,13 @@ public record Snapshot(
             memberKeys,
             keyIds);
     return new Snapshot(
-        state.getSchema(), dictionary, table, groups, oldestPart.getTracker(), sum.isExact());
+        state.getSchema(),
+        dictionary,
+        table,
+        groups,
+        oldestPart.getTracker(),
+        sum.isExact(),
+        sum.isEmpty());
   }
 
   /** Returns the sum of {@code parts}, or nothing if it has no summary. */
