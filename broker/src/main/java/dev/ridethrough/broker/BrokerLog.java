@@ -25,7 +25,7 @@ import java.util.random.RandomGenerator;
  * The {@link Log} on our brokers: input goes to the block stores, and all else through Raft. Call
  * {@link #doWork} after each duty cycle of the agent that uses it.
  */
-public final class BrokerLog implements Log, Agent {
+public class BrokerLog implements Log, Agent {
   private final OrderedClient orderedClient;
   private final BlockClient blockClient;
 

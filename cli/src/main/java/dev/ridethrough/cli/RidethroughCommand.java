@@ -11,6 +11,7 @@ import dev.ridethrough.cli.job.ResultsCommand;
 import dev.ridethrough.cli.node.BrokerCommand;
 import dev.ridethrough.cli.node.GatewayCommand;
 import dev.ridethrough.cli.node.InitialHeap;
+import dev.ridethrough.cli.node.LogCommand;
 import dev.ridethrough.cli.node.WorkerCommand;
 import dev.ridethrough.client.ClientException;
 import dev.ridethrough.generator.GenerateCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       WorkerCommand.class,
       CredentialsCommand.class,
       BrokersCommand.class,
+      LogCommand.class,
       JobCommand.class,
       IngestCommand.class,
       ResultsCommand.class,

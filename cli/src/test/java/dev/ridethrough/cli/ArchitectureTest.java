@@ -59,7 +59,9 @@ class ArchitectureTest {
     architecture
         .whereLayer("runtime")
         .mayOnlyAccessLayers("core", "gateway", "worker", "sql", "formats", "broker");
-    architecture.whereLayer("migration").mayOnlyAccessLayers("core", "broker", "runtime");
+    architecture
+        .whereLayer("migration")
+        .mayOnlyAccessLayers("core", "gateway", "broker", "runtime");
     architecture.check(CLASSES);
   }
 

@@ -1,12 +1,7 @@
 package dev.ridethrough.migration;
 
-import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
-import dev.ridethrough.core.log.TopicSpec;
-import dev.ridethrough.core.log.Topics;
-import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.migration.CopyPlan.Piece;
 import dev.ridethrough.migration.KafkaDirectory.Inventory;
@@ -18,6 +13,7 @@ import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +22,6 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -48,8 +38,6 @@ final class LogCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCopy.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  private static final int CONCURRENT_COPY_COUNT = 6;
-
   /** A broker no longer has an extent of the plan. */
   private static final class StalePlanException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -60,13 +48,11 @@ final class LogCopy {
   }
 
   private final PeerCalls peers;
-  private final NodeRuntime runtime;
-  private final Log log;
+  private final TargetLog target;
 
   private LogCopy(PeerCalls peers, NodeRuntime runtime) {
     this.peers = peers;
-    this.runtime = runtime;
-    log = runtime.getEnvironment().log();
+    target = new TargetLog(runtime, ChronoUnit.FOREVER.getDuration());
   }
 
   /** Returns once the cut-over is committed, by this call or by an earlier one. */
@@ -76,8 +62,8 @@ final class LogCopy {
       LogCopy copy = new LogCopy(peers, runtime);
       // The write makes the listing current. After the cut-over, the Kafka logs may be partly
       // deleted.
-      copy.createTopic(Migration.START_TOPIC, 1);
-      if (!copy.callUntilSuccess(copy.log::listTopics).contains(Migration.CUT_OVER_TOPIC)) {
+      copy.target.createTopic(Migration.START_TOPIC, 1);
+      if (!copy.target.listTopics().contains(Migration.CUT_OVER_TOPIC)) {
         copy.copyUntilComplete(BrokerPorts.listTransportAddresses(broker));
       }
     } catch (CancellationException _) {
@@ -135,7 +121,7 @@ final class LogCopy {
             .toList();
     for (CopyPlan plan : plans) {
       OptionalLong lostOffset = plan.findLostOffset();
-      if (lostOffset.isPresent() && !isInput(plan.partition())) {
+      if (lostOffset.isPresent() && !TargetLog.isInput(plan.partition())) {
         throw new ConfigurationException(
             "offset=%d of %s is corrupt or missing on every broker; restore one replica from a backup"
                 .formatted(lostOffset.getAsLong(), KafkaDirectory.formatName(plan.partition())));
@@ -202,89 +188,38 @@ final class LogCopy {
     }
   }
 
-  private void copyPartitions(List<CopyPlan> plans) throws InterruptedException {
-    createTopic(Migration.START_TOPIC, 1);
+  private void copyPartitions(List<CopyPlan> plans) {
+    target.createTopic(Migration.START_TOPIC, 1);
     Map<String, Integer> partitionCounts = new TreeMap<>();
     for (CopyPlan plan : plans) {
-      partitionCounts.put(getOrderedTopic(plan.partition()), 1);
+      partitionCounts.put(TargetLog.getOrderedTopic(plan.partition()), 1);
       partitionCounts.merge(plan.partition().topic(), plan.partition().index() + 1, Math::max);
     }
     for (Map.Entry<String, Integer> topic : partitionCounts.entrySet()) {
-      createTopic(topic.getKey(), topic.getValue());
+      target.createTopic(topic.getKey(), topic.getValue());
     }
-    copyConcurrently(plans);
-    createTopic(Migration.CUT_OVER_TOPIC, 1);
+    TargetLog.copyConcurrently(plans, this::copyPartition);
+    target.createTopic(Migration.CUT_OVER_TOPIC, 1);
   }
 
-  /** One partition's copy waits for a commit after every 64 KiB, so several share the syncs. */
-  private void copyConcurrently(List<CopyPlan> plans) throws InterruptedException {
-    ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_COPY_COUNT);
-    try {
-      CompletionService<CopyPlan> copies = new ExecutorCompletionService<>(executor);
-      plans.forEach(
-          plan ->
-              copies.submit(
-                  () -> {
-                    copyPartition(plan);
-                    return plan;
-                  }));
-      for (int count = 1; count <= plans.size(); count++) {
-        LOGGER.info(
-            "Copied {}, partition {} of {}",
-            KafkaDirectory.formatName(copies.take().get().partition()),
-            count,
-            plans.size());
-      }
-    } catch (ExecutionException failure) {
-      throw failure.getCause() instanceof RuntimeException cause
-          ? cause
-          : new IllegalStateException(failure);
-    } finally {
-      executor.shutdownNow();
-    }
-  }
-
-  private void createTopic(String name, int partitionCount) throws InterruptedException {
-    TopicSpec topic = new TopicSpec(name, partitionCount, !Topics.isInputTopic(name));
-    this.<Integer>callUntilSuccess(callback -> log.createTopics(List.of(topic), callback));
-  }
-
-  private void copyPartition(CopyPlan plan) throws InterruptedException {
+  private LogPartition copyPartition(CopyPlan plan) {
     LogPartition partition = plan.partition();
     // An earlier plan may have begun with records that only a lost disk had not yet trimmed.
-    this.<Long>callUntilSuccess(
-        callback ->
-            getClient().importEndOffset(getOrderedTopic(partition), plan.startOffset(), callback));
+    target.importEndOffset(partition, plan.startOffset());
     long nextOffset = plan.startOffset();
     for (Piece piece : plan.pieces()) {
       // InputUpgrade reports an unreadable record as lost input.
       for (; nextOffset < piece.startOffset(); nextOffset++) {
-        importRecords(partition, List.of(new LogRecord(nextOffset, 0, new byte[1])));
+        target.importRecords(partition, List.of(new LogRecord(nextOffset, 0, new byte[1])));
       }
       List<LogRecord> records = fetchRecords(partition, piece);
-      importRecords(partition, records);
-      if (isInput(partition)) {
-        appendLabeledInput(partition, records);
+      target.importRecords(partition, records);
+      if (TargetLog.isInput(partition)) {
+        target.appendLabeledInput(partition, records);
       }
       nextOffset = piece.endOffset();
     }
-  }
-
-  /** Gateways of this release have written such records if they ran on the old brokers. */
-  private void appendLabeledInput(LogPartition partition, List<LogRecord> records)
-      throws InterruptedException {
-    for (LogRecord record : records) {
-      if (record.value()[0] != 1) {
-        this.<Long>callUntilSuccess(
-            callback ->
-                log.appendRecord(
-                    partition,
-                    record.timestampMillis(),
-                    record.value(),
-                    Log.AppendMode.IMMEDIATE,
-                    callback));
-      }
-    }
+    return partition;
   }
 
   private List<LogRecord> fetchRecords(LogPartition partition, Piece piece) {
@@ -312,27 +247,6 @@ final class LogCopy {
     return records;
   }
 
-  private void importRecords(LogPartition partition, List<LogRecord> records)
-      throws InterruptedException {
-    this.<Long>callUntilSuccess(
-        callback -> getClient().importRecords(getOrderedTopic(partition), records, callback));
-  }
-
-  private OrderedClient getClient() {
-    return runtime.getBrokerLog().getOrderedClient();
-  }
-
-  private <T> T callUntilSuccess(Consumer<Callback<T>> call) throws InterruptedException {
-    while (true) {
-      try {
-        return runtime.callAsync(call).get();
-      } catch (ExecutionException failure) {
-        LOGGER.info("Repeating a step of the migration: {}", failure.getMessage());
-        Thread.sleep(RETRY_DELAY);
-      }
-    }
-  }
-
   /** Throws {@link CancellationException} if the broker knows of the cut-over. */
   private static Reply callBroker(PeerCalls peers, String address, Request request) {
     Reply reply = peers.callUntilAnswered(address, request);
@@ -340,18 +254,5 @@ final class LogCopy {
       throw new CancellationException();
     }
     return reply;
-  }
-
-  /** Input of format version 1 depends on its order, which the block store does not keep. */
-  private static String getOrderedTopic(LogPartition partition) {
-    return isInput(partition)
-        ? Topics.getMigratedInput(
-                Topics.findJobId(partition.topic()).orElseThrow(), partition.index())
-            .topic()
-        : partition.topic();
-  }
-
-  private static boolean isInput(LogPartition partition) {
-    return Topics.isInputTopic(partition.topic());
   }
 }

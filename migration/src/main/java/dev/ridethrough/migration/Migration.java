@@ -46,12 +46,25 @@ public final class Migration implements SenderFilter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Migration.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String MARKER_NAME = "migrating.json";
-  private static final int MARKER_FORMAT_VERSION = 3;
+  private static final int MARKER_FORMAT_VERSION = 4;
 
   /**
-   * {@code isLogOffered} tells that the copier was sent this log's inventory. Version 2 lacks it.
+   * The state of an unfinished migration.
+   *
+   * @param isLogOffered whether the copier was sent this log's inventory; from version 3 on
+   * @param brokerCount the length of the longest bootstrap list so far; from version 4 on
    */
-  record Marker(@Nullable Boolean isLogOffered) {}
+  record Marker(@Nullable Boolean isLogOffered, @Nullable Integer brokerCount) {
+    /** Replaces {@link KafkaDirectory#checkBrokerCount} once the fence has erased its evidence. */
+    void checkBrokerCount(String bootstrapServers) {
+      if (brokerCount != null && brokerCount > Endpoint.parseEndpoints(bootstrapServers).size()) {
+        throw new ConfigurationException(
+            ("the upgrade began with %d brokers, but bootstrap-servers=%s has fewer; list all of"
+                    + " them, or delete this broker's %s if the others hold no replica")
+                .formatted(brokerCount, bootstrapServers, MARKER_NAME));
+      }
+    }
+  }
 
   private interface Task {
     void runTask() throws IOException, InterruptedException;
@@ -140,6 +153,7 @@ public final class Migration implements SenderFilter {
   /** Refuses a Kafka log that was restored beside the new log, which would hide its records. */
   private void loadMarker(Path dataDirectory) throws IOException {
     Optional<Marker> marker = readMarker(markerFile);
+    marker.ifPresent(stored -> stored.checkBrokerCount(config.bootstrapServers()));
     boolean wasOffered = marker.map(Marker::isLogOffered).orElse(false);
     if (kafkaDirectory.isFenced() || kafkaDirectory.listPartitions().isEmpty()) {
       isLogOffered = wasOffered;
@@ -157,12 +171,15 @@ public final class Migration implements SenderFilter {
       return JsonFiles.readFile(markerFile, MARKER_FORMAT_VERSION, Marker.class);
     } catch (ConfigurationException _) {
       // Without the proof, the log is moved aside instead of deleted.
-      return Optional.of(new Marker(false));
+      return Optional.of(new Marker(false, null));
     }
   }
 
   private void writeMarker() {
-    JsonFiles.writeFile(markerFile, MARKER_FORMAT_VERSION, new Marker(isLogOffered));
+    JsonFiles.writeFile(
+        markerFile,
+        MARKER_FORMAT_VERSION,
+        new Marker(isLogOffered, Endpoint.parseEndpoints(config.bootstrapServers()).size()));
   }
 
   private synchronized void startMigration() {

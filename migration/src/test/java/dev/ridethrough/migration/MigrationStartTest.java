@@ -128,9 +128,11 @@ final class MigrationStartTest {
   void readsEachVersionOfTheMarker() {
     Path samples = Path.of("src/test/resources/stored-formats");
     assertThat(Migration.readMarker(samples.resolve("v2/migrating.json")))
-        .hasValue(new Migration.Marker(null));
+        .hasValue(new Migration.Marker(null, null));
     assertThat(Migration.readMarker(samples.resolve("v3/migrating.json")))
-        .hasValue(new Migration.Marker(true));
+        .hasValue(new Migration.Marker(true, null));
+    assertThat(Migration.readMarker(samples.resolve("v4/migrating.json")))
+        .hasValue(new Migration.Marker(true, 6));
   }
 
   private static KafkaDirectory createLogWithoutPartitions(Path directory) throws IOException {

@@ -67,6 +67,13 @@ public final class ClusterState {
   private long lastTickOffset;
   private long falseSuspicionCount;
 
+  /** Returns the state that a snapshot in the control topic holds. */
+  public static ClusterState decodeSnapshot(byte[] bytes) {
+    ClusterState state = new ClusterState();
+    state.restoreSnapshot(ClusterSnapshot.decodeSnapshot(bytes));
+    return state;
+  }
+
   /** Returns a number that grows with every change. */
   public long getVersion() {
     return version;

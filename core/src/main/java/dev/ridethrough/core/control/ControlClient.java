@@ -31,6 +31,8 @@ public final class ControlClient implements Agent {
   private List<Callback<Long>> nextBarrierCallbacks = new ArrayList<>();
   private boolean barrierInFlight;
   private boolean topicExists;
+  private boolean isLogComplete;
+  private boolean hasLoggedImport;
   private boolean ready;
 
   public ControlClient(NodeEnvironment environment) {
@@ -77,7 +79,8 @@ public final class ControlClient implements Agent {
     if (!ready && startup.isDue()) {
       continueStartup();
     }
-    int workCount = (topicExists ? reader.applyRecords() : 0) + completeWaiters() + startBarrier();
+    int workCount =
+        (isLogComplete ? reader.applyRecords() : 0) + completeWaiters() + startBarrier();
     if (ready && workCount > 0) {
       reader.writeSnapshotIfDue();
     }
@@ -103,15 +106,32 @@ public final class ControlClient implements Agent {
   }
 
   private void continueStartup() {
-    if (topicExists) {
+    Log log = environment.log();
+    if (isLogComplete) {
       awaitBarrier(startup.startAttempt(_ -> ready = true));
-      return;
+    } else if (topicExists) {
+      log.listTopics(startup.startAttempt(this::checkImport));
+    } else {
+      log.createTopics(
+          List.of(new TopicSpec(Topics.CONTROL.topic(), 1, true)),
+          startup.startAttempt(_ -> topicExists = true));
     }
-    environment
-        .log()
-        .createTopics(
-            List.of(new TopicSpec(Topics.CONTROL.topic(), 1, true)),
-            startup.startAttempt(_ -> topicExists = true));
+  }
+
+  /**
+   * An import creates its topic and then looks for the control topic. A node does the reverse, so
+   * at least one of the two sees the other.
+   */
+  private void checkImport(List<String> topics) {
+    isLogComplete = !Topics.hasUnfinishedImport(topics);
+    if (!isLogComplete) {
+      startup.delayNextAttempt();
+      if (!hasLoggedImport) {
+        hasLoggedImport = true;
+        LOGGER.warn(
+            "This node waits for `ridethrough log import`; repeat it if it was interrupted");
+      }
+    }
   }
 
   private int completeWaiters() {

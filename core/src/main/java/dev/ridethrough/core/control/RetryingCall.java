@@ -34,7 +34,11 @@ public final class RetryingCall {
         cause -> {
           LOGGER.info(
               "A request for the control topic failed and will be retried: {}", cause.toString());
-          nextAttemptMillis = clock.getMonotonicMillis() + retryDelayMillis;
+          delayNextAttempt();
         });
+  }
+
+  void delayNextAttempt() {
+    nextAttemptMillis = clock.getMonotonicMillis() + retryDelayMillis;
   }
 }

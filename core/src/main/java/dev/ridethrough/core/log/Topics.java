@@ -10,6 +10,12 @@ import java.util.regex.Pattern;
 public final class Topics {
   public static final LogPartition CONTROL = new LogPartition("ridethrough.control", 0);
 
+  /** Holds the plan and the progress of an import from Kafka. */
+  public static final LogPartition IMPORT_START = new LogPartition("ridethrough.import-start", 0);
+
+  /** An empty topic whose creation completes an import. */
+  public static final String IMPORT_END = "ridethrough.import-end";
+
   private static final Pattern JOB_TOPIC =
       Pattern.compile(
           "ridethrough\\.([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})\\.(?:input|input-v1-\\d+|ledger|results|rejected)");
@@ -24,6 +30,11 @@ public final class Topics {
 
   public static boolean isInputTopic(String topic) {
     return topic.endsWith(".input");
+  }
+
+  /** Returns whether {@code topics}, which are all topics of a log, hold a partial import. */
+  public static boolean hasUnfinishedImport(List<String> topics) {
+    return topics.contains(IMPORT_START.topic()) && !topics.contains(IMPORT_END);
   }
 
   public static LogPartition getInput(UUID jobId, int logPartition) {

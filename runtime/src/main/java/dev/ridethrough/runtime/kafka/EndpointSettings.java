@@ -49,12 +49,6 @@ public final class EndpointSettings {
     this.clusters = readClusters(externalConfigFiles);
   }
 
-  /** For a caller without brokers. */
-  public EndpointSettings(
-      @Nullable Void config, List<Path> files, java.util.function.BooleanSupplier hasBrokerLog) {
-    this("", files);
-  }
-
   /** Throws {@link ConfigurationException} if a gateway would refuse these files at its start. */
   public static void checkConfigFiles(List<Path> externalConfigFiles) {
     readClusters(externalConfigFiles);

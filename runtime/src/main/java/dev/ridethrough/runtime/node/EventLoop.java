@@ -22,13 +22,12 @@ public final class EventLoop implements Executor {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final IoLoop ioLoop;
   private volatile @Nullable Agent agent;
-  private volatile boolean isStepRequested;
   private long stepDeadlineNanos = System.nanoTime();
 
   /** Starts a daemon thread, which serves only the sockets until the agent starts. */
   public EventLoop(String threadName) {
     Thread thread = new FastThreadLocalThread(this::runCycles, threadName);
-    ioLoop = new IoLoop(thread, () -> agent == null || (!isStepRequested && tasks.isEmpty()));
+    ioLoop = new IoLoop(thread, () -> agent == null || tasks.isEmpty());
     thread.setDaemon(true);
     thread.setUncaughtExceptionHandler((_, failure) -> ProcessExit.haltAfterFailure(failure));
     thread.start();
@@ -51,12 +50,6 @@ public final class EventLoop implements Executor {
     ioLoop.wakeUp();
   }
 
-  /** Ends the idle wait, so that the agent runs a duty cycle. Callable from any thread. */
-  void wakeUp() {
-    isStepRequested = true;
-    ioLoop.wakeUp();
-  }
-
   public void stopAgent() {
     agent = null;
   }
@@ -72,9 +65,7 @@ public final class EventLoop implements Executor {
     ioLoop.pollSockets(
         agent == null ? IoLoop.TIMER_INTERVAL_NANOS : stepDeadlineNanos - System.nanoTime());
     Agent currentAgent = agent;
-    if (currentAgent != null
-        && (runTasks() || isStepRequested || System.nanoTime() - stepDeadlineNanos >= 0)) {
-      isStepRequested = false;
+    if (currentAgent != null && (runTasks() || System.nanoTime() - stepDeadlineNanos >= 0)) {
       long idleMillis = currentAgent.doWork() == 0 ? currentAgent.getIdleIntervalMillis() : 0;
       stepDeadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(idleMillis);
     }

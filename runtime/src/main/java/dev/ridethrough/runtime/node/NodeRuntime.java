@@ -6,7 +6,6 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.transport.NettyTransport;
 import java.security.SecureRandom;
@@ -47,14 +46,7 @@ public final class NodeRuntime implements AutoCloseable {
             config.getUrl());
     MemoryPool memory =
         new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory()));
-    log =
-        new BrokerLog(
-            BrokerPorts.listTransportAddresses(config),
-            config.rack(),
-            new SystemClock(),
-            new SplittableRandom(seeds.nextLong()),
-            transport,
-            memory);
+    log = new MeteredBrokerLog(config, new SplittableRandom(seeds.nextLong()), transport, memory);
     environment =
         new NodeEnvironment(
             identity,

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,57 @@ class MigrationIT {
       } finally {
         start.destroyForcibly().onExit().join();
       }
+    }
+  }
+
+  @Test
+  void refusesABrokerListThatIsShortenedAfterTheFirstStart(@TempDir Path directory)
+      throws Exception {
+    try (PortRange ports = PortRange.reserveRange();
+        Machine machine = unpackSample(directory.resolve("data"), ports.getBasePort())) {
+      Path brokerDirectory = machine.directory().resolve("broker-0");
+      Path outputFile = directory.resolve("broker.out");
+      String servers =
+          Json.MAPPER
+              .readTree(machine.directory().resolve("cluster.json"))
+              .get("bootstrap_servers")
+              .asString();
+      String allServers = servers + ",127.0.0.1:" + (ports.getBasePort() + 50);
+
+      runBrokerUntil(
+          brokerDirectory,
+          allServers,
+          outputFile,
+          () -> Files.exists(brokerDirectory.resolve("ordered")));
+      runBrokerUntil(
+          brokerDirectory,
+          servers,
+          outputFile,
+          () -> TestFiles.readText(outputFile).matches("(?s).*(Migrating|error: ).*\\n"));
+
+      assertThat(outputFile).content().contains("the upgrade began with 4 brokers");
+      assertKafkaLogsExist(machine);
+    }
+  }
+
+  private static void runBrokerUntil(
+      Path directory, String servers, Path outputFile, BooleanSupplier condition)
+      throws IOException {
+    List<String> arguments =
+        List.of(
+            "broker",
+            "--data-dir=" + directory,
+            "--listen=" + servers.split(",", -1)[0],
+            "--bootstrap-servers=" + servers);
+    Process broker =
+        new ProcessBuilder(Commands.buildCliCommand(arguments))
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    try {
+      Waits.waitUntil("the broker's start", TIMEOUT, condition);
+    } finally {
+      broker.destroyForcibly().onExit().join();
     }
   }
 

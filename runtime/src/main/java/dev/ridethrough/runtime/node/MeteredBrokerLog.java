@@ -1,0 +1,79 @@
+package dev.ridethrough.runtime.node;
+
+import dev.ridethrough.broker.BrokerLog;
+import dev.ridethrough.core.log.InputPosition;
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.runtime.config.BrokerPorts;
+import dev.ridethrough.runtime.config.NodeConfig;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link BrokerLog} that exports the bytes that its cursors return. */
+final class MeteredBrokerLog extends BrokerLog {
+  private static final Counter FETCHED_BYTES =
+      Counter.builder()
+          .name("ridethrough_fetched_bytes")
+          .help("Bytes of the record values fetched from the log")
+          .labelNames("read_class")
+          .withoutExemplars()
+          .register();
+
+  MeteredBrokerLog(
+      NodeConfig config, RandomGenerator random, Transport transport, MemoryPool memory) {
+    super(
+        BrokerPorts.listTransportAddresses(config),
+        config.rack(),
+        new SystemClock(),
+        random,
+        transport,
+        memory);
+  }
+
+  /** The superclass opens the cursors of ordered topics through this method too. */
+  @Override
+  public LogCursor openInputCursor(
+      LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
+    return new MeteredCursor(
+        super.openInputCursor(partition, start, readClass, attempt),
+        FETCHED_BYTES.labelValues(readClass.name().toLowerCase(Locale.ROOT)));
+  }
+
+  private record MeteredCursor(LogCursor cursor, CounterDataPoint fetchedBytes)
+      implements LogCursor {
+    @Override
+    public @Nullable LogRecord pollRecord() {
+      LogRecord record = cursor.pollRecord();
+      if (record != null) {
+        fetchedBytes.inc(record.byteCount());
+      }
+      return record;
+    }
+
+    @Override
+    public void setDelayTolerant(boolean isTolerant) {
+      cursor.setDelayTolerant(isTolerant);
+    }
+
+    @Override
+    public boolean hasReachedEnd() {
+      return cursor.hasReachedEnd();
+    }
+
+    @Override
+    public boolean isAwaitingQuorum() {
+      return cursor.isAwaitingQuorum();
+    }
+
+    @Override
+    public void close() {
+      cursor.close();
+    }
+  }
+}
