@@ -199,6 +199,29 @@ paths:
             application/json:
               schema: {type: object, properties: {load: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/loads:
+    parameters: [{$ref: "#/components/parameters/Job"}]
+    get:
+      operationId: getRegisteredLoads
+      summary: Tell `ridethrough ingest` which records other loads may have
+      responses:
+        "200":
+          description: An opaque string.
+          content:
+            application/json:
+              schema: {type: object, properties: {loads: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: registerLoad
+      summary: Register a load of `ridethrough ingest`
+      parameters:
+        - {name: registration_count, in: query, required: true, schema: {type: integer}}
+      requestBody:
+        content:
+          application/octet-stream: {}
+      responses:
+        "204": {description: The load is registered unless another registration has intervened.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/jobs/{job}/rejected:
     parameters: [{$ref: "#/components/parameters/Job"}]
     get:

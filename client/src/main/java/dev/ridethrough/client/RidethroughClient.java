@@ -143,6 +143,19 @@ public final class RidethroughClient {
             + ApiRequest.encodeComponent(producerId));
   }
 
+  /** Returns opaque "loads", with which `ridethrough ingest` compares its input. */
+  public JsonNode getRegisteredLoads(String job) {
+    return getJson(ApiRequest.formatJobPath(job) + "/loads");
+  }
+
+  /** Has no effect unless the job has had {@code registrationCount} registrations. */
+  public void registerLoad(String job, long registrationCount, byte[] summary) {
+    String path = ApiRequest.formatJobPath(job) + "/loads?registration_count=" + registrationCount;
+    var headers = Map.of("Content-Type", "application/octet-stream");
+    sendRequest(new ApiRequest("POST", path, headers, summary).withJobId(resolveJobId(job)))
+        .requireSuccess();
+  }
+
   /** Deletes a job with its input and results. */
   public void deleteJob(String job) {
     deleteResource(

@@ -124,6 +124,9 @@ public final class IngestCommand implements Callable<Integer> {
           .listWarnings()
           .forEach(warning -> System.err.println(TextTable.escapeText("Warning: " + warning)));
       if (dryRun) {
+        if (!allowOverlap) {
+          input.checkFileOverlap();
+        }
         output.printf(Locale.ROOT, "%,d records are valid.%n", input.checkBatches());
         return printRejections(input.getInvalidSummary(), files);
       }
@@ -176,10 +179,9 @@ public final class IngestCommand implements Callable<Integer> {
               .toList();
       for (RejectionSummary.Example example : examples) {
         InputFile file = files.get(Math.min(example.fileIndex(), files.size() - 1));
-        String unit = file.format() == InputFormat.ARROW ? "record" : "line";
         output.println(
             TextTable.escapeText(
-                "  %s, %s %d: %s".formatted(file.path(), unit, example.line(), example.message())));
+                "  %s: %s".formatted(file.describeLine(example.line()), example.message())));
       }
       if (examples.size() < entry.getValue()) {
         output.printf(Locale.ROOT, "  and %,d more%n", entry.getValue() - examples.size());

@@ -19,11 +19,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Converts an Arrow stream to one JSON line for each record, so that it can be sorted. */
 record ArrowRecordReader(
-    RecordValidator validator,
-    int fileIndex,
-    NullColumns nullColumns,
-    RecordSink sink,
-    TimestampFormatter timestamps) {
+    RecordValidator validator, int fileIndex, RecordSink sink, TimestampFormatter timestamps) {
+
   private static final int PART_BYTES = 4 << 20;
   private static final int MAX_SLICE_ROW_COUNT = 1 << 20;
 
@@ -32,14 +29,9 @@ record ArrowRecordReader(
 
   private static final JsonMapper MAPPER = new JsonMapper();
 
-  ArrowRecordReader(
-      RecordValidator validator, int fileIndex, NullColumns nullColumns, RecordSink sink) {
+  ArrowRecordReader(RecordValidator validator, int fileIndex, RecordSink sink) {
     this(
-        validator,
-        fileIndex,
-        nullColumns,
-        sink,
-        new TimestampFormatter(validator.plan().source().textFormat()));
+        validator, fileIndex, sink, new TimestampFormatter(validator.plan().source().textFormat()));
   }
 
   void readStream(InputStream input) throws IOException {
@@ -81,13 +73,12 @@ record ArrowRecordReader(
     Iterator<Rejection> rejections = batch.listRejections().iterator();
     for (int row = 0; row < batch.getRowCount(); row++) {
       boolean rejected = batch.isRejected(row);
-      if (!rejected) {
-        nullColumns.addRow(batch, row);
-      }
       byte[] text = rejected ? new byte[0] : encodeRow(batch, row);
       sink.acceptRecord(
           new FileRecord(batch.getEventTimeMillis(row), fileIndex, firstRecordNumber + row, text),
-          rejected ? rejections.next().message() : null);
+          rejected ? rejections.next().message() : null,
+          batch,
+          row);
     }
   }
 

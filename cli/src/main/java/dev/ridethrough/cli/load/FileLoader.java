@@ -4,6 +4,7 @@ import dev.ridethrough.client.BatchReply;
 import dev.ridethrough.client.ClientException;
 import dev.ridethrough.client.EncodedBatch;
 import dev.ridethrough.client.RidethroughClient;
+import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.deduplication.StoredLoad;
 import dev.ridethrough.runtime.config.ConfigurationException;
@@ -14,7 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -92,20 +92,19 @@ public final class FileLoader {
             producerId);
   }
 
-  /** Throws if one file includes another, or if another load may have counted some records. */
-  public void checkOverlap() {
+  /**
+   * Throws if two files share a record, or if a file has changed since its load. {@link #loadInput}
+   * then throws if another load may have a record too.
+   */
+  public void checkOverlap() throws IOException {
     checksOverlap = true;
     if (earlierLoads.containsKey(contentId)) {
       return;
     }
-    checkDuplicateFiles();
-    InputFingerprint fingerprint = input.getFingerprint();
+    input.checkFileOverlap();
     for (LoadProgress other : earlierLoads.values()) {
-      boolean isRelated =
-          other.paths().stream()
-                  .anyMatch(name -> !name.endsWith("/-") && progress.paths().contains(name))
-              || (other.fingerprint() != null && other.fingerprint().sharesRecord(fingerprint));
-      if (isRelated
+      if (other.paths().stream()
+              .anyMatch(name -> !name.endsWith("/-") && progress.paths().contains(name))
           && other.mayCoverTimes(input.getEventTimes().getMin(), input.getEventTimes().getMax())) {
         throw new ConfigurationException(
             ("job=%s has already been sent records of the same period from %s, and this input"
@@ -126,6 +125,12 @@ public final class FileLoader {
       if (stored != null && !isAheadOfJob(stored)) {
         progress = stored.reorderFiles(input.getFingerprint());
       }
+      LoadRegistrar registrar = new LoadRegistrar(client, job, producerId, input, directory);
+      registrar.registerLoad(
+          checksOverlap,
+          progress.inFlight()
+              || progress.nextSequence() > 0
+              || storedLoad.computeEndSequence() > 0);
       long resumedCount = progress.acceptedCount();
       Runtime.getRuntime().addShutdownHook(new Thread(this::awaitBatchInFlight));
       if (progress.nextSequence() == 0) {
@@ -133,6 +138,7 @@ public final class FileLoader {
       }
       sendValidRecords();
       client.deleteProducer(job, producerId);
+      registrar.storeHashes(progress.acceptedRange());
       return new Report(
           progress, resumedCount, input.getInvalidSummary().mergeSummary(progress.rejections()));
     }
@@ -184,28 +190,6 @@ public final class FileLoader {
     }
   }
 
-  private void checkDuplicateFiles() {
-    Map<Long, InputFile> filesByHash = new HashMap<>();
-    for (int index = 0; index < files.size(); index++) {
-      FileContent content = input.listContents().get(index);
-      InputFile original = filesByHash.put(content.getHashSum(), files.get(index));
-      if (original != null && !content.isEmpty()) {
-        throw new ConfigurationException(
-            "%s and %s have the same records, which would be counted twice; omit one, or set --allow-overlap"
-                .formatted(original.path(), files.get(index).path()));
-      }
-    }
-    FileOverlaps.Overlap overlap = input.findLargestOverlap();
-    if (overlap != null && overlap.isInclusion()) {
-      throw new ConfigurationException(
-          ("%s has all or most records of %s, which would be counted twice; give each record in"
-                  + " one file only, or set --allow-overlap")
-              .formatted(
-                  files.get(overlap.fileIndex()).path(),
-                  files.get(overlap.sampledFileIndex()).path()));
-    }
-  }
-
   /** Builds each group while the previous one is in flight. */
   private void sendValidRecords() throws IOException {
     try (ProgressBar bar = new ProgressBar("Sending", input.getEventTimes().getCount(), "records");
@@ -252,11 +236,8 @@ public final class FileLoader {
     }
     List<PreparedInput.Batch> batches = group.subList(answeredCount, group.size());
     checkAnsweredCount();
-    // The checksum of a group in flight is the more precise check.
-    if (progress.inFlightChecksum() == null) {
-      for (int index = 0; index < batches.size(); index++) {
-        checkRepeatedBatch(progress.nextSequence() + index, batches.get(index));
-      }
+    if (!progress.hasInFlight(batches)) {
+      checkNewBodies(batches);
     }
     recordCount += countRecords(batches);
     batchLock.lock();
@@ -274,6 +255,23 @@ public final class FileLoader {
       directory.writeProgress(contentId, progress);
     } finally {
       batchLock.unlock();
+    }
+  }
+
+  /**
+   * An added column changes converted Arrow records from its boundary on. After that update, the
+   * ledger refuses any attempt that has such records without the column, so only its commits
+   * matter.
+   */
+  private void checkNewBodies(List<PreparedInput.Batch> batches) {
+    if (progress.inFlightChecksum() != null && files.getFirst().format() != InputFormat.ARROW) {
+      throw new ConfigurationException(
+          "the batches that were in flight when an earlier run stopped differ now, as after an"
+              + " update, and could be counted twice; nothing was sent. Load only the missing"
+              + " records from another file, with --allow-overlap");
+    }
+    for (int index = 0; index < batches.size(); index++) {
+      checkRepeatedBatch(progress.nextSequence() + index, batches.get(index));
     }
   }
 
@@ -310,7 +308,7 @@ public final class FileLoader {
       throw new ConfigurationException(
           ("the batches that an earlier run sent had %d records and now have %d, so other records"
                   + " are valid now; nothing was sent. Load only the missing records from another"
-                  + " file")
+                  + " file, with --allow-overlap")
               .formatted(progress.countAnsweredRecords(), recordCount));
     }
   }
@@ -326,7 +324,10 @@ public final class FileLoader {
                     new EncodedBatch(
                         producerId,
                         progress.nextSequence() + index,
-                        null,
+                        input.findWatermark(
+                            isConcurrent
+                                ? batches.getFirst().records().getFirst()
+                                : batches.get(index).records().getLast()),
                         input.getContentType(),
                         batches.get(index).body()))
             .gather(

@@ -69,4 +69,8 @@ public record InputFile(Path path, InputFormat format) {
   private boolean isStandardInput() {
     return path.toString().equals("-");
   }
+
+  public String describeLine(long line) {
+    return path + (format == InputFormat.ARROW ? ", record " : ", line ") + line;
+  }
 }

@@ -26,8 +26,6 @@ final class InputOrder implements Closeable {
   /** Null for a single file. */
   private final @Nullable RecordSpool spool;
 
-  private FileOverlaps.@Nullable Overlap largestOverlap;
-
   InputOrder(int fileCount, Consumer<FileRecord> sorter, Path temporaryDirectory)
       throws IOException {
     contents = Stream.generate(FileContent::new).limit(fileCount).toList();
@@ -43,11 +41,6 @@ final class InputOrder implements Closeable {
     } else {
       spool.addRecord(record);
     }
-  }
-
-  /** Returns a summary of each file, in the order in which they were added. */
-  List<FileContent> listContents() {
-    return contents;
   }
 
   /**
@@ -72,25 +65,16 @@ final class InputOrder implements Closeable {
   String finishInput(byte[] header, List<Integer> fileOrder) throws IOException {
     if (spool != null) {
       contentHash.reset();
-      FileOverlaps overlaps = new FileOverlaps(contents);
       for (int fileIndex : fileOrder) {
         spool.forEachRecord(
             fileIndex,
             record -> {
               hashRecord(record);
-              overlaps.addRecord(record);
               sorter.accept(record);
             });
-        overlaps.finishFile(fileIndex);
       }
-      largestOverlap = overlaps.findLargestOverlap();
     }
     return formatId(header);
-  }
-
-  /** Is known after {@link #finishInput}. Returns null if no file has a sample of another. */
-  FileOverlaps.@Nullable Overlap findLargestOverlap() {
-    return largestOverlap;
   }
 
   @Override

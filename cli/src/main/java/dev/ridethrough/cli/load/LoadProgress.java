@@ -2,7 +2,6 @@ package dev.ridethrough.cli.load;
 
 import dev.ridethrough.client.BatchReply;
 import dev.ridethrough.core.time.TimeRange;
-import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -33,7 +32,7 @@ public record LoadProgress(
     @Nullable InputFingerprint fingerprint,
     @Nullable String producerId) {
   /** Any change to how batches are cut changes their identity, and needs a new version. */
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   static LoadProgress createInitial(
       List<String> paths, InputFingerprint fingerprint, String producerId) {
@@ -50,16 +49,12 @@ public record LoadProgress(
         producerId);
   }
 
-  /** Throws if an earlier run sent other bodies, since the gateway would count both. */
+  /** Returns whether an earlier run has sent the same bodies without getting their responses. */
+  boolean hasInFlight(List<PreparedInput.Batch> batches) {
+    return inFlightChecksum != null && inFlightChecksum == computeChecksum(batches);
+  }
+
   LoadProgress markInFlight(List<PreparedInput.Batch> batches) {
-    CRC32C checksum = new CRC32C();
-    batches.forEach(batch -> checksum.update(batch.body()));
-    if (inFlightChecksum != null && inFlightChecksum != checksum.getValue()) {
-      throw new ConfigurationException(
-          "the batches that were in flight when an earlier run stopped differ now, as after an"
-              + " added column, and could be counted twice; nothing was sent. Load only the missing"
-              + " records from another file");
-    }
     TimeRange range =
         new TimeRange(
             batches.getFirst().records().getFirst().timeMillis(),
@@ -72,7 +67,7 @@ public record LoadProgress(
         acceptedRange,
         rejections,
         range,
-        checksum.getValue(),
+        computeChecksum(batches),
         fingerprint,
         producerId);
   }
@@ -143,6 +138,12 @@ public record LoadProgress(
         null,
         fingerprint,
         producerId);
+  }
+
+  private static long computeChecksum(List<PreparedInput.Batch> batches) {
+    CRC32C checksum = new CRC32C();
+    batches.forEach(batch -> checksum.update(batch.body()));
+    return checksum.getValue();
   }
 
   private static boolean overlapsTimes(TimeRange range, long minMillis, long maxMillis) {

@@ -2,15 +2,16 @@ package dev.ridethrough.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ridethrough.cli.load.RecordHashes.HashedRecord;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.plan.SourceMode;
 import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,14 +19,14 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -57,20 +58,17 @@ public final class PreparedInput implements Closeable {
   private final Path temporaryDirectory;
   private final NullColumns nullColumns;
   private final RecordSorter sorter;
+  private final RecordHashes hashes;
   private final List<String> fileDigests = new ArrayList<>();
   private final RejectionSummary invalidSummary = RejectionSummary.createEmpty();
   private final RecordList invalidSamples = new RecordList();
   private final LongSummaryStatistics eventTimes = new LongSummaryStatistics();
-  private final Set<Long> sharedSampleHashes = new TreeSet<>();
-  private LongSet earlierSampleHashes = LongSet.of();
   private InputFormat format = InputFormat.NDJSON;
   private byte[] header = new byte[0];
-  private Consumer<FileRecord> recordConsumer;
+  private boolean keepsRecords = true;
   private String contentId = "";
   private LoadIdentity identity = new LoadIdentity("", List.of(), List.of());
-  private List<FileContent> contents = List.of();
   private List<InputFile> inputFiles = List.of();
-  private FileOverlaps.@Nullable Overlap largestOverlap;
 
   public PreparedInput(JobPlan submittedPlan, JobPlan plan, Path temporaryDirectory) {
     this(submittedPlan, plan, temporaryDirectory, false);
@@ -86,7 +84,7 @@ public final class PreparedInput implements Closeable {
     validator = new RecordValidator(plan, isDryRun);
     nullColumns = new NullColumns(plan.source());
     sorter = new RecordSorter(temporaryDirectory, SORT_MEMORY_BYTES);
-    recordConsumer = sorter::addRecord;
+    hashes = new RecordHashes(submittedPlan.source(), temporaryDirectory, SORT_MEMORY_BYTES);
   }
 
   /** Reads every file. They must have one format and, for CSV, one header. */
@@ -94,9 +92,7 @@ public final class PreparedInput implements Closeable {
     readFiles(files, _ -> false);
   }
 
-  /** Also compares every record with the samples of the loads in {@code directory}. */
   public void readFiles(List<InputFile> files, ProgressDirectory directory) throws IOException {
-    earlierSampleHashes = directory.readSampleHashes();
     readFiles(files, directory::hasProgress);
   }
 
@@ -114,7 +110,9 @@ public final class PreparedInput implements Closeable {
       throws IOException {
     long totalBytes = files.stream().mapToLong(InputFile::getByteCount).sum();
     try (ProgressBar progress = new ProgressBar("Reading", totalBytes, "bytes");
-        InputOrder order = new InputOrder(files.size(), recordConsumer, temporaryDirectory)) {
+        InputOrder order =
+            new InputOrder(
+                files.size(), keepsRecords ? sorter::addRecord : _ -> {}, temporaryDirectory)) {
       for (int index = 0; index < files.size(); index++) {
         InputFile file = files.get(index);
         MessageDigest digest = DigestUtils.getSha256Digest();
@@ -123,19 +121,17 @@ public final class PreparedInput implements Closeable {
           if (file.format() != files.getFirst().format()) {
             throw new MalformedBatchException("only files of one format can be loaded together");
           }
-          readFile(input, file.format(), index, (record, error) -> addRecord(record, error, order));
+          readFile(input, file.format(), index, createSink(order));
         } catch (IOException | MalformedBatchException cause) {
           throw new ConfigurationException(
               "cannot load %s: %s".formatted(file.path(), cause.getMessage()), cause);
         }
         fileDigests.add(HexFormat.of().formatHex(digest.digest()));
       }
-      contents = order.listContents();
       LoadIdentity earlier = findEarlierIdentity(files, hasProgress, streams);
       List<Integer> fileOrder = order.chooseFileOrder(header, hasProgress, earlier);
       contentId = order.finishInput(header, fileOrder);
       inputFiles = files;
-      largestOverlap = order.findLargestOverlap();
       identity =
           Objects.requireNonNullElse(earlier, new LoadIdentity(contentId, fileOrder, List.of()))
               .addLastTime(eventTimes.getMax());
@@ -164,7 +160,7 @@ public final class PreparedInput implements Closeable {
     JobPlan earlierPlan = plan.selectSourceColumns(epochs.get(epochIndex - 1).sourceColumnCount());
     try (PreparedInput earlier =
         new PreparedInput(submittedPlan, earlierPlan, temporaryDirectory)) {
-      earlier.recordConsumer = _ -> {};
+      earlier.keepsRecords = false;
       earlier.readFiles(files, hasProgress, streams);
       return earlier.identity;
     }
@@ -190,19 +186,13 @@ public final class PreparedInput implements Closeable {
           "every event time is on 1970-01-01; without source.timestamp_format, a number is epoch"
               + " milliseconds");
     }
-    if (largestOverlap != null) {
-      warnings.add(
-          "%s has records that are also in %s; a load counts both copies"
-              .formatted(
-                  inputFiles.get(largestOverlap.fileIndex()).path(),
-                  inputFiles.get(largestOverlap.sampledFileIndex()).path()));
-    }
     return warnings;
   }
 
   /**
-   * Applies the rules for a whole batch to the sorted batches, as the gateway will, and adds the
-   * rejections to the invalid summary. Returns the count of the remaining valid records.
+   * Applies parser version 1's rules for a whole batch to the sorted batches, as the gateway will,
+   * and adds the rejections to the invalid summary. Returns the count of the remaining valid
+   * records.
    */
   public long checkBatches() throws IOException {
     long validCount = 0;
@@ -237,23 +227,46 @@ public final class PreparedInput implements Closeable {
         && plan.history().hasNewerEpoch(planVersion, batch.records().getLast().timeMillis());
   }
 
-  List<FileContent> listContents() {
-    return contents;
+  RecordHashes getHashes() {
+    return hashes;
   }
 
-  /** Returns null if no file has a sample of another. */
-  FileOverlaps.@Nullable Overlap findLargestOverlap() {
-    return largestOverlap;
+  /** Throws if two files have the same record. Equal records of one file are separate events. */
+  public void checkFileOverlap() throws IOException {
+    if (inputFiles.size() == 1) {
+      return;
+    }
+    HashedRecord previous = null;
+    for (Iterator<HashedRecord> records = hashes.iterateSorted(); records.hasNext(); ) {
+      HashedRecord record = records.next();
+      if (previous != null
+          && previous.hash() == record.hash()
+          && previous.fileIndex() != record.fileIndex()) {
+        throw new ConfigurationException(
+            ("%s and %s are equal in every column that the job was submitted with, so that record"
+                    + " would be counted twice; give it in one file only, or if these are separate"
+                    + " events, set --allow-overlap")
+                .formatted(describeOrigin(previous), describeOrigin(record)));
+      }
+      previous = record;
+    }
+  }
+
+  String describeOrigin(HashedRecord record) {
+    return inputFiles.get(record.fileIndex()).describeLine(record.line());
   }
 
   InputFingerprint getFingerprint() {
-    return new InputFingerprint(
-        fileDigests,
-        Stream.concat(
-                contents.stream().flatMap(FileContent::streamSampleHashes),
-                sharedSampleHashes.stream())
-            .distinct()
-            .toList());
+    return new InputFingerprint(fileDigests);
+  }
+
+  /**
+   * Returns a Producer-Watermark at {@code record}, or null if records themselves close windows.
+   */
+  @Nullable Instant findWatermark(FileRecord record) {
+    return plan.source().mode() == SourceMode.BACKFILL
+        ? Instant.ofEpochMilli(record.timeMillis())
+        : null;
   }
 
   /** Converted Arrow records lack the columns that an update adds later. */
@@ -303,18 +316,19 @@ public final class PreparedInput implements Closeable {
 
   @Override
   public void close() throws IOException {
-    sorter.close();
+    try (hashes) {
+      sorter.close();
+    }
   }
 
   private void readFile(InputStream input, InputFormat fileFormat, int fileIndex, RecordSink sink)
       throws IOException {
-    TextRecordReader reader = new TextRecordReader(validator, fileIndex, nullColumns, sink);
+    TextRecordReader reader = new TextRecordReader(validator, fileIndex, sink);
     format = fileFormat == InputFormat.CSV ? InputFormat.CSV : InputFormat.NDJSON;
     switch (fileFormat) {
       case CSV, NDJSON -> reader.readLines(input, fileFormat);
       case JSON -> reader.readJson(input);
-      case ARROW ->
-          new ArrowRecordReader(validator, fileIndex, nullColumns, sink).readStream(input);
+      case ARROW -> new ArrowRecordReader(validator, fileIndex, sink).readStream(input);
     }
     if (header.length == 0) {
       header = reader.getHeader();
@@ -331,16 +345,25 @@ public final class PreparedInput implements Closeable {
     return new String(header, UTF_8).replaceFirst("^\\x{FEFF}?[\\r\\n]*", "").getBytes(UTF_8);
   }
 
-  private void addRecord(FileRecord record, @Nullable String error, InputOrder order) {
-    if (error == null) {
+  private RecordSink createSink(InputOrder order) {
+    return (record, error, batch, row) -> {
+      if (error != null) {
+        addInvalidRecord(record, error);
+        return;
+      }
       eventTimes.accept(record.timeMillis());
       order.addRecord(record);
-      long hash = FileContent.hashRecord(record);
-      if (earlierSampleHashes.contains(hash)) {
-        sharedSampleHashes.add(hash);
+      if (keepsRecords) {
+        hashes.addRecord(record, batch, row);
       }
-      return;
-    }
+      // A batch with fewer columns has a row that only an earlier version of the job accepts.
+      if (batch.getColumnCount() >= plan.source().columns().size()) {
+        nullColumns.addRow(batch, row);
+      }
+    };
+  }
+
+  private void addInvalidRecord(FileRecord record, String error) {
     invalidSummary.addRejection(record, RejectionSummary.INVALID, error);
     if (record.textLength() > 0
         && invalidSamples.size() < RejectionSummary.MAX_EXAMPLES

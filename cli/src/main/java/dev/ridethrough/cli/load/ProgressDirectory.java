@@ -1,22 +1,25 @@
 package dev.ridethrough.cli.load;
 
 import dev.ridethrough.runtime.config.JsonFiles;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The progress files of one job, and of no other of its name, by content ID. */
 public record ProgressDirectory(Path path) {
   private static final String PREFIX = "file-";
   private static final String SUFFIX = ".json";
+  private static final String HASH_SUFFIX = ".hashes";
 
   boolean hasProgress(String contentId) {
     return Files.exists(getFile(contentId));
@@ -47,14 +50,23 @@ public record ProgressDirectory(Path path) {
     return progressById;
   }
 
-  LongSet readSampleHashes() throws IOException {
-    LongSet hashes = new LongOpenHashSet();
-    for (LoadProgress progress : readAllProgress().values()) {
-      if (progress.fingerprint() != null) {
-        hashes.addAll(progress.fingerprint().sampleHashes());
-      }
+  /** The ID comes from the job, so it is encoded to stay within this directory. */
+  HashFile getHashFile(String producerId) {
+    return new HashFile(
+        path.resolve(URLEncoder.encode(producerId, StandardCharsets.UTF_8) + HASH_SUFFIX));
+  }
+
+  Set<String> listHashFileIds() throws IOException {
+    Set<String> producerIds = new HashSet<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(path, PREFIX + "*" + HASH_SUFFIX)) {
+      files.forEach(
+          file -> producerIds.add(file.getFileName().toString().replace(HASH_SUFFIX, "")));
     }
-    return hashes;
+    return producerIds;
+  }
+
+  void deleteHashFile(String producerId) throws IOException {
+    Files.deleteIfExists(getHashFile(producerId).path());
   }
 
   FileChannel openLockFile(String contentId) throws IOException {

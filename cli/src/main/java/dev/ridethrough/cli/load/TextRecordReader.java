@@ -31,7 +31,6 @@ final class TextRecordReader {
   private static final JsonMapper MAPPER = new JsonMapper();
 
   private final RecordValidator validator;
-  private final NullColumns nullColumns;
   private final int fileIndex;
   private final RecordSink sink;
   private byte[] header = new byte[0];
@@ -41,10 +40,8 @@ final class TextRecordReader {
 
   private int countedPosition;
 
-  TextRecordReader(
-      RecordValidator validator, int fileIndex, NullColumns nullColumns, RecordSink sink) {
+  TextRecordReader(RecordValidator validator, int fileIndex, RecordSink sink) {
     this.validator = validator;
-    this.nullColumns = nullColumns;
     this.fileIndex = fileIndex;
     this.sink = sink;
   }
@@ -177,9 +174,6 @@ final class TextRecordReader {
       int start = parsed.recordStarts().getInt(row);
       int end = parsed.recordEnds().getInt(row);
       String message = current.isRejected(row) ? rejections.next().message() : null;
-      if (message == null) {
-        nullColumns.addRow(current, row);
-      }
       RowBatch batch = checked.findVersion(row);
       String error = batch.isRejected(row) ? message : null;
       if (error == null || !isEmptyRow(bytes, start, end)) {
@@ -187,7 +181,9 @@ final class TextRecordReader {
         sink.acceptRecord(
             new FileRecord(
                 timeMillis, fileIndex, lines.applyAsLong(row), bytes, start, end - start),
-            error);
+            error,
+            batch,
+            row);
       }
     }
   }

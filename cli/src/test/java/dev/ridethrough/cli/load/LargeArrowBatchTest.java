@@ -28,7 +28,7 @@ class LargeArrowBatchTest {
     AtomicLong matchCount = new AtomicLong();
     List<Long> invalidNumbers = new ArrayList<>();
     RecordSink sink =
-        (record, error) -> {
+        (record, error, _, _) -> {
           String expectedPrefix = "{\"id\":" + (record.line() - 1) % 127 + ",";
           if (error != null) {
             invalidNumbers.add(record.line());
@@ -39,9 +39,7 @@ class LargeArrowBatchTest {
 
     try (InputStream input =
         new GZIPInputStream(Files.newInputStream(DIRECTORY.resolve("long-batch.arrows.gz")))) {
-      new ArrowRecordReader(
-              new RecordValidator(plan, false), 0, new NullColumns(plan.source()), sink)
-          .readStream(input);
+      new ArrowRecordReader(new RecordValidator(plan, false), 0, sink).readStream(input);
     }
 
     assertThat(matchCount).hasValue(8_000_000);

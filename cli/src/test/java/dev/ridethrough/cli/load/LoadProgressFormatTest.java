@@ -49,8 +49,7 @@ class LoadProgressFormatTest {
             new TimeRange(1_735_732_829_915L, 1_735_732_860_000L),
             4_000_000_000L,
             new InputFingerprint(
-                List.of("fe9d4fcdba11dc4034094739e1c53a5aafac1c25041261ae2fde8788db8684d1"),
-                List.of(-2306272789929147167L, -9171421931504085413L)),
+                List.of("fe9d4fcdba11dc4034094739e1c53a5aafac1c25041261ae2fde8788db8684d1")),
             "file-0123");
     assertThat(JsonFiles.readFile(file, LoadProgress.FORMAT_VERSION, LoadProgress.class))
         .hasValue(expected);

@@ -176,8 +176,7 @@ class PreparedInputTest {
       new ArrowRecordReader(
               new RecordValidator(plan, false),
               0,
-              new NullColumns(plan.source()),
-              (record, _) -> records.add(new String(record.bytes(), UTF_8)))
+              (record, _, _, _) -> records.add(new String(record.bytes(), UTF_8)))
           .readStream(input);
     }
     assertThat(records)
@@ -192,7 +191,7 @@ class PreparedInputTest {
             JOB_FILE.replace("event_time: ts", "event_time: ts\n  timestamp_format: " + pattern),
             new ClusterSize(1, 1));
     RecordValidator validator = new RecordValidator(plan, false);
-    var reader = new ArrowRecordReader(validator, 0, new NullColumns(plan.source()), (_, _) -> {});
+    var reader = new ArrowRecordReader(validator, 0, (_, _, _, _) -> {});
 
     for (long dayIndex = 0; dayIndex < 365; dayIndex++) {
       long timeMillis = dayIndex * 86_400_000;

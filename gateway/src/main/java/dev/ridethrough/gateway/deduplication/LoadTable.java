@@ -3,22 +3,35 @@ package dev.ridethrough.gateway.deduplication;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerTime;
+import dev.ridethrough.gateway.entry.LoadSummary;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Function;
 
 /**
  * The latest loads of {@code ridethrough ingest}, kept beyond their producers' deletion. The
  * command compares them with its progress files, which can be missing, or ahead of a restored job.
+ *
+ * <p>It also keeps the summary of each load until its records are final. Beyond its size limits, it
+ * makes the oldest summaries less precise, but they still cover every record.
  */
 public final class LoadTable {
   static final int MAX_LOAD_COUNT = 16_384;
 
+  static final int MAX_HASH_COUNT = 1 << 18;
+
   private final LedgerTime time;
   private final SequencedMap<Long, StoredLoad> loadsByIdHash = new LinkedHashMap<>();
+  private final List<LoadSummary> summaries = new ArrayList<>();
   private long forgottenUntilMillis;
+  private long registrationCount;
 
   public LoadTable(LedgerTime time) {
     this.time = time;
@@ -52,6 +65,10 @@ public final class LoadTable {
         hashId(producerId), new StoredLoad(0, 0, 0, forgottenUntilMillis));
   }
 
+  public boolean hasCommits() {
+    return !loadsByIdHash.isEmpty();
+  }
+
   public void addCommit(LedgerCommand.Commit commit) {
     ProducerHeaders producer = commit.producer();
     if (commit.batchId() == null
@@ -69,6 +86,62 @@ public final class LoadTable {
       forgottenUntilMillis =
           Math.max(
               forgottenUntilMillis, loadsByIdHash.pollFirstEntry().getValue().commitTimeMillis());
+    }
+  }
+
+  public void readSummaries(ByteReader reader) {
+    registrationCount = reader.readVarLong();
+    summaries.addAll(reader.readList(() -> LoadSummary.readFrom(reader)));
+  }
+
+  public void writeSummaries(ByteWriter writer) {
+    writer.writeVarLong(registrationCount).writeList(summaries, summary -> summary.writeTo(writer));
+  }
+
+  public RegisteredLoads getRegisteredLoads(long finalMillis) {
+    return new RegisteredLoads(registrationCount, finalMillis, List.copyOf(summaries));
+  }
+
+  /** Has no effect if another load has been registered since the caller's comparison. */
+  public void registerLoad(long expectedRegistrationCount, LoadSummary summary) {
+    if (expectedRegistrationCount != registrationCount) {
+      return;
+    }
+    registrationCount++;
+    summaries.add(summary);
+    if (summaries.size() > MAX_LOAD_COUNT) {
+      addUnknownLoads(
+          Math.max(
+              summaries.removeFirst().eventTimes().endMillis(),
+              summaries.removeFirst().eventTimes().endMillis()));
+    }
+    removeExcessHashes(LoadSummary::keyHashes);
+    removeExcessHashes(_ -> LongList.of());
+  }
+
+  /** Notes that loads without a summary may have sent any record before {@code endMillis}. */
+  public void addUnknownLoads(long endMillis) {
+    summaries.addFirst(
+        new LoadSummary("", new TimeRange(0, endMillis), LongList.of(), LongList.of()));
+  }
+
+  public void removeFinalSummaries(long finalMillis) {
+    summaries.removeIf(summary -> summary.eventTimes().endMillis() <= finalMillis);
+  }
+
+  private void removeExcessHashes(Function<LoadSummary, LongList> keptKeyHashes) {
+    long excessCount =
+        summaries.stream().mapToLong(LoadSummary::countHashes).sum() - MAX_HASH_COUNT;
+    for (int index = 0; index < summaries.size() - 1 && excessCount > 0; index++) {
+      LoadSummary summary = summaries.get(index);
+      var reduced =
+          new LoadSummary(
+              summary.producerId(),
+              summary.eventTimes(),
+              keptKeyHashes.apply(summary),
+              LongList.of());
+      summaries.set(index, reduced);
+      excessCount -= summary.countHashes() - reduced.countHashes();
     }
   }
 

@@ -39,6 +39,7 @@ public final class LedgerCodec {
   // CommitCodec has the command tags 1, 32 and 41.
   private static final int RENEW_PRODUCER_TAG = 2;
   private static final int DELETE_PRODUCER_TAG = 3;
+  private static final int REGISTER_LOAD_TAG = 33;
   private static final int FORCE_CLOSE_TAG = 4;
   private static final int REMOVE_WRITER_TAG = 6;
   private static final int SET_ENDPOINT_ERROR_TAG = 7;
@@ -173,6 +174,12 @@ public final class LedgerCodec {
       case ReportRefusal(String message) ->
           writer.writeByte(REPORT_REFUSAL_TAG).writeString(message);
       case DeleteProducer(String id) -> writer.writeByte(DELETE_PRODUCER_TAG).writeString(id);
+      case LedgerCommand.RegisterLoad load ->
+          load.summary()
+              .writeTo(
+                  writer
+                      .writeByte(REGISTER_LOAD_TAG)
+                      .writeVarLong(load.expectedRegistrationCount()));
       case ForceClose(long timeMillis) ->
           writer.writeByte(FORCE_CLOSE_TAG).writeSignedVarLong(timeMillis);
       case RemoveWriter(long writerId) -> writer.writeByte(REMOVE_WRITER_TAG).writeLong(writerId);
@@ -234,6 +241,8 @@ public final class LedgerCodec {
               reader.readOptional(reader::readLong), BatchRejections.readFrom(reader));
       case REPORT_REFUSAL_TAG -> new ReportRefusal(reader.readString());
       case DELETE_PRODUCER_TAG -> new DeleteProducer(reader.readString());
+      case REGISTER_LOAD_TAG ->
+          new LedgerCommand.RegisterLoad(reader.readVarLong(), LoadSummary.readFrom(reader));
       case FORCE_CLOSE_TAG -> new ForceClose(reader.readSignedVarLong());
       case REMOVE_WRITER_TAG -> new RemoveWriter(reader.readLong());
       case SET_ENDPOINT_ERROR_TAG ->

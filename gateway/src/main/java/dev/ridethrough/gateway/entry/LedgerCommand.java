@@ -116,6 +116,10 @@ public sealed interface LedgerCommand {
 
   record DeleteProducer(String producerId) implements ProducerEvent {}
 
+  /** Applies only if {@code expectedRegistrationCount} loads have been registered before. */
+  record RegisterLoad(long expectedRegistrationCount, LoadSummary summary)
+      implements LedgerCommand {}
+
   /** Closes the windows that end by {@code timeMillis} and by the clock, whoever holds them. */
   record ForceClose(long timeMillis) implements LedgerCommand {
     public long clampTime(long clockMillis) {

@@ -24,6 +24,7 @@ import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
+import dev.ridethrough.gateway.deduplication.RegisteredLoads;
 import dev.ridethrough.gateway.deduplication.StoredLoad;
 import dev.ridethrough.gateway.entry.BoundaryLimit;
 import dev.ridethrough.gateway.entry.EndpointRole;
@@ -303,6 +304,17 @@ public final class IngestService implements Agent {
   /** Reports every batch of the load that any gateway has answered before this call. */
   public void readLoad(UUID jobId, String producerId, Callback<StoredLoad> callback) {
     readLedger(jobId, state -> state.getLoads().getLoad(producerId), callback);
+  }
+
+  /** Reports every load whose registration any gateway has confirmed before this call. */
+  public void readRegisteredLoads(UUID jobId, Callback<RegisteredLoads> callback) {
+    readLedger(
+        jobId, state -> state.getLoads().getRegisteredLoads(state.getFinalMillis()), callback);
+  }
+
+  public void registerLoad(
+      UUID jobId, LedgerCommand.RegisterLoad command, Callback<IngestStatus> callback) {
+    callJob(jobId, callback, job -> job.applyCommand(command, callback));
   }
 
   /** Returns the jobs that have a Kafka source. */

@@ -79,6 +79,8 @@ final class EntryApplier {
           state.getPlanState().applyUpdate(update, state, clockMillis);
       case LedgerCommand.ReportOffsets report ->
           state.getManifests().setReachedOffsets(report, state.getClosedMillis());
+      case LedgerCommand.RegisterLoad load ->
+          state.getLoads().registerLoad(load.expectedRegistrationCount(), load.summary());
       case LedgerCommand.ReleasePanes(long timeMillis) -> releasePanes(timeMillis);
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) -> adoptBlocks(blocks);
       case LedgerCommand.CountRejections count ->
@@ -114,6 +116,7 @@ final class EntryApplier {
       state.getManifests().addClose(state.getClosedMillis(), closableMillis);
       Seal close = new Seal(closableMillis, state.getTime().getAppendTimeMillis());
       state.setClosedInput(state.getClosedInput().addClose(close));
+      state.getLoads().removeFinalSummaries(state.getFinalMillis());
     }
     if (state.findLateInput() instanceof LateInputTable lateInput) {
       lateInput.sealPositions(drainedPosition, state.getClosedMillis());

@@ -24,6 +24,7 @@ final class LedgerSnapshotCodec {
     state.getRejections().writeTo(writer);
     state.getListings().writeTo(writer);
     state.getLoads().writeTo(writer);
+    state.getLoads().writeSummaries(writer);
     state.getSource().writeTo(writer);
     for (EndpointRole role : EndpointRole.values()) {
       writer.writeOptional(state.findEndpointError(role), writer::writeString);
@@ -48,6 +49,7 @@ final class LedgerSnapshotCodec {
     state.getRejections().readFrom(reader);
     state.getListings().readFrom(reader);
     state.getLoads().readFrom(reader);
+    state.getLoads().readSummaries(reader);
     state.getSource().readFrom(reader);
     readEndpointErrors(reader, state);
   }

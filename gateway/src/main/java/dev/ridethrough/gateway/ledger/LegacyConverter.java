@@ -118,6 +118,11 @@ final class LegacyConverter {
   void finishConversion(WatermarkPolicy policy) {
     state.getWatermark().replaceWatermark(state.getClosingMillis(), watermark.isLive());
     state.getSource().restoreLegacy(watermark.getSource().exportPosition());
+    // Versions 1 and 2 kept no loads, so any of their rows may be from one.
+    TimeRanges times = state.getClosedInput().populatedTimes();
+    if (times.hasAny() && (entryVersion < 5 || state.getLoads().hasCommits())) {
+      state.getLoads().addUnknownLoads(times.ranges().getLast().endMillis());
+    }
     policy.readFrom(new ByteReader(watermark.encodePolicyState(state.getClosingMillis())));
   }
 

@@ -28,7 +28,7 @@ final class AccessFilter implements Filter {
       Pattern.compile("/|/healthz|/readyz|/openapi\\.yaml|/assets/[a-z-]+\\.[a-z]+");
   private static final Pattern RECORDS_PATH = Pattern.compile("/v1/jobs/[^/]+/records");
   private static final Pattern DEFINITION_PATH = Pattern.compile("/v1/jobs/[^/]+/definition");
-  private static final Pattern LOAD_PATH = Pattern.compile("/v1/jobs/[^/]+/load");
+  private static final Pattern LOAD_PATH = Pattern.compile("/v1/jobs/[^/]+/loads?");
   private static final Pattern PRODUCER_PATH = Pattern.compile("/v1/jobs/[^/]+/producers/.+");
 
   /** Names that no foreign DNS server resolves. */
@@ -129,7 +129,8 @@ final class AccessFilter implements Filter {
           : AccessRight.READ;
     }
     boolean ingests =
-        (method.equals(Method.POST) && RECORDS_PATH.matcher(path).matches())
+        (method.equals(Method.POST)
+                && (RECORDS_PATH.matcher(path).matches() || LOAD_PATH.matcher(path).matches()))
             || (method.equals(Method.DELETE) && PRODUCER_PATH.matcher(path).matches());
     return ingests ? AccessRight.INGEST : AccessRight.ADMIN;
   }

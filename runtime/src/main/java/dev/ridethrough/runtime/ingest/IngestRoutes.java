@@ -3,7 +3,6 @@ package dev.ridethrough.runtime.ingest;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.gateway.batch.RejectedRecord;
-import dev.ridethrough.gateway.deduplication.StoredLoad;
 import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.gateway.ingest.IngestStatus;
 import dev.ridethrough.gateway.rejection.RejectedPage;
@@ -21,7 +20,6 @@ import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -74,11 +72,11 @@ public final class IngestRoutes implements HttpService {
 
   @Override
   public void routing(HttpRules rules) {
+    new LoadRoutes(client, this::resolveJobId, pool).addRoutes(rules);
     rules
         .post("/{job}/records", new RecordsHandler(client, jobFinder, counters, holds, pool))
         .post("/{job}/watermark", this::closeWindows)
         .delete("/{job}/producers/{+id}", this::deleteProducer)
-        .get("/{job}/load", this::sendLoad)
         .get("/{job}/rejected", REJECTED_READS.wrapHandler(pool, this::sendRejectedPage));
   }
 
@@ -115,14 +113,6 @@ public final class IngestRoutes implements HttpService {
     client.<IngestStatus>callService(
         (service, callback) -> service.deleteProducer(jobId, producerId, callback));
     response.status(Status.NO_CONTENT_204).send();
-  }
-
-  private void sendLoad(ServerRequest request, ServerResponse response) {
-    UUID jobId = resolveJobId(request);
-    String producerId = request.query().first("producer_id").orElse("");
-    StoredLoad load =
-        client.callService((service, callback) -> service.readLoad(jobId, producerId, callback));
-    JsonResponses.sendJson(response, Status.OK_200, Map.of("load", load.encodeLoad()));
   }
 
   private void sendRejectedPage(ServerRequest request, ServerResponse response) throws IOException {
