@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedLoadTest extends LoadFixture {
 
@@ -195,18 +196,6 @@ class RepeatedLoadTest extends LoadFixture {
   }
 
   @Test
-  void refusesStoredArrowBatchInFlightWithRecordsOnBothSidesOfBoundary() {
-    Path file = ARROW_FILE.resolveSibling("many-panes.arrows");
-    scriptedReplies.add(new Reply(503, "{}", Duration.ZERO));
-    assertThatThrownBy(() -> loadFiles(file)).isInstanceOf(ClientException.class);
-    // A ledger chooses this boundary if it has rejected the later records as future.
-    addPriceColumn(10_000);
-
-    assertThatThrownBy(() -> loadFiles(file)).hasMessageContaining("counted twice");
-    assertThat(batches).hasSize(1);
-  }
-
-  @Test
   void resumesArrowBatchInFlightWhoseRecordsGainColumn() {
     scriptedReplies.add(new Reply(503, "{}", Duration.ZERO));
     assertThatThrownBy(() -> loadFiles(ARROW_FILE)).isInstanceOf(ClientException.class);
@@ -266,6 +255,33 @@ class RepeatedLoadTest extends LoadFixture {
     loadFiles(writeCsv("b", "2,60000,\n2,5,"));
 
     assertThat(watermark).isEqualTo("1970-01-01T00:01:00Z");
+  }
+
+  @Test
+  void refusesStoredArrowBatchInFlightWithRecordsOnBothSidesOfBoundary() {
+    Path file = addColumnWithinBatchInFlight();
+
+    assertThatThrownBy(() -> loadFiles(file)).hasMessageContaining("counted twice");
+    assertThat(batches).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the added column changes the body of a stored batch, so the load is refused",
+      withExceptions = AssertionError.class)
+  void resumesStoredArrowBatchInFlightWithRecordsOnBothSidesOfBoundary() {
+    Path file = addColumnWithinBatchInFlight();
+
+    assertThatCode(() -> loadFiles(file)).doesNotThrowAnyException();
+  }
+
+  private Path addColumnWithinBatchInFlight() {
+    Path file = ARROW_FILE.resolveSibling("many-panes.arrows");
+    scriptedReplies.add(new Reply(503, "{}", Duration.ZERO));
+    assertThatThrownBy(() -> loadFiles(file)).isInstanceOf(ClientException.class);
+    // A ledger chooses this boundary if it has rejected the later records as future.
+    addPriceColumn(10_000);
+    return file;
   }
 
   private void addPriceColumn(long boundaryMillis) {

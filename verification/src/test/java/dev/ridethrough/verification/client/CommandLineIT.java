@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
@@ -115,6 +116,31 @@ class CommandLineIT {
     assertThat(runCli("results", job, SampleJob.QUERY, "--format=csv").stdout().lines().skip(1))
         .hasSize(windowCount)
         .allMatch(line -> line.contains(",a,20.00,exact,"));
+  }
+
+  @Test
+  void admitsOneOfSeveralConcurrentLoadsThatShareARecord() throws Exception {
+    gateway.submitJob(SampleJob.formatJobFile(job));
+    List<String> files = new ArrayList<>();
+    for (int id = 1; id <= 3; id++) {
+      files.add(writeFile(id + ".csv", HEADER + "0,a,5,1\n" + id + ",a,5,1\n"));
+    }
+
+    List<Commands.Result> loads =
+        files.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    files.size(),
+                    file -> runCli("ingest", job, file, "--state-dir=" + file + "-state")))
+            .toList();
+
+    assertThat(loads)
+        .filteredOn(load -> load.exitCode() != 0)
+        .hasSize(2)
+        .allMatch(load -> load.stderr().contains("line 2: another load"));
+    runIngest(writeFile("other.csv", HEADER + "4,a,5,1\n"), "--close-windows").requireSuccess();
+    assertThat(runCli("results", job, SampleJob.QUERY, "--format=csv").stdout())
+        .contains(",a,3.00,exact,");
   }
 
   /** The 64 MB lie in two panes, so most batches are in flight together. */

@@ -66,15 +66,24 @@ class IngestContractIT {
   }
 
   @Test
-  void warnsOfAggregatedColumnThatNoJsonRecordHas() {
+  void rejectsARenamedColumnAndWarnsOfOneThatNoJsonRecordHas() {
     String body = "{\"id\": 1, \"ts\": %d, \"quantity\": 5}".formatted(HISTORY_MILLIS);
+    assertThat(
+            job.gateway()
+                .postRecords(job.name(), "application/x-ndjson", body)
+                .requireStatus(422)
+                .body())
+        .contains("amount", "'quantity'", "source.optional_columns");
     JsonNode reply =
         job.gateway()
-            .postRecords(job.name(), "application/x-ndjson", body)
+            .postRecords(
+                job.name(),
+                "application/x-ndjson",
+                "{\"id\": 1, \"ts\": %d}\n".formatted(HISTORY_MILLIS).repeat(100))
             .requireStatus(200)
             .parseJson();
 
-    assertThat(reply.get("warnings").get(0).asString()).contains("amount", "'quantity'");
+    assertThat(reply.get("warnings").get(0).asString()).contains("amount");
     assertThat(job.postCsv(formatHistory(1)).parseJson().propertyNames())
         .containsExactly("accepted");
   }
