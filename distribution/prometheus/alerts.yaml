@@ -128,9 +128,3 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Running nodes are being evicted; look for CPU starvation, long pauses or packet loss
-
-      - alert: RidethroughCorruptReplica
-        expr: sum(increase(ridethrough_corrupt_fetches_total[15m])) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: A replica of the log is corrupt or truncated; the nodes' logs name the broker

@@ -685,7 +685,6 @@ components:
           properties: {delay_millis: {type: integer, format: int64}, relative_error: {type: number}}
     Brokers:
       type: array
-      description: Empty if your own Kafka holds the log.
       items:
         type: object
         properties:

@@ -148,9 +148,7 @@ public final class ManifestTable {
     manifestOffsets.addHint(new OffsetHints.Hint(closedMillis, offsets));
   }
 
-  /**
-   * The offsets may be lower than the known ones, since a user's Kafka may have truncated its log.
-   */
+  /** The offsets may be lower than the known ones in a ledger that was kept in Kafka. */
   void setReachedOffsets(LedgerCommand.ReportOffsets report, long closedMillis) {
     Arrays.setAll(endOffsets, report.offsets()::get);
     // After a later close, that close's manifests may precede the reported ones.
