@@ -23,7 +23,10 @@ public record BoundaryLimit(long maxGapMillis, long acceptedBoundaryMillis) {
             .mapToLong(query -> query.window().sizeMillis())
             .max()
             .orElse(0);
-    long maxGapMillis = windowMillis + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+    long maxGapMillis =
+        windowMillis
+            + update.plan().source().watermarkDelayMillis()
+            + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
     return update.changes().stream().anyMatch(BoundaryLimit::waitsForBoundary)
         ? new BoundaryLimit(maxGapMillis, Math.max(0, acceptedBoundaryMillis))
         : NONE;
