@@ -19,10 +19,10 @@ public record ClusterDescriptor(
     int basePort,
     LaunchSettings settings) {
   /**
-   * In version 1, the brokers are Kafka. Versions 3 and 4 have the fields of 2, and mark nodes that
+   * In version 1, the brokers are Kafka. Versions 3 to 5 have the fields of 2, and mark nodes that
    * cannot run beside those of an earlier version.
    */
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
 
   public List<NodeEntry> listNodes(NodeRole role) {
     return nodes.stream().filter(node -> node.role() == role).toList();

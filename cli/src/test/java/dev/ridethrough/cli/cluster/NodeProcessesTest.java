@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** The node is a shell that has a node's arguments and output file, and waits for its input. */
@@ -101,12 +103,14 @@ class NodeProcessesTest {
     assertThat(directory.updateDescriptor(Optional::orElseThrow).nodes())
         .map(NodeEntry::id)
         .containsExactly("broker-0", "gateway-0", "worker-0");
-    assertThat(file).content().contains("\"format_version\" : 4");
+    assertThat(file).content().contains("\"format_version\" : 5");
   }
 
-  @Test
-  void refusesARollingRestartOfTheNodesOfVersion3() throws IOException {
-    String sample = Files.readString(Path.of("src/test/resources/stored-formats/v3/cluster.json"));
+  @ParameterizedTest
+  @ValueSource(strings = {"v3", "v4"})
+  void refusesARollingRestartOfTheNodesOfAnEarlierVersion(String version) throws IOException {
+    String sample =
+        Files.readString(Path.of("src/test/resources/stored-formats", version, "cluster.json"));
     Files.writeString(
         original.resolve("cluster.json"), sample.replace("13829", Long.toString(process.pid())));
     var option = CommandLine.populateCommand(new DirectoryOption(), "--data-dir=" + original);
@@ -128,7 +132,7 @@ class NodeProcessesTest {
   void refusesARollingRestartOnlyForTheDeadNodeIfAProcessIdWasNotStored() throws IOException {
     Files.writeString(
         original.resolve("cluster.json"),
-        Files.readString(Path.of("src/test/resources/stored-formats/v4/cluster.json")));
+        Files.readString(Path.of("src/test/resources/stored-formats/v5/cluster.json")));
     ClusterDirectory.openDirectory(original)
         .updateDescriptor(
             stored -> stored.orElseThrow().withNodes(stored.orElseThrow().nodes().reversed()));
