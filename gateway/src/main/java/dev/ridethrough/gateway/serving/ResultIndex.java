@@ -34,6 +34,7 @@ final class ResultIndex {
   private final boolean allowsLateness;
   private final List<QueryIndex> queries;
   private final SortedMap<UUID, SinkState> sinkStatesByTopicKey = new TreeMap<>();
+  private ResultRecord.SinkAssignment sinkAssignment = ResultRecord.SinkAssignment.NONE;
   private ResultRecord.Retention retention;
   private long nextOffset;
 
@@ -76,6 +77,7 @@ final class ResultIndex {
     }
     if (version >= 4) {
       reader.readList(() -> SinkState.readFrom(reader)).forEach(resultIndex::applySinkState);
+      resultIndex.sinkAssignment = ResultRecord.SinkAssignment.readFrom(reader);
     }
     resultIndex.applyRetention(ResultRecord.Retention.readFrom(reader));
     return resultIndex;
@@ -90,6 +92,7 @@ final class ResultIndex {
     boolean wasLogClockBehind = isLogClockBehind;
     long capturedExpiryStartMillis = expiryStartMillis;
     List<SinkState> sinkStates = List.copyOf(sinkStatesByTopicKey.values());
+    ResultRecord.SinkAssignment capturedAssignment = sinkAssignment;
     ResultRecord.Retention capturedRetention = retention;
     return () -> {
       ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION);
@@ -97,6 +100,7 @@ final class ResultIndex {
       writer.writeVarLong(capturedOffset).writeVarLong(capturedTimeMillis);
       writer.writeBoolean(wasLogClockBehind).writeVarLong(capturedExpiryStartMillis);
       writer.writeList(sinkStates, state -> state.writeTo(writer));
+      capturedAssignment.writeTo(writer);
       return capturedRetention.writeTo(writer).toByteArray();
     };
   }
@@ -149,6 +153,10 @@ final class ResultIndex {
         .flatMapToLong(QueryIndex::streamRequiredOffsets)
         .min()
         .orElse(nextOffset);
+  }
+
+  ResultRecord.SinkAssignment getSinkAssignment() {
+    return sinkAssignment;
   }
 
   @Nullable SinkState findSinkState(UUID topicKey) {
@@ -214,6 +222,9 @@ final class ResultIndex {
                       .applyUnavailableRange(offset, maxAppendTimeMillis, range, reason.length()));
       case ResultRecord.SinkProgress progress ->
           applySinkState(new SinkState(progress, appendTimeMillis));
+      case ResultRecord.SinkAssignment assignment ->
+          sinkAssignment =
+              assignment.number() > sinkAssignment.number() ? assignment : sinkAssignment;
       case ResultRecord.Snapshot _ -> {}
     }
   }

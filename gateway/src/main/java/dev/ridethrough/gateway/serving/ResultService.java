@@ -5,6 +5,7 @@ import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.result.codec.ResultRecord;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
@@ -174,6 +175,12 @@ public final class ResultService implements Agent {
         subscription.query().jobId(),
         callback,
         job -> job.pollSubscription(subscription, callback));
+  }
+
+  /** Passes no barrier. */
+  public ResultRecord.SinkAssignment getSinkAssignment(UUID jobId) {
+    JobResults job = jobs.get(jobId);
+    return job == null ? ResultRecord.SinkAssignment.NONE : job.getIndex().getSinkAssignment();
   }
 
   /** Applies {@code call} to the job's feed, or fails {@code callback} if the job is deleted. */

@@ -108,6 +108,14 @@ public final class SinkFeed {
         callback);
   }
 
+  /** Reports once this gateway has applied {@code assignment}, or a concurrent one instead. */
+  public void assignSink(ResultRecord.SinkAssignment assignment, Callback<Long> callback) {
+    job.appendRecord(
+        ResultRecordCodec.encodeSinkAssignment(assignment),
+        Log.AppendMode.IMMEDIATE,
+        Callback.of(_ -> job.getBarrier().awaitBarrier(callback), callback::handleFailure));
+  }
+
   /** A group position below the committed one means that Kafka has lost the later transactions. */
   private static SinkPosition findWrittenPosition(
       ResultRecord.SinkProgress progress, SinkTopicState topicState) {

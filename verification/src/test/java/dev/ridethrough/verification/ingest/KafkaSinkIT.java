@@ -88,38 +88,48 @@ class KafkaSinkIT {
     }
   }
 
-  /** A job's owner is random, so jobs are submitted until gateway-1 owns one. */
+  /**
+   * A job's owner is random, so jobs are submitted until one's sink has failed on both gateways.
+   */
   @Test
-  void writesThroughAnotherGatewayWhileTheOwnerCannotConnect(@TempDir Path directory)
-      throws Exception {
+  void writesThroughTheThirdGatewayWhileTwoCannotConnect(@TempDir Path directory) throws Exception {
     String servers = SharedCluster.getCluster().getKafkaServers();
     String settings = "ridethrough.default=true\nbootstrap.servers=";
     Path file = Files.writeString(directory.resolve("kafka.properties"), settings + servers);
     try (var proxy = new ThrottledKafkaProxy(URI.create("kafka://" + servers).getPort(), 1 << 30);
         LocalCluster cluster =
             LocalCluster.startCluster(
-                ClusterOptions.ofSize(1, 1, 2, 1)
+                ClusterOptions.ofSize(1, 1, 3, 1)
                     .withExtraArguments("--external-kafka-config=" + file));
         Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
       proxy.setAcceptsConnections(false);
-      cluster.killNode("gateway-1");
+      var isolatedGateways = cluster.listNodes(Role.GATEWAY).subList(1, 3);
+      cluster.killNodes(isolatedGateways);
       Files.writeString(file, settings + proxy.getAddress());
-      cluster.startNode("gateway-1");
+      cluster.startNodes(isolatedGateways);
       ApiClient gateway = cluster.getGateway(0);
 
       String name =
-          Stream.generate(() -> SharedCluster.createJobName("standby"))
+          Stream.generate(() -> writeFirstResult(gateway, admin))
               .limit(40)
-              .filter(candidate -> hasSinkErrorAfterFirstWrite(gateway, admin, candidate))
+              .filter(
+                  job ->
+                      isolatedGateways.stream()
+                          .allMatch(node -> hasSinkFailed(cluster.getClient(node), job)))
               .findFirst()
               .orElseThrow();
 
-      assertThat(gateway.getJobStatus(name).get("sink_error").asString()).contains("gateway-1");
-      proxy.setAcceptsConnections(true);
       Waits.waitUntil(
-          "the owner's session",
+          "the end of sink_error",
           Duration.ofMinutes(1),
           () -> !gateway.getJobStatus(name).hasNonNull("sink_error"));
+      assertThat(cluster.findLogLines("topic=" + name + " from gateway=gateway-1")).isNotEmpty();
+      proxy.setAcceptsConnections(true);
+      cluster.killNode("gateway-0");
+      closeWindowWithOneRow(new CountingJob(cluster.getGateway(1), name), HISTORY_MILLIS + 1_000);
+      try (var reader = new TopicReader(servers, name)) {
+        assertThat(reader.waitForMessages(2)).map(ConsumerRecord::key).doesNotHaveDuplicates();
+      }
     }
   }
 
@@ -328,6 +338,7 @@ class KafkaSinkIT {
       cluster.stopAllNodes();
       Directories.deleteTree(cluster.getDataDirectory());
       Commands.runChecked("cp", "-a", backup, cluster.getDataDirectory().toString());
+      Directories.deleteTree(cluster.getDataDirectory().resolve("witness"));
       cluster.startAllNodes();
       closeWindowWithOneRow(job, HISTORY_MILLIS + 2_000);
       Waits.waitUntil(
@@ -378,13 +389,21 @@ class KafkaSinkIT {
   }
 
   /** Submits a job for the default cluster, and waits until its first result is in the topic. */
-  private static boolean hasSinkErrorAfterFirstWrite(ApiClient gateway, Admin admin, String name) {
+  private static String writeFirstResult(ApiClient gateway, Admin admin) {
+    String name = SharedCluster.createJobName("rotation");
     String jobFile = JOB_FILE.replace(", bootstrap_servers: \"%2$s\"", "").formatted(name);
     String jobId = gateway.submitJob(jobFile).requireStatus(201).parseJson().get("id").asString();
     closeWindowWithOneRow(new CountingJob(gateway, name), HISTORY_MILLIS);
     String groupId = "ridethrough." + jobId + ".sink.v3";
     Waits.waitUntil("a position", Duration.ofSeconds(90), () -> hasPosition(admin, groupId));
-    return gateway.getJobStatus(name).hasNonNull("sink_error");
+    return name;
+  }
+
+  private static boolean hasSinkFailed(ApiClient gateway, String jobName) {
+    return gateway
+        .sendGet("/metrics")
+        .body()
+        .contains("ridethrough_sink_failures_total{job_name=\"" + jobName + "\"}");
   }
 
   /** Returns the ID of a job with {@code queryCount} equal queries. */

@@ -71,7 +71,10 @@ class InputStatusIT {
     String name = SharedCluster.createJobName("endpoints");
     String yaml =
         SalesJob.formatYaml(name, "results: {kafka: {topic: %s_sink}}".formatted(name))
-            .replace("  event_time:", "  kafka: {topic: %s_source}\n  event_time:".formatted(name));
+            .replace(
+                "  event_time:",
+                "  kafka: {topic: %s_source}\n  allowed_lateness: 0s\n  event_time:"
+                    .formatted(name));
     try (Admin admin =
         Admin.create(Map.of("bootstrap.servers", SharedCluster.getCluster().getKafkaServers()))) {
       NewTopic sinkTopic =

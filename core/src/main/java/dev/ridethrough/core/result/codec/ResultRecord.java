@@ -88,6 +88,24 @@ public sealed interface ResultRecord {
     }
   }
 
+  /**
+   * Passes the job's sink to a gateway. The first record with the highest {@code number} applies.
+   *
+   * @param gatewayKey a hash of the gateway's ID, which bounds the size as in {@link SinkProgress}
+   */
+  record SinkAssignment(long number, UUID gatewayKey) implements ResultRecord {
+    /** Names no gateway. */
+    public static final SinkAssignment NONE = new SinkAssignment(0, new UUID(0, 0));
+
+    public static SinkAssignment readFrom(ByteReader reader) {
+      return new SinkAssignment(reader.readVarLong(), reader.readUuid());
+    }
+
+    public ByteWriter writeTo(ByteWriter writer) {
+      return writer.writeVarLong(number).writeUuid(gatewayKey);
+    }
+  }
+
   /** One fragment of the index after every record before {@code nextOffset}. */
   record Snapshot(long nextOffset, Fragment state) implements ResultRecord {}
 

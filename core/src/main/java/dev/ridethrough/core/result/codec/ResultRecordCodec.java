@@ -18,7 +18,7 @@ import java.util.List;
 public final class ResultRecordCodec {
   /**
    * Version 2 adds candidates of open windows and sink barriers, and version 3 unavailable windows
-   * and sink progress. The layout of a kind is the same in all versions.
+   * and a sink's progress and assignment. The layout of a kind is the same in all versions.
    */
   private static final int FORMAT_VERSION = 3;
 
@@ -31,6 +31,7 @@ public final class ResultRecordCodec {
   private static final int SINK_BARRIER = 10;
   private static final int UNAVAILABLE_WINDOWS = 11;
   private static final int SINK_PROGRESS = 12;
+  private static final int SINK_ASSIGNMENT = 13;
   private static final int MAX_FRAGMENT_BYTES = Log.MAX_RECORD_BYTES / 2;
 
   /** More than the size limit of a plan allows. A reader may not know an added query yet. */
@@ -117,6 +118,10 @@ public final class ResultRecordCodec {
     return progress.writeTo(startRecord(SINK_PROGRESS)).toByteArray();
   }
 
+  public static byte[] encodeSinkAssignment(ResultRecord.SinkAssignment assignment) {
+    return assignment.writeTo(startRecord(SINK_ASSIGNMENT)).toByteArray();
+  }
+
   public byte[] encodeSnapshotFragment(SnapshotFragment fragment) {
     ByteWriter writer = startRecord(SNAPSHOT).writeVarLong(fragment.baseOffset());
     return finishFragment(writer, fragment.bytes(), fragment.index(), fragment.count());
@@ -156,6 +161,7 @@ public final class ResultRecordCodec {
           new ResultRecord.UnavailableWindows(
               reader.readString(),
               reader.readList(() -> ResultRecord.WindowRange.readFrom(reader)));
+      case SINK_ASSIGNMENT -> ResultRecord.SinkAssignment.readFrom(reader);
       case SINK_PROGRESS -> ResultRecord.SinkProgress.readFrom(reader);
       default -> throw new FormatException("result record has unknown kind=" + kind);
     };

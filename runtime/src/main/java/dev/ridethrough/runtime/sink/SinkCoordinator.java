@@ -1,0 +1,127 @@
+package dev.ridethrough.runtime.sink;
+
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.entry.EndpointRole;
+import dev.ridethrough.runtime.http.AgentCaller;
+import dev.ridethrough.runtime.node.NodeRuntime;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the sinks of one gateway read from the cluster and report to it. Its calls block. */
+final class SinkCoordinator {
+  private final AgentCaller caller;
+  private final GatewayNode gateway;
+  private final NodeIdentity identity;
+
+  SinkCoordinator(NodeRuntime runtime, GatewayNode gateway) {
+    this.caller = new AgentCaller(runtime);
+    this.gateway = gateway;
+    this.identity = runtime.getEnvironment().identity();
+  }
+
+  SinkSession createSession(Sink sink) {
+    return new SinkSession(
+        caller, gateway.getResultService(), sink.jobId(), sink.endpoint().topic());
+  }
+
+  Set<Sink> listAllSinks() {
+    return caller.readState(
+        () -> findSinks(gateway.getMember().getControlClient().getState(), _ -> true));
+  }
+
+  /** Returns the sinks that this gateway should run. It passes no barrier. */
+  Set<Sink> listAssignedSinks() {
+    return caller.readState(
+        () -> findAssignedSinks(gateway.getMember().getControlClient().getState()));
+  }
+
+  /**
+   * Passes both barriers, and returns nothing unless this gateway should still run {@code sink}.
+   */
+  Optional<SinkSession.JobContext> readJobContext(Sink sink) {
+    return readIfAssigned(
+        sink,
+        state ->
+            new SinkSession.JobContext(
+                Objects.requireNonNull(state.findJob(sink.jobId())).getPlan().queries().size(),
+                state.listRetiredJobIds()));
+  }
+
+  void clearError(Sink sink) {
+    setError(sink, null);
+  }
+
+  /** Does nothing if another gateway has the sink by now, since its fence may be the cause. */
+  void reportFailure(Sink sink, String cause, boolean reassignsSink) {
+    SinkRotation rotation =
+        readIfAssigned(sink, state -> createRotation(state, sink.jobId())).orElse(null);
+    if (rotation == null) {
+      return;
+    }
+    setError(
+        sink,
+        ("cannot write topic=%s from gateway=%s: %.500s; unwritten results do not expire, so repair"
+             + " the sink before they fill the gateways' heap or the brokers' disks")
+            .formatted(sink.endpoint().topic(), identity.id(), cause));
+    if (reassignsSink && rotation.gateways().size() > 1) {
+      caller.<Long>callAgent(
+          callback ->
+              gateway
+                  .getResultService()
+                  .callSinkFeed(
+                      sink.jobId(),
+                      callback,
+                      feed -> feed.assignSink(rotation.createNextAssignment(identity), callback)));
+    }
+  }
+
+  private void setError(Sink sink, @Nullable String message) {
+    caller.<Sink>callAgent(
+        callback -> {
+          gateway.getIngestService().setEndpointError(sink.jobId(), EndpointRole.SINK, message);
+          callback.handleSuccess(sink);
+        });
+  }
+
+  private <T> Optional<T> readIfAssigned(Sink sink, Function<ClusterState, T> reader) {
+    caller.<Long>callAgent(
+        callback -> gateway.getResultService().awaitBarrier(sink.jobId(), callback));
+    return caller.callAndRead(
+        gateway::readClusterState,
+        (ClusterState state) ->
+            Optional.of(state).filter(_ -> findAssignedSinks(state).contains(sink)).map(reader));
+  }
+
+  private Set<Sink> findAssignedSinks(ClusterState state) {
+    Set<JobState> ownedJobs = Set.copyOf(state.listOwnedJobs(identity));
+    return findSinks(
+        state,
+        job -> createRotation(state, job.getId()).isWriter(identity, ownedJobs.contains(job)));
+  }
+
+  private static Set<Sink> findSinks(ClusterState state, Predicate<JobState> filter) {
+    Set<Sink> sinks = new HashSet<>();
+    for (JobState job : state.listJobs()) {
+      if (job.getPlan().resultSink() instanceof KafkaEndpoint endpoint && filter.test(job)) {
+        sinks.add(new Sink(job.getId(), job.getPlan().name(), endpoint));
+      }
+    }
+    return sinks;
+  }
+
+  private SinkRotation createRotation(ClusterState state, UUID jobId) {
+    return new SinkRotation(
+        state.listMembers(NodeIdentity.Role.GATEWAY),
+        gateway.getResultService().getSinkAssignment(jobId));
+  }
+}
