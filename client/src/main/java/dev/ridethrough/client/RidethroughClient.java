@@ -242,6 +242,27 @@ public final class RidethroughClient {
         .requireSuccess();
   }
 
+  /**
+   * Resumes a job's paused Kafka source, and returns its "topic_id", "reset_count" and "last_gap".
+   * No retry resets it twice.
+   */
+  public JsonNode resetSource(String job, SourceResetOptions options) {
+    JsonNode status = getJobStatus(job);
+    int resetCount = status.at("/kafka_source/reset_count").asInt(0);
+    String path = ApiRequest.formatJobPath(job) + "/source/reset";
+    Response response =
+        sendRequest(
+            ApiRequest.createPost(path, "application/json", options.formatBody(resetCount))
+                .withJobId(Objects.requireNonNullElse(fixedJobId, parseJobId(status))));
+    if (response.statusCode() == 409 && response.followsUnknownAttempt()) {
+      JsonNode source = getJobStatus(job).path("kafka_source");
+      if (source.path("reset_count").asInt(0) == resetCount + 1) {
+        return source;
+      }
+    }
+    return Json.parseResponse(response.requireSuccess().body());
+  }
+
   /** Stops a producer from holding windows open. An unknown producer is not an error. */
   public void deleteProducer(String job, String producerId) {
     // A duplicate that is committed after the deletion would register the producer again.

@@ -20,7 +20,10 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** The commands that manage jobs. */
-@Command(name = "job", description = "Submit, update, inspect and cancel jobs.")
+@Command(
+    name = "job",
+    description = "Submit, update, inspect and cancel jobs.",
+    subcommands = ResetSourceCommand.class)
 public final class JobCommand {
   private static final ClusterSize DEFAULT_CLUSTER_SIZE = new ClusterSize(3, 3);
   private static final Duration TOPIC_CHANGE_TIMEOUT = Duration.ofSeconds(15);

@@ -13,17 +13,22 @@ import org.jspecify.annotations.Nullable;
  * @param leaderEpoch of the message before {@code offset}, if known; reveals a truncation
  * @param reachedMillis the event time that the committed messages have reached
  * @param truncations where the reader had got to before each truncation of the partition
+ * @param needsReset whether a truncation has paused the partition until the source is reset
  */
 public record CommittedSourceOffset(
     long version,
     long offset,
     @Nullable Integer leaderEpoch,
     long reachedMillis,
-    List<Truncation> truncations) {
+    List<Truncation> truncations,
+    boolean needsReset) {
   private static final int HAS_EPOCH_FLAG = 1;
 
   /** Since format version 3. */
   private static final int HAS_TRUNCATIONS_FLAG = 2;
+
+  /** Since format version 6. */
+  private static final int NEEDS_RESET_FLAG = 4;
 
   /**
    * The messages before {@code offset} of {@code leaderEpoch} and earlier epochs have been read. An
@@ -34,11 +39,27 @@ public record CommittedSourceOffset(
   /** Creates the committed offset of a partition that has never been truncated. */
   public CommittedSourceOffset(
       long version, long offset, @Nullable Integer leaderEpoch, long reachedMillis) {
-    this(version, offset, leaderEpoch, reachedMillis, List.of());
+    this(version, offset, leaderEpoch, reachedMillis, List.of(), false);
   }
 
   public static CommittedSourceOffset createInitial(long offset) {
     return new CommittedSourceOffset(0, offset, null, 0);
+  }
+
+  public CommittedSourceOffset incrementVersion() {
+    return new CommittedSourceOffset(
+        version + 1, offset, leaderEpoch, reachedMillis, truncations, needsReset);
+  }
+
+  /** Never moves back, because the earlier messages have been counted. */
+  public CommittedSourceOffset resumeAt(long newVersion, long minOffset) {
+    return new CommittedSourceOffset(
+        newVersion,
+        Math.max(offset, minOffset),
+        minOffset > offset ? null : leaderEpoch,
+        reachedMillis,
+        truncations,
+        false);
   }
 
   public static CommittedSourceOffset readFrom(ByteReader reader) {
@@ -52,14 +73,16 @@ public record CommittedSourceOffset(
         reader.readVarLong(),
         (flags & HAS_TRUNCATIONS_FLAG) == 0
             ? List.of()
-            : reader.readList(() -> new Truncation(reader.readVarInt(), reader.readVarLong())));
+            : reader.readList(() -> new Truncation(reader.readVarInt(), reader.readVarLong())),
+        (flags & NEEDS_RESET_FLAG) != 0);
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeLong(version).writeVarLong(offset);
     writer.writeByte(
         (leaderEpoch == null ? 0 : HAS_EPOCH_FLAG)
-            | (truncations.isEmpty() ? 0 : HAS_TRUNCATIONS_FLAG));
+            | (truncations.isEmpty() ? 0 : HAS_TRUNCATIONS_FLAG)
+            | (needsReset ? NEEDS_RESET_FLAG : 0));
     if (leaderEpoch != null) {
       writer.writeVarLong(leaderEpoch);
     }

@@ -3,6 +3,9 @@ package dev.ridethrough.gateway.batch;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,22 +14,17 @@ import org.jspecify.annotations.Nullable;
  * may read a partition, and each message is counted once.
  *
  * @param gap describes messages that the topic lost before they were read
- * @param clusterId of the Kafka that has the topic; null if unknown, and before format version 4
- * @param rowsEndMillis follows the event times of the batch; stored only with {@code clusterId}
- * @param timestampsEndMillis follows the Kafka timestamps of the batch; stored likewise
+ * @param schemaFingerprints of the schemas that the reader has used and the ledger lacks, by ID
+ * @param rowsEndMillis follows the event times of the batch
  */
 public record SourceAdvance(
     String topicId,
     @Nullable String gap,
     List<Step> steps,
-    @Nullable String clusterId,
-    long rowsEndMillis,
-    long timestampsEndMillis) {
-  private static final int HAS_GAP_FLAG = 1;
-  private static final int HAS_CLUSTER_FLAG = 2;
-
+    Map<String, Long> schemaFingerprints,
+    long rowsEndMillis) {
   public SourceAdvance(String topicId, @Nullable String gap, List<Step> steps) {
-    this(topicId, gap, steps, null, 0, 0);
+    this(topicId, gap, steps, Map.of(), 0);
   }
 
   /** Replaces the committed offset of one partition. */
@@ -40,18 +38,12 @@ public record SourceAdvance(
   }
 
   public SourceAdvance withRowsEnd(long endMillis) {
-    return clusterId == null
-        ? this
-        : new SourceAdvance(topicId, gap, steps, clusterId, endMillis, timestampsEndMillis);
+    return new SourceAdvance(topicId, gap, steps, schemaFingerprints, endMillis);
   }
 
   public static SourceAdvance readFrom(ByteReader reader) {
     String topicId = reader.readString();
-    int flags = reader.readByte();
-    String gap = (flags & HAS_GAP_FLAG) == 0 ? null : reader.readString();
-    String clusterId = (flags & HAS_CLUSTER_FLAG) == 0 ? null : reader.readString();
-    long rowsEndMillis = clusterId == null ? 0 : reader.readVarLong();
-    long timestampsEndMillis = clusterId == null ? 0 : reader.readVarLong();
+    String gap = reader.readOptional(reader::readString);
     List<Step> steps =
         reader.readList(
             () ->
@@ -59,22 +51,28 @@ public record SourceAdvance(
                     reader.readVarInt(),
                     reader.readLong(),
                     CommittedSourceOffset.readFrom(reader)));
-    return new SourceAdvance(topicId, gap, steps, clusterId, rowsEndMillis, timestampsEndMillis);
+    return new SourceAdvance(topicId, gap, steps, readFingerprints(reader), reader.readVarLong());
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeString(topicId);
-    writer.writeByte((gap == null ? 0 : HAS_GAP_FLAG) | (clusterId == null ? 0 : HAS_CLUSTER_FLAG));
-    if (gap != null) {
-      writer.writeString(gap);
-    }
-    if (clusterId != null) {
-      writer.writeString(clusterId).writeVarLong(rowsEndMillis).writeVarLong(timestampsEndMillis);
-    }
+    writer.writeString(topicId).writeOptional(gap, writer::writeString);
     writer.writeList(
         steps,
         step ->
             step.next.writeTo(
                 writer.writeVarLong(step.partitionIndex).writeLong(step.previousVersion)));
+    writeFingerprints(writer, schemaFingerprints);
+    writer.writeVarLong(rowsEndMillis);
+  }
+
+  public static Map<String, Long> readFingerprints(ByteReader reader) {
+    return reader.readList(() -> Map.entry(reader.readString(), reader.readLong())).stream()
+        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  public static void writeFingerprints(ByteWriter writer, Map<String, Long> fingerprints) {
+    writer.writeList(
+        new TreeMap<>(fingerprints).entrySet(),
+        entry -> writer.writeString(entry.getKey()).writeLong(entry.getValue()));
   }
 }

@@ -56,6 +56,7 @@ public final class LedgerCodec {
   private static final int OPEN_SOURCE_TAG = 24;
   private static final int COMMIT_SOURCE_TAG = 25;
   private static final int REPORT_SOURCE_TAG = 26;
+  private static final int RESET_SOURCE_TAG = 27;
 
   private static final int UPDATE_PLAN_TAG = 40;
 
@@ -191,11 +192,9 @@ public final class LedgerCodec {
       case LedgerCommand.Legacy _ ->
           throw new IllegalArgumentException(
               "version=%d has no command=%s".formatted(VERSION, command));
-      case LedgerCommand.OpenSource(String topicId, List<Long> offsets) ->
-          writer
-              .writeByte(OPEN_SOURCE_TAG)
-              .writeString(topicId)
-              .writeList(offsets, writer::writeVarLong);
+      case LedgerCommand.OpenSource open -> open.topic().writeTo(writer.writeByte(OPEN_SOURCE_TAG));
+      case LedgerCommand.ResetSource(SourceReset reset) ->
+          reset.writeTo(writer.writeByte(RESET_SOURCE_TAG));
       case LedgerCommand.CommitSource source -> {
         source.advance().writeTo(writer.writeByte(COMMIT_SOURCE_TAG));
         writeCommand(writer, source.commit());
@@ -248,8 +247,8 @@ public final class LedgerCodec {
       case SET_ENDPOINT_ERROR_TAG ->
           new SetEndpointError(
               EndpointRole.values()[reader.readByte()], reader.readOptional(reader::readString));
-      case OPEN_SOURCE_TAG ->
-          new LedgerCommand.OpenSource(reader.readString(), reader.readList(reader::readVarLong));
+      case OPEN_SOURCE_TAG -> new LedgerCommand.OpenSource(TopicRanges.readFrom(reader));
+      case RESET_SOURCE_TAG -> new LedgerCommand.ResetSource(SourceReset.readFrom(reader));
       case COMMIT_SOURCE_TAG ->
           new LedgerCommand.CommitSource(
               SourceAdvance.readFrom(reader),

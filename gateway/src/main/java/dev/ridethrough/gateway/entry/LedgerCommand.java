@@ -139,8 +139,10 @@ public sealed interface LedgerCommand {
    */
   record UpdatePlan(UUID jobId, JobUpdate update, BoundaryLimit limit) implements LedgerCommand {}
 
-  /** Lists the partitions of a Kafka source. Those that are new start at their offset. */
-  record OpenSource(String topicId, List<Long> startOffsets) implements LedgerCommand {}
+  /** States which topic a reader has found, and lists its partitions. */
+  record OpenSource(TopicRanges topic) implements LedgerCommand {}
+
+  record ResetSource(SourceReset reset) implements LedgerCommand {}
 
   /**
    * Applies all parts, or none.

@@ -4,7 +4,6 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param silentMillis the time for which readers have seen no new valid message
  * @param idleTime null unless the partition is idle
  * @param holdSinceMillis the clock time at which {@code holdReason} began to apply
- * @param cycle null unless the partition is rare and the intervals between its messages repeat
  */
 public record SourceReport(
     int partitionIndex,
@@ -28,37 +26,7 @@ public record SourceReport(
     WritePattern pattern,
     @Nullable IdleTime idleTime,
     HoldReason holdReason,
-    long holdSinceMillis,
-    @Nullable MessageCycle cycle) {
-  /** Added to the stored ordinal of the pattern, since format version 4. */
-  private static final int HAS_CYCLE_FLAG = 0x40;
-
-  public SourceReport(
-      int partitionIndex,
-      long nextOffset,
-      long endOffset,
-      EventTimes times,
-      long silentMillis,
-      WritePattern pattern,
-      @Nullable IdleTime idleTime,
-      HoldReason holdReason,
-      long holdSinceMillis) {
-    this(
-        partitionIndex,
-        nextOffset,
-        endOffset,
-        times,
-        silentMillis,
-        pattern,
-        idleTime,
-        holdReason,
-        holdSinceMillis,
-        null);
-  }
-
-  /** The event time of the last message, and the repeating intervals before it, latest first. */
-  public record MessageCycle(long latestMillis, List<Long> intervalsMillis) {}
-
+    long holdSinceMillis) {
   /** How a partition was written up to its last message. The ledger stores the ordinal. */
   public enum WritePattern {
     NEVER,
@@ -100,8 +68,7 @@ public record SourceReport(
         pattern,
         null,
         HoldReason.SILENT,
-        holdSinceMillis,
-        cycle);
+        holdSinceMillis);
   }
 
   public static SourceReport readFrom(ByteReader reader) {
@@ -112,36 +79,26 @@ public record SourceReport(
         new EventTimes(
             reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
     long silentMillis = reader.readVarLong();
-    int patternByte = reader.readByte();
+
     return new SourceReport(
         partitionIndex,
         nextOffset,
         endOffset,
         times,
         silentMillis,
-        WritePattern.values()[patternByte & ~HAS_CYCLE_FLAG],
+        WritePattern.values()[reader.readByte()],
         reader.readOptional(() -> new IdleTime(reader.readVarLong(), reader.readBoolean())),
         HoldReason.values()[reader.readByte()],
-        reader.readVarLong(),
-        (patternByte & HAS_CYCLE_FLAG) == 0
-            ? null
-            : new MessageCycle(reader.readVarLong(), reader.readList(reader::readVarLong)));
+        reader.readVarLong());
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(partitionIndex).writeVarLong(nextOffset).writeVarLong(endOffset);
     writer.writeVarLong(times.reachedMillis).writeVarLong(times.maxInlierTimeMillis);
     writer.writeVarLong(times.delayedMillis).writeVarLong(times.uncommittedMillis);
-    writer
-        .writeVarLong(silentMillis)
-        .writeByte(pattern.ordinal() | (cycle == null ? 0 : HAS_CYCLE_FLAG));
+    writer.writeVarLong(silentMillis).writeByte(pattern.ordinal());
     writer.writeOptional(
         idleTime, time -> writer.writeVarLong(time.timeMillis).writeBoolean(time.isClock));
     writer.writeByte(holdReason.ordinal()).writeVarLong(holdSinceMillis);
-    if (cycle != null) {
-      writer
-          .writeVarLong(cycle.latestMillis)
-          .writeList(cycle.intervalsMillis, writer::writeVarLong);
-    }
   }
 }

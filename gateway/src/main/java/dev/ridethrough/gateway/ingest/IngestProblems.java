@@ -1,7 +1,7 @@
 package dev.ridethrough.gateway.ingest;
 
 import dev.ridethrough.core.status.JobProblem;
-import dev.ridethrough.gateway.entry.SourceStatus;
+import dev.ridethrough.gateway.source.SourcePause;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,12 +11,15 @@ public final class IngestProblems {
 
   public static List<JobProblem> listProblems(IngestStatus status) {
     List<JobProblem> problems = new ArrayList<>();
-    if (status.sourceError() instanceof String cause && isSourceFailing(status)) {
+    if (status.sourceError() instanceof String cause) {
+      SourcePause pause = SourcePause.parseError(cause);
       problems.add(
-          new JobProblem(
-              JobProblem.Code.SOURCE_ERROR,
-              cause,
-              "correct the cause; the source then resumes by itself"));
+          pause != null
+              ? new JobProblem(JobProblem.Code.SOURCE_PAUSED, pause.cause(), pause.remedy())
+              : new JobProblem(
+                  JobProblem.Code.SOURCE_ERROR,
+                  cause,
+                  "correct the cause; the source then resumes by itself"));
     }
     if (status.sinkError() instanceof String cause) {
       problems.add(
@@ -27,13 +30,5 @@ public final class IngestProblems {
                   + " resumes by itself"));
     }
     return problems;
-  }
-
-  /** A source that is being read reports its last gap as its error, which is no present failure. */
-  public static boolean isSourceFailing(IngestStatus status) {
-    SourceStatus source = status.kafkaSource();
-    return source != null
-        && status.sourceError() != null
-        && !status.sourceError().equals(source.lastGap());
   }
 }

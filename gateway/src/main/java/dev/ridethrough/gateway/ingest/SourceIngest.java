@@ -6,13 +6,14 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.gateway.commit.CapacityGuard;
 import dev.ridethrough.gateway.entry.EndpointRole;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.entry.SourceReport;
+import dev.ridethrough.gateway.entry.SourceReset;
+import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.source.SourceAssignment;
 import dev.ridethrough.gateway.source.SourceProgress;
@@ -61,46 +62,69 @@ public final class SourceIngest {
 
   /** Returns the input of the reader's next cycle. {@code error} is why the last one failed. */
   public SourceProgress startCycle(@Nullable String error) {
-    JobPlan plan = job.getPlan();
-    KafkaEndpoint endpoint = Objects.requireNonNull(plan.source().kafka());
+    KafkaEndpoint endpoint = Objects.requireNonNull(job.getPlan().source().kafka());
     LedgerState state = ingest.getState();
     SourceState source = getSource();
     long activeMillis = state.getTime().getActiveMillis();
-    String refusal = ingest.findSourceRefusal(endpoint);
+    String refusal = source.hasEnded() ? null : ingest.findSourceRefusal(endpoint);
     if (refusal != null) {
       showError("reading topic=%s is paused: %s".formatted(endpoint.topic(), refusal));
-    } else if (source.isReportedSince(activeMillis - SourceAssignment.REPORT_TIMEOUT_MILLIS)) {
-      showError(source.findLastGap());
+    } else if (source.hasEnded()
+        || source.isReportedSince(activeMillis - SourceAssignment.REPORT_TIMEOUT_MILLIS)) {
+      showError(null);
     } else if (error != null) {
       showError(error);
     }
     long expiryMillis = clock.getMonotonicMillis() - ENTRY_TIMEOUT_MILLIS;
     recentEntryTimesMillis.values().removeIf(timeMillis -> timeMillis <= expiryMillis);
-    List<SourceProgress.Partition> partitions = source.listPartitions();
     assignment.setGateways(gateways, activeMillis);
+    return createProgress(
+        assignment.listPartitions(source.listPartitions().size(), this::isSilent, activeMillis),
+        refusal != null);
+  }
+
+  /** Reports the state once it has every entry that was durable at this call. */
+  public void readProgress(Callback<SourceProgress> callback) {
+    ingest.readCurrentState(
+        Callback.of(
+            _ -> callback.handleSuccess(createProgress(List.of(), false)),
+            callback::handleFailure));
+  }
+
+  /** Reports the state after {@code reset}, whose binding shows whether it has applied. */
+  public void resetSource(SourceReset reset, Callback<SourceProgress> callback) {
+    ingest.submitCommand(
+        new LedgerCommand.ResetSource(reset),
+        _ -> callback.handleSuccess(createProgress(List.of(), false)),
+        callback::handleFailure);
+  }
+
+  private SourceProgress createProgress(List<Integer> assignedIndexes, boolean isPaused) {
+    LedgerState state = ingest.getState();
+    SourceState source = getSource();
     return new SourceProgress(
-        plan,
-        source.getTopicId(),
-        partitions,
+        job.getPlan(),
+        source.getBinding(),
+        source.listPartitions(),
         source.findFormat1SourceOffset(),
-        assignment.listPartitions(partitions.size(), this::isSilent, activeMillis),
+        assignedIndexes,
         state.getWatermark().isLive(),
         capacity.isNearAnyLimit(state),
         capacity.isResultIndexFull(),
-        refusal != null,
+        isPaused,
+        source.hasEnded(),
+        state.findEndpointError(EndpointRole.SOURCE) != null,
         state.getClosingMillis(),
         job.findInputFloorMillis(),
-        state.getFinalMillis(),
-        ingest.estimateClockMillis(),
-        source.findOriginOfOpenRows(state.getFinalMillis()),
-        source.findFormerOriginOfOpenRows(state.getFinalMillis()));
+        ingest.estimateClockMillis());
   }
 
-  /** Adds the topic's new partitions, and completes once the ledger has applied that. */
-  public void openTopic(String topicId, List<Long> startOffsets, Callback<Boolean> callback) {
+  /** Reports whether the source is bound to {@code topic}, once the ledger has its partitions. */
+  public void openTopic(TopicRanges topic, Callback<Boolean> callback) {
     ingest.submitCommand(
-        new LedgerCommand.OpenSource(topicId, startOffsets),
-        _ -> callback.handleSuccess(topicId.equals(getSource().getTopicId())),
+        new LedgerCommand.OpenSource(topic),
+        _ ->
+            callback.handleSuccess(getSource().getBinding().topic().matchesTopic(topic.identity())),
         callback::handleFailure);
   }
 

@@ -89,8 +89,8 @@ final class EntryApplier {
           state.getRejections().recordRefusal(message);
       case LedgerCommand.SetEndpointError error ->
           state.setEndpointError(error.role(), error.message());
-      case LedgerCommand.OpenSource(String topicId, List<Long> offsets) ->
-          state.getSource().openTopic(topicId, offsets);
+      case LedgerCommand.OpenSource open -> state.getSource().openTopic(open.topic());
+      case LedgerCommand.ResetSource reset -> state.getSource().applyReset(reset.reset());
       case LedgerCommand.ReportSource(String topicId, List<SourceReport> reports) ->
           state.getSource().applyReports(topicId, reports, state.getTime().getActiveMillis());
       case LedgerCommand.ProducerEvent _ -> {}

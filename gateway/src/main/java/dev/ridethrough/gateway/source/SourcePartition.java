@@ -157,6 +157,11 @@ final class SourcePartition {
     }
   }
 
+  void stopReading(long nextOffset, Observation observation) {
+    lastRead = new SourceRead(0, 0, nextOffset, nextOffset, HoldReason.BACKLOG);
+    idleTime = observation.idleTime();
+  }
+
   /** Starts the commit of all rows so far, and returns the event time that they have reached. */
   long startCommit() {
     committingMillis = pendingMillis;
@@ -242,7 +247,7 @@ final class SourcePartition {
 
   private HoldReason selectHoldReason(SourceRead read) {
     if (read.countUnreadOffsets() > 0) {
-      return read.isAtOpenTransaction() ? HoldReason.OPEN_TRANSACTION : HoldReason.BACKLOG;
+      return read.unreadReason();
     }
     return pattern != WritePattern.NEVER && silentMillis < MIN_REPORTED_SILENCE_MILLIS
         ? HoldReason.BEHIND

@@ -1,29 +1,29 @@
 package dev.ridethrough.gateway.source;
 
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.entry.Format1SourceOffset;
 import dev.ridethrough.gateway.entry.SourceReport;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a gateway's reader of a Kafka source needs from the ledger, with the ledger's clock.
  *
- * @param topicId empty until a reader has opened the topic
  * @param format1SourceOffset not null while its batch has to be repeated
  * @param assignedIndexes the partitions that this gateway should read
  * @param isResultIndexFull whether the retained and pending windows leave no room for new ones
  * @param isPaused whether a limit of the job forbids reading
+ * @param hasEnded whether every message before {@code source.kafka.end} is committed
+ * @param hasError whether the job has a {@code source_error}
  * @param closingMillis no earlier row is admitted to its own windows
  * @param floorMillis every earlier row is late
- * @param finalMillis no later commit counts an earlier row
- * @param origin null unless a copy of a committed row could still be counted
- * @param formerOrigin the same for the rows before the last change of the Kafka cluster
  */
 public record SourceProgress(
     JobPlan plan,
-    String topicId,
+    SourceBinding binding,
     List<Partition> partitions,
     @Nullable Format1SourceOffset format1SourceOffset,
     List<Integer> assignedIndexes,
@@ -31,28 +31,36 @@ public record SourceProgress(
     boolean isLogNearLimit,
     boolean isResultIndexFull,
     boolean isPaused,
+    boolean hasEnded,
+    boolean hasError,
     long closingMillis,
     long floorMillis,
-    long finalMillis,
-    long clockMillis,
-    @Nullable SourceOrigin origin,
-    @Nullable SourceOrigin formerOrigin) {
+    long clockMillis) {
   private static final long MAX_LAG_MILLIS = 2_000;
 
   /**
    * One partition in the ledger.
    *
+   * @param stopOffset the offset before which {@code source.kafka.end} stops, or Long.MAX_VALUE
    * @param report the latest of any reader; null before the first
    * @param reportActiveMillis the ledger's active time at that report
    */
   public record Partition(
       CommittedSourceOffset committedOffset,
+      long stopOffset,
       @Nullable SourceReport report,
-      long reportActiveMillis) {}
+      long reportActiveMillis) {
+    Partition withCommittedOffset(CommittedSourceOffset next) {
+      return new Partition(next, stopOffset, report, reportActiveMillis);
+    }
 
-  /** Returns null unless the given topic may have a copy of a row that could still be counted. */
-  public @Nullable SourceOrigin findOriginOfCopies(@Nullable String clusterId, String readTopicId) {
-    return origin != null && origin.mayHaveCopiesIn(clusterId, readTopicId) ? origin : formerOrigin;
+    Partition withReport(SourceReport next, long activeMillis) {
+      return new Partition(committedOffset, stopOffset, next, activeMillis);
+    }
+  }
+
+  public KafkaEndpoint getEndpoint() {
+    return Objects.requireNonNull(plan.source().kafka());
   }
 
   /** Returns whether the job is in a backfill, or a close is overdue by {@link #MAX_LAG_MILLIS}. */

@@ -1,5 +1,7 @@
 package dev.ridethrough.gateway.source;
 
+import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
+
 /**
  * What one fetch found in one partition of a Kafka source.
  *
@@ -7,10 +9,10 @@ package dev.ridethrough.gateway.source;
  * @param toRow exclusive
  * @param nextOffset the reader's position after the read
  * @param endOffset the partition's end, including open transactions
- * @param isAtOpenTransaction whether {@code nextOffset} belongs to an open transaction
+ * @param unreadReason why the offsets from {@code nextOffset} on are unread, if there are any
  */
 public record SourceRead(
-    int fromRow, int toRow, long nextOffset, long endOffset, boolean isAtOpenTransaction) {
+    int fromRow, int toRow, long nextOffset, long endOffset, HoldReason unreadReason) {
   long countUnreadOffsets() {
     return Math.max(0, endOffset - nextOffset);
   }

@@ -11,54 +11,35 @@ import dev.ridethrough.gateway.entry.LegacySourcePosition;
 import dev.ridethrough.gateway.entry.SourceReport;
 import dev.ridethrough.gateway.entry.SourceReport.IdleTime;
 import dev.ridethrough.gateway.entry.SourceReport.WritePattern;
+import dev.ridethrough.gateway.entry.SourceReset;
 import dev.ridethrough.gateway.entry.SourceStatus;
 import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
+import dev.ridethrough.gateway.entry.TopicIdentity;
+import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.source.SourceProgress.Partition;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A job's Kafka source in the ledger: each partition's committed offset and its latest report. */
+/**
+ * A job's Kafka source in the ledger: its {@link SourceBinding}, and each partition's committed
+ * offset and latest report.
+ */
 public final class SourceState {
-  /** What a Kafka without topic IDs reports for every topic: its encoding of the zero UUID. */
-  public static final String UNKNOWN_TOPIC_ID = "AAAAAAAAAAAAAAAAAAAAAA";
-
-  private static final int MAX_REPLACED_TOPIC_COUNT = 8;
-  private static final int WAS_TOPIC_MISSING_FLAG = 1;
-  private static final int HAS_ORIGIN_FLAG = 2;
-  private static final int HAS_FORMER_ORIGIN_FLAG = 4;
-
   /** No partition is reported as holding while the event time is this close to the clock. */
   static final long MIN_REPORTED_LAG_MILLIS = 2_000;
 
   private final long delayMillis;
   private final List<Partition> partitions = new ArrayList<>();
 
-  /** The committed offsets of the topics that last had the name, by ID and oldest first. */
-  private final SequencedMap<String, List<CommittedSourceOffset>> replacedTopics =
-      new LinkedHashMap<>();
-
-  /**
-   * Replaced topics whose committed offsets are gone. Reading one again would count messages twice.
-   */
-  private final Set<String> deletedTopicIds = new TreeSet<>();
-
-  private @Nullable SourceOrigin origin;
-
-  /** The value of {@link #origin} before the last change of the Kafka cluster. */
-  private @Nullable SourceOrigin formerOrigin;
-
-  private boolean wasTopicMissing;
-  private String topicId = "";
+  private SourceBinding binding = SourceBinding.INITIAL;
   private @Nullable String lastGap;
   private @Nullable Format1SourceOffset format1SourceOffset;
+  private long rowsEndMillis;
   private long watermarkMillis;
   private long finalEventTimeMillis;
 
@@ -67,66 +48,41 @@ public final class SourceState {
   }
 
   public void readFrom(ByteReader reader) {
-    topicId = reader.readString();
+    binding = SourceBinding.readFrom(reader);
     format1SourceOffset = reader.readOptional(() -> Format1SourceOffset.readFrom(reader));
     lastGap = reader.readOptional(reader::readString);
+    rowsEndMillis = reader.readVarLong();
     partitions.addAll(
         reader.readList(
             () ->
                 new Partition(
                     CommittedSourceOffset.readFrom(reader),
+                    reader.readVarLong(),
                     reader.readOptional(() -> SourceReport.readFrom(reader)),
                     reader.readVarLong())));
-    if (!partitions.isEmpty()) {
-      deletedTopicIds.addAll(reader.readList(reader::readString));
-    }
-
-    int flags = reader.readByte();
-    wasTopicMissing = (flags & WAS_TOPIC_MISSING_FLAG) != 0;
-    origin = (flags & HAS_ORIGIN_FLAG) == 0 ? null : SourceOrigin.readFrom(reader);
-    formerOrigin = (flags & HAS_FORMER_ORIGIN_FLAG) == 0 ? null : SourceOrigin.readFrom(reader);
-    for (int count = reader.readVarInt(); count > 0; count--) {
-      replacedTopics.put(
-          reader.readString(), reader.readList(() -> CommittedSourceOffset.readFrom(reader)));
-    }
     updateWatermark();
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeString(topicId).writeOptional(format1SourceOffset, value -> value.writeTo(writer));
-    writer.writeOptional(lastGap, writer::writeString);
+    binding.writeTo(writer);
+    writer.writeOptional(format1SourceOffset, value -> value.writeTo(writer));
+    writer.writeOptional(lastGap, writer::writeString).writeVarLong(rowsEndMillis);
     writer.writeList(
         partitions,
         partition -> {
           partition.committedOffset().writeTo(writer);
+          writer.writeVarLong(partition.stopOffset());
           writer.writeOptional(partition.report(), report -> report.writeTo(writer));
           writer.writeVarLong(partition.reportActiveMillis());
         });
-    if (!partitions.isEmpty()) {
-      writer.writeList(deletedTopicIds, writer::writeString);
-    }
-    writer.writeByte(
-        (wasTopicMissing ? WAS_TOPIC_MISSING_FLAG : 0)
-            | (origin == null ? 0 : HAS_ORIGIN_FLAG)
-            | (formerOrigin == null ? 0 : HAS_FORMER_ORIGIN_FLAG));
-    if (origin != null) {
-      origin.writeTo(writer);
-    }
-    if (formerOrigin != null) {
-      formerOrigin.writeTo(writer);
-    }
-    writer.writeVarLong(replacedTopics.size());
-    replacedTopics.forEach(
-        (id, committedOffsets) ->
-            writer.writeString(id).writeList(committedOffsets, each -> each.writeTo(writer)));
   }
 
-  public String getTopicId() {
-    return topicId;
+  public SourceBinding getBinding() {
+    return binding;
   }
 
   public boolean hasStartOffsets() {
-    return wasTopicMissing || !topicId.isEmpty();
+    return binding.wasTopicMissing() || !binding.topic().isMissing();
   }
 
   public List<Partition> listPartitions() {
@@ -137,23 +93,31 @@ public final class SourceState {
     return format1SourceOffset;
   }
 
-  /** Returns null if every committed row precedes {@code finalMillis}, so that a copy is late. */
-  public @Nullable SourceOrigin findOriginOfOpenRows(long finalMillis) {
-    return origin == null || origin.rowsEndMillis() <= finalMillis ? null : origin;
+  /** Returns whether every message before {@code source.kafka.end} is committed. */
+  public boolean hasEnded() {
+    return watermarkMillis == Long.MAX_VALUE;
   }
 
-  /** As {@link #findOriginOfOpenRows}, for the rows before the last change of the Kafka cluster. */
-  public @Nullable SourceOrigin findFormerOriginOfOpenRows(long finalMillis) {
-    return formerOrigin == null || formerOrigin.rowsEndMillis() <= finalMillis
-        ? null
-        : formerOrigin;
+  /** Returns a time after the event times of all committed rows, or 0 without any. */
+  public long getRowsEndMillis() {
+    return rowsEndMillis;
   }
 
-  public @Nullable String findLastGap() {
-    return lastGap;
+  /** Returns the event time of the leading partition. */
+  public long findMaxReachedMillis() {
+    return partitions.stream()
+        .mapToLong(
+            each ->
+                Math.max(
+                    each.committedOffset().reachedMillis(),
+                    each.report() == null ? 0 : getReport(each).times().reachedMillis()))
+        .max()
+        .orElse(0);
   }
 
-  /** Returns the time before which no uncommitted message is expected. */
+  /**
+   * Returns the time before which no uncommitted message is expected; Long.MAX_VALUE at the end.
+   */
   public long getWatermarkMillis() {
     return watermarkMillis;
   }
@@ -171,18 +135,23 @@ public final class SourceState {
 
   /** Initializes an empty state from a ledger of a legacy version. */
   public void restoreLegacy(LegacySourcePosition position) {
-    topicId = position.topicId();
-    wasTopicMissing = position.wasTopicMissing();
+    binding =
+        new SourceBinding(
+            new TopicIdentity(position.clusterId(), position.topicId()),
+            position.wasTopicMissing(),
+            0,
+            0,
+            Map.of());
     lastGap = position.lastGap();
     format1SourceOffset = position.format1Position();
-    if (position.clusterId() != null) {
-      long endMillis = position.rowsEndMillis();
-      origin =
-          new SourceOrigin(position.clusterId(), topicId, endMillis, Long.MAX_VALUE, endMillis);
-    }
     for (LegacySourcePosition.Partition partition : position.partitions()) {
       SourceReport report = partition.report() == null ? null : convertReport(partition.report());
-      partitions.add(new Partition(partition.committed(), report, partition.reportActiveMillis()));
+      partitions.add(
+          new Partition(
+              partition.committed(),
+              TopicRanges.UNBOUNDED_OFFSET,
+              report,
+              partition.reportActiveMillis()));
     }
     updateWatermark();
   }
@@ -206,54 +175,69 @@ public final class SourceState {
   }
 
   /**
-   * Adds the partitions that are new, which are all of them if the topic was created again. {@code
-   * startOffsets} is empty if the topic does not exist. It applies only to the partitions that the
-   * job finds at first; any that are created later are read from offset 0.
+   * Binds the source to its first topic, or adds the bound topic's new partitions and IDs. Only the
+   * partitions that the job finds at first have a start offset; later ones are read from offset 0.
    */
-  public void openTopic(String newTopicId, List<Long> startOffsets) {
-    if (deletedTopicIds.contains(newTopicId) || startOffsets.isEmpty()) {
-      wasTopicMissing |= startOffsets.isEmpty();
+  public void openTopic(TopicRanges topic) {
+    TopicIdentity bound = binding.topic();
+    boolean startsAtZero = hasStartOffsets();
+    if (bound.matchesTopic(topic.identity())) {
+      binding = binding.withTopic(bound.fillUnknownIds(topic.identity()));
+    } else if (bound.isMissing() && !(startsAtZero && topic.isBounded())) {
+      binding = binding.withTopic(topic.identity());
+    } else {
+      // No reader can supersede an unfinished attempt, whose rejections would block their list.
+      partitions.replaceAll(
+          each -> each.withCommittedOffset(each.committedOffset().incrementVersion()));
       return;
     }
-    boolean startsAtZero = wasTopicMissing || !topicId.isEmpty();
+    addPartitions(topic, startsAtZero);
+    updateWatermark();
+  }
+
+  /** Has no effect if another reset came first. No batch that was read before it can commit. */
+  public void applyReset(SourceReset reset) {
+    if (reset.expectedResetCount() != binding.resetCount()) {
+      return;
+    }
+    TopicIdentity identity = reset.topic().identity();
     List<Partition> predecessors = List.of();
-    if (!isSameTopic(topicId, newTopicId)) {
+    if (binding.topic().matchesTopic(identity)) {
+      identity = binding.topic().fillUnknownIds(identity);
+      List<TopicRanges.Range> ranges = reset.topic().ranges();
+      for (int index = 0; index < Math.min(partitions.size(), ranges.size()); index++) {
+        Partition partition = partitions.get(index);
+        partitions.set(
+            index,
+            new Partition(
+                partition.committedOffset().resumeAt(reset.id(), ranges.get(index).startOffset()),
+                Math.min(partition.stopOffset(), ranges.get(index).stopOffset()),
+                partition.report(),
+                partition.reportActiveMillis()));
+      }
+    } else {
       predecessors = listPartitions();
-      replaceTopic(newTopicId);
+      partitions.clear();
+      format1SourceOffset = null;
     }
-    if (topicId.isEmpty() || !newTopicId.equals(UNKNOWN_TOPIC_ID)) {
-      topicId = newTopicId;
-    }
-    startOffsets.stream()
-        .skip(partitions.size())
-        .forEach(offset -> addPartition(startsAtZero ? 0 : offset));
+    binding = new SourceBinding(identity, false, binding.resetCount() + 1, reset.id(), Map.of());
+    lastGap = reset.gap() == null ? lastGap : reset.gap();
+    addPartitions(reset.topic(), false);
     inheritWritePatterns(predecessors);
     updateWatermark();
   }
 
-  /** An upgrade of Kafka gives an existing topic its first ID. */
-  private static boolean isSameTopic(String oldId, String newId) {
-    return oldId.equals(newId)
-        || (!oldId.isEmpty() && (oldId.equals(UNKNOWN_TOPIC_ID) || newId.equals(UNKNOWN_TOPIC_ID)));
-  }
-
-  private void replaceTopic(String newTopicId) {
-    List<CommittedSourceOffset> resumed =
-        Objects.requireNonNullElse(replacedTopics.remove(newTopicId), List.of());
-    if (!partitions.isEmpty()) {
-      replacedTopics.put(topicId, partitions.stream().map(Partition::committedOffset).toList());
+  /** A partition that is added to a bounded source has no message before the source's end. */
+  private void addPartitions(TopicRanges topic, boolean startsAtZero) {
+    boolean isBounded =
+        partitions.stream().anyMatch(each -> each.stopOffset() != TopicRanges.UNBOUNDED_OFFSET);
+    for (int index = partitions.size(); index < topic.ranges().size(); index++) {
+      TopicRanges.Range range = topic.ranges().get(index);
+      var offset =
+          new CommittedSourceOffset(
+              binding.lastResetId(), startsAtZero ? 0 : range.startOffset(), null, 0);
+      partitions.add(new Partition(offset, isBounded ? 0 : range.stopOffset(), null, 0));
     }
-    // The batch of a format 1 committed offset may have been stored, so its offsets cannot be
-    // resumed.
-    if (format1SourceOffset != null && replacedTopics.remove(topicId) != null) {
-      deletedTopicIds.add(topicId);
-    }
-    if (replacedTopics.size() > MAX_REPLACED_TOPIC_COUNT) {
-      deletedTopicIds.add(replacedTopics.pollFirstEntry().getKey());
-    }
-    format1SourceOffset = null;
-    partitions.clear();
-    resumed.forEach(committedOffset -> partitions.add(new Partition(committedOffset, null, 0)));
   }
 
   /**
@@ -269,29 +253,30 @@ public final class SourceState {
         if (current == null || current.pattern() != WritePattern.BUSY) {
           partitions.set(
               index,
-              new Partition(committedOffset, report.createSuccessor(index, committedOffset), 0));
+              partitions.get(index).withReport(report.createSuccessor(index, committedOffset), 0));
         }
       }
     }
   }
 
   public void applyReports(String readTopicId, List<SourceReport> reports, long activeMillis) {
-    if (readTopicId.equals(topicId)) {
+    if (readTopicId.equals(binding.topic().topicId())
+        && reports.stream().allMatch(report -> report.partitionIndex() < partitions.size())) {
       for (SourceReport report : reports) {
         int index = report.partitionIndex();
-        partitions.set(index, new Partition(getCommittedOffset(index), report, activeMillis));
+        partitions.set(index, partitions.get(index).withReport(report, activeMillis));
       }
       updateWatermark();
     }
   }
 
-  /** Returns whether {@code advance} starts at the current committed offsets. */
+  /** Returns whether {@code advance} starts at the current offsets, and agrees with the binding. */
   public boolean canAdvance(SourceAdvance advance) {
-    return advance.topicId().equals(topicId)
+    return binding.allowsFingerprints(advance.schemaFingerprints())
         && advance.steps().stream()
             .allMatch(
                 step ->
-                    getCommittedOffset(step.partitionIndex()).version() == step.previousVersion());
+                    hasVersion(advance.topicId(), step.partitionIndex(), step.previousVersion()));
   }
 
   /**
@@ -306,64 +291,32 @@ public final class SourceState {
                     each ->
                         each.next().offset() - getCommittedOffset(each.partitionIndex()).offset()))
             .orElseThrow();
-    return new CommitPrecondition(topicId, step.partitionIndex(), step.previousVersion());
+    return new CommitPrecondition(advance.topicId(), step.partitionIndex(), step.previousVersion());
   }
 
   public boolean meetsPrecondition(CommitPrecondition precondition) {
-    return precondition.topicId().equals(topicId)
-        && precondition.partitionIndex() < partitions.size()
-        && getCommittedOffset(precondition.partitionIndex()).version()
-            == precondition.offsetVersion();
+    return hasVersion(
+        precondition.topicId(), precondition.partitionIndex(), precondition.offsetVersion());
   }
 
   /** Requires {@link #canAdvance}. */
   public void applyAdvance(SourceAdvance advance) {
-    updateOrigin(advance);
+    binding = binding.addFingerprints(advance.schemaFingerprints());
+    rowsEndMillis = Math.max(rowsEndMillis, advance.rowsEndMillis());
     for (SourceAdvance.Step step : advance.steps()) {
       Partition previous = partitions.get(step.partitionIndex());
-      partitions.set(
-          step.partitionIndex(),
-          new Partition(step.next(), previous.report(), previous.reportActiveMillis()));
+      partitions.set(step.partitionIndex(), previous.withCommittedOffset(step.next()));
     }
     lastGap = advance.gap() == null ? lastGap : advance.gap();
     format1SourceOffset = null;
     updateWatermark();
   }
 
-  /** Precedes the update of the committed offsets. */
-  private void updateOrigin(SourceAdvance advance) {
-    String clusterId = advance.clusterId();
-    if (clusterId == null || advance.rowsEndMillis() == 0) {
-      return;
-    }
-    long historyEndMillis = 0;
-    for (SourceAdvance.Step step : advance.steps()) {
-      boolean mayHaveFirstRow = getCommittedOffset(step.partitionIndex()).reachedMillis() == 0;
-      historyEndMillis =
-          Math.max(
-              historyEndMillis,
-              mayHaveFirstRow
-                  ? advance.rowsEndMillis()
-                  : step.next().reachedMillis() - delayMillis + 1);
-    }
-    SourceOrigin next =
-        new SourceOrigin(
-            clusterId,
-            topicId,
-            advance.rowsEndMillis(),
-            advance.timestampsEndMillis(),
-            historyEndMillis);
-    if (origin != null && origin.mayHaveCopiesIn(clusterId, topicId)) {
-      formerOrigin = origin;
-    }
-    origin = origin == null ? next : next.mergeBounds(origin);
-  }
-
   /** Returns whether {@code advance} has set the current committed offsets. */
   public boolean hasAdvanced(SourceAdvance advance) {
-    return advance.topicId().equals(topicId)
-        && advance.steps().stream()
-            .allMatch(step -> getCommittedOffset(step.partitionIndex()).equals(step.next()));
+    return advance.steps().stream()
+        .allMatch(
+            step -> hasVersion(advance.topicId(), step.partitionIndex(), step.next().version()));
   }
 
   /**
@@ -371,8 +324,8 @@ public final class SourceState {
    * counts as at least {@code minEventTimeMillis}.
    */
   public SourceStatus createStatus(boolean isHolding, long minEventTimeMillis, long clockMillis) {
-    if (!hasAllReports()) {
-      return new SourceStatus(null, null, null, null, null, lastGap);
+    if (hasEnded() || !hasAllReports()) {
+      return buildStatus(null, hasEnded() ? 0L : null, null);
     }
     long eventTimeMillis =
         Math.max(minEventTimeMillis, watermarkMillis == 0 ? 0 : watermarkMillis + delayMillis);
@@ -387,22 +340,36 @@ public final class SourceState {
   private SourceStatus createStatusAt(boolean isHolding, long eventTimeMillis, long clockMillis) {
     SourceReport holder =
         isHolding && clockMillis - eventTimeMillis > MIN_REPORTED_LAG_MILLIS ? findHolder() : null;
+    return buildStatus(
+        holder,
+        partitions.stream()
+            .mapToLong(
+                each -> Math.max(0, getReport(each).endOffset() - each.committedOffset().offset()))
+            .sum(),
+        eventTimeMillis == 0 ? null : Math.max(0, clockMillis - eventTimeMillis) / 1e3);
+  }
+
+  private SourceStatus buildStatus(
+      @Nullable SourceReport holder, @Nullable Long lagMessages, @Nullable Double lagSeconds) {
     return new SourceStatus(
         holder == null ? null : holder.partitionIndex(),
         holder == null
             ? null
             : holder.idleTime() == null ? holder.holdReason() : HoldReason.TOPIC_SILENT,
         holder == null ? null : Instant.ofEpochMilli(holder.holdSinceMillis()),
-        partitions.stream()
-            .mapToLong(
-                each -> Math.max(0, getReport(each).endOffset() - each.committedOffset().offset()))
-            .sum(),
-        eventTimeMillis == 0 ? null : Math.max(0, clockMillis - eventTimeMillis) / 1e3,
-        lastGap);
+        lagMessages,
+        lagSeconds,
+        lastGap,
+        binding.topic().clusterId(),
+        binding.topic().isMissing() ? null : binding.topic().topicId(),
+        binding.resetCount(),
+        hasEnded());
   }
 
-  private void addPartition(long offset) {
-    partitions.add(new Partition(CommittedSourceOffset.createInitial(offset), null, 0));
+  private boolean hasVersion(String topicId, int index, long version) {
+    return topicId.equals(binding.topic().topicId())
+        && index < partitions.size()
+        && getCommittedOffset(index).version() == version;
   }
 
   private CommittedSourceOffset getCommittedOffset(int index) {
@@ -437,6 +404,9 @@ public final class SourceState {
   }
 
   private long computeWatermark(Partition partition, boolean followsClock) {
+    if (partition.committedOffset().offset() >= partition.stopOffset()) {
+      return Long.MAX_VALUE;
+    }
     long committedMillis = Math.max(0, partition.committedOffset().reachedMillis() - delayMillis);
     SourceReport report = partition.report();
     if (report == null) {

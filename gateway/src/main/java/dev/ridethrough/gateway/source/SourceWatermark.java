@@ -120,6 +120,11 @@ public final class SourceWatermark {
     leadLimit.recordRead(observation.clockMillis());
   }
 
+  /** Replaces {@link #addRead} once a partition is at its stop offset, so that none awaits it. */
+  public void stopPartition(int index, long nextOffset, Observation observation) {
+    getPartition(index).stopReading(nextOffset, observation);
+  }
+
   /**
    * Starts the commit of a partition's rows so far, and returns the time that they have reached.
    */

@@ -4,6 +4,7 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.SourceMode;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.time.TimeRanges;
@@ -205,29 +206,40 @@ public final class JobWatermark {
     if (isLive || hasSingleRecordTimeoutElapsed(clockMillis)) {
       return clockMillis - delayMillis;
     }
+    long eventTimeMillis =
+        planSupplier.get().source().mode() == SourceMode.BACKFILL
+            ? source.findMaxReachedMillis()
+            : progress.getConfirmedMillis();
     return Math.max(
-        Math.max(progress.getConfirmedMillis() - delayMillis, findIdleSourceEndMillis()),
+        Math.max(eventTimeMillis - delayMillis, findSourceEndMillis()),
         producers.getMaxDeclaredWatermarkMillis());
   }
 
   /**
-   * Returns the end of the last window with a message of an idle topic, or 0. Later windows stay
-   * open, so that the backfill can resume. A paused load looks like a finished one, so only an
-   * explicit {@code idle_timeout} closes a window that the messages have not passed.
+   * Returns the watermark that finalizes the windows of a source that has ended, or closes those of
+   * an idle topic, or else 0. A paused load looks like a finished one, so only an explicit {@code
+   * idle_timeout} closes a window that the messages have not passed.
    */
-  private long findIdleSourceEndMillis() {
+  private long findSourceEndMillis() {
+    if (source.hasEnded() && source.getRowsEndMillis() > 0) {
+      LatenessPlan lateness = planSupplier.get().source().lateness();
+      return findLastWindowEnd(source.getRowsEndMillis() - 1)
+          + (lateness == null ? 0 : lateness.allowedMillis());
+    }
     return hasExplicitIdleTimeout() ? findLastSourceWindowEnd() : 0;
   }
 
   private long findLastSourceWindowEnd() {
     long timeMillis = source.getFinalEventTimeMillis();
+    return timeMillis == 0 ? 0 : findLastWindowEnd(timeMillis);
+  }
+
+  private long findLastWindowEnd(long timeMillis) {
     JobPlan plan = planSupplier.get();
-    return timeMillis == 0
-        ? 0
-        : plan.listCurrentQueryIndexes().stream()
-            .mapToLong(index -> plan.queries().get(index).window().getLastEnd(timeMillis))
-            .max()
-            .orElse(0);
+    return plan.listCurrentQueryIndexes().stream()
+        .mapToLong(index -> plan.queries().get(index).window().getLastEnd(timeMillis))
+        .max()
+        .orElse(0);
   }
 
   private boolean hasExplicitIdleTimeout() {

@@ -10,17 +10,19 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
+import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.entry.SourceReport;
 import dev.ridethrough.gateway.entry.SourceReport.EventTimes;
 import dev.ridethrough.gateway.entry.SourceReport.IdleTime;
 import dev.ridethrough.gateway.entry.SourceReport.WritePattern;
 import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
+import dev.ridethrough.gateway.entry.TopicIdentity;
+import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.rejection.RejectedPage;
 import dev.ridethrough.gateway.source.SourceProgress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effect of a reader's reports on a job. */
 class SourceIngestTest {
@@ -28,7 +30,12 @@ class SourceIngestTest {
 
   private void openTopic(String sourceSettings) {
     fixture = new IngestFixture(1, IngestFixture.planJob(sourceSettings, 10, 30));
-    getSource().openTopic("input", List.of(0L, 0L), Callback.ignoreOutcome());
+    long stopOffset = sourceSettings.contains("end:") ? 2 : TopicRanges.UNBOUNDED_OFFSET;
+    var range = new TopicRanges.Range(0, stopOffset);
+    getSource()
+        .openTopic(
+            new TopicRanges(new TopicIdentity(null, "input"), List.of(range, range)),
+            Callback.ignoreOutcome());
     fixture.scheduler.runFor(200);
   }
 
@@ -46,17 +53,44 @@ class SourceIngestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the default idle_timeout does not close a backfill's last windows",
-      withExceptions = AssertionError.class)
-  void closesTheLastWindowsOfAFinishedBackfillByDefault() {
-    openTopic("kafka: {topic: input}");
-    fixture.postHistory(null, 1, 12, 12);
+  void finalizesAllWindowsOnceEveryPartitionIsAtItsStopOffset() {
+    openTopic("kafka: {topic: input, end: latest}");
+    commitMessage(0, 1);
+    commitMessage(0, 12);
+    commitMessage(1, 2);
+    assertThat(fixture.runAndGetSealed(2_000)).isZero();
+    assertThat(fixture.getStatus(0).kafkaSource().ended()).isFalse();
+
+    commitMessage(1, 3);
+    fixture.scheduler.runFor(2_000);
+
+    IngestStatus status = fixture.getStatus(0);
+    assertThat(status.lateUntil().toEpochMilli()).isEqualTo(HISTORY_MILLIS + 30_000);
+    assertThat(status.kafkaSource().ended()).isTrue();
+    assertThat(status.holdingProducer()).isNull();
+  }
+
+  @Test
+  void closesTheWindowsOfADeclaredBackfillOnlyByItsTopic() {
+    openTopic("kafka: {topic: input}\n  mode: backfill");
     IdleTime clock = new IdleTime(getSource().startCycle(null).clockMillis(), true);
     submitReport(0, 12, clock);
-    submitReport(1, 12, clock);
+    submitReport(1, 0, clock);
+    fixture.postHistory(null, 500, 500, 500, 500);
 
-    assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS + 30_000);
+    assertThat(fixture.runAndGetSealed(15_000)).isEqualTo(HISTORY_MILLIS + 10_000);
+    assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.BACKFILL);
+  }
+
+  @Test
+  void holdsTheWindowsOfADeclaredLiveJobForItsTopic() {
+    openTopic("kafka: {topic: input}\n  mode: live");
+    assertThat(fixture.runAndGetSealed(15_000)).isZero();
+    submitReport(0, 12, null);
+    submitReport(1, 25, null);
+
+    assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS + 10_000);
+    assertThat(getSource().startCycle(null).isLive()).isTrue();
   }
 
   @Test
@@ -137,5 +171,19 @@ class SourceIngestTest {
         new SourceReport(
             partitionIndex, 0, 0, times, 0, WritePattern.BUSY, idleTime, HoldReason.SILENT, 0);
     getSource().submitReports("input", List.of(report));
+  }
+
+  private void commitMessage(int partitionIndex, long seconds) {
+    CommittedSourceOffset previous =
+        getSource().startCycle(null).partitions().get(partitionIndex).committedOffset();
+    var next = new CommittedSourceOffset(previous.version() + 1, previous.offset() + 1, null, 0);
+    var steps = List.of(new SourceAdvance.Step(partitionIndex, previous.version(), next));
+    var request = new BatchRequest(null, seconds, null, new SourceAdvance("input", null, steps));
+    RowBatch rows =
+        RowBatch.fromRows(fixture.plan, List.of(List.of(0L, HISTORY_MILLIS + seconds * 1_000)));
+    fixture.<IngestReply>awaitResult(
+        fixture.callGateway(
+            0,
+            (gateway, callback) -> gateway.service().ingestBatch(JOB_ID, request, rows, callback)));
   }
 }

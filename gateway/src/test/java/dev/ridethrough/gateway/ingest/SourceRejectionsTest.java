@@ -14,6 +14,8 @@ import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.RejectedRecord;
 import dev.ridethrough.gateway.batch.SourceAdvance;
+import dev.ridethrough.gateway.entry.TopicIdentity;
+import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.rejection.RejectedPage;
 import java.util.Collections;
@@ -22,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source's rejections are listed and counted exactly if their batch is committed. */
 class SourceRejectionsTest {
@@ -35,7 +36,10 @@ class SourceRejectionsTest {
 
   @BeforeEach
   void openTopic() {
-    getSource(0).openTopic("input", List.of(0L), Callback.ignoreOutcome());
+    getSource(0)
+        .openTopic(
+            TopicRanges.createUnbounded(new TopicIdentity(null, "input"), List.of(0L)),
+            Callback.ignoreOutcome());
     fixture.scheduler.runFor(200);
     fixture.awaitResult(sendMessage(0, HISTORY_MILLIS + 11_000));
     fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 10_000));
@@ -155,20 +159,20 @@ class SourceRejectionsTest {
     startBlockedAttempt();
     fixture.getGateway(0).killProcess();
     fixture.awaitResult(sendMessage(1, 1, INVALID_TIME_MILLIS));
-    getSource(1).openTopic("replacement", List.of(0L), Callback.ignoreOutcome());
+    getSource(1)
+        .openTopic(
+            TopicRanges.createUnbounded(new TopicIdentity(null, "replacement"), List.of(0L)),
+            Callback.ignoreOutcome());
 
     assertRejections(1, Reason.INVALID);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no commit supersedes the attempt while the topic is missing, so the page times out",
-      withExceptions = AssertionError.class)
   void skipsAKilledAttemptOfADeletedTopic() {
     startBlockedAttempt();
     fixture.getGateway(0).killProcess();
     fixture.awaitResult(sendMessage(1, 1, INVALID_TIME_MILLIS));
-    getSource(1).openTopic("", List.of(), Callback.ignoreOutcome());
+    getSource(1).openTopic(TopicRanges.MISSING, Callback.ignoreOutcome());
     fixture.scheduler.runFor(60_000);
     CompletableFuture<RejectedPage> page = readPage(1);
     fixture.scheduler.runFor(15_000);
@@ -178,7 +182,10 @@ class SourceRejectionsTest {
 
   /** Adds partition 1. Gateway 0 then lists a late message of partition 0, but cannot commit. */
   private void startBlockedAttempt() {
-    getSource(0).openTopic("input", List.of(0L, 0L), Callback.ignoreOutcome());
+    getSource(0)
+        .openTopic(
+            TopicRanges.createUnbounded(new TopicIdentity(null, "input"), List.of(0L, 0L)),
+            Callback.ignoreOutcome());
     fixture.scheduler.runFor(500);
     long endOffset = getRejectedEndOffset();
     fixture.getGateway(0).getLog().setBlockedRequestPartitions(Topics.getLedger(JOB_ID)::equals);

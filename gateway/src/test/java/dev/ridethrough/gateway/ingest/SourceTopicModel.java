@@ -9,7 +9,10 @@ import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.entry.Format1SourceOffset;
+import dev.ridethrough.gateway.entry.SourceReset;
 import dev.ridethrough.gateway.entry.SourceStatus;
+import dev.ridethrough.gateway.entry.TopicIdentity;
+import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.source.SourceProgress;
 import dev.ridethrough.gateway.source.SourceRead;
 import dev.ridethrough.gateway.source.SourceState;
@@ -44,7 +47,7 @@ final class SourceTopicModel {
   private long clockMillis = START_EPOCH_MILLIS;
   private long watermarkMillis;
   private long maxWatermarkMillis;
-  private long closingMillis;
+
   private long lateCount;
   private long rejectedCount;
   private long reportClockMillis;
@@ -67,7 +70,7 @@ final class SourceTopicModel {
             "kafka: {topic: input, %s}\n  %s".formatted(kafkaSetting, sourceSettings), 10);
     partitions = Stream.generate(Partition::new).limit(partitionCount).toList();
     state = new SourceState(plan.source().watermarkDelayMillis());
-    state.openTopic(topicId, Collections.nCopies(partitionCount, 0L));
+    state.openTopic(createTopic(Collections.nCopies(partitionCount, 0L)));
     readers = new SourceWatermark[readerCount];
     observations = new SourceWatermark.Observation[readerCount];
     restartReader(0);
@@ -75,10 +78,6 @@ final class SourceTopicModel {
 
   void startBackfill() {
     isLive = false;
-  }
-
-  void setClosingMillis(long timeMillis) {
-    closingMillis = timeMillis;
   }
 
   void setMaxReadCount(int messageCount) {
@@ -92,7 +91,8 @@ final class SourceTopicModel {
 
   void recreateTopic() {
     topicId += "-successor";
-    state.openTopic(topicId, Collections.nCopies(partitions.size(), 0L));
+    state.applyReset(
+        new SourceReset(0, 0, createTopic(Collections.nCopies(partitions.size(), 0L)), null));
     for (Partition partition : partitions) {
       partition.eventTimes.clear();
       partition.nextOffset = 0;
@@ -157,7 +157,13 @@ final class SourceTopicModel {
     rows.subList(endRow, rows.size()).clear();
     SourceRead read =
         new SourceRead(
-            0, rows.size(), partition.nextOffset, endOffset, partition.isTransactionOpen);
+            0,
+            rows.size(),
+            partition.nextOffset,
+            endOffset,
+            partition.isTransactionOpen
+                ? SourceStatus.HoldReason.OPEN_TRANSACTION
+                : SourceStatus.HoldReason.BACKLOG);
     reader.addRead(
         index, RowBatch.fromRows(plan, rows), read, observations[index % readers.length]);
     sendReports(reader);
@@ -185,10 +191,14 @@ final class SourceTopicModel {
     maxWatermarkMillis = Math.max(maxWatermarkMillis, watermarkMillis);
   }
 
+  private TopicRanges createTopic(List<Long> offsets) {
+    return TopicRanges.createUnbounded(new TopicIdentity(null, topicId), offsets);
+  }
+
   private SourceProgress createProgress() {
     return new SourceProgress(
         plan,
-        topicId,
+        state.getBinding(),
         state.listPartitions(),
         format1SourceOffset,
         List.of(),
@@ -196,12 +206,11 @@ final class SourceTopicModel {
         false,
         false,
         false,
-        closingMillis,
+        false,
+        false,
         0,
         0,
-        clockMillis,
-        null,
-        null);
+        clockMillis);
   }
 
   void advanceClock(long durationMillis) {
@@ -228,7 +237,7 @@ final class SourceTopicModel {
             .toList();
     state = new SourceState(plan.source().watermarkDelayMillis());
     state.openTopic(
-        topicId, ranges.stream().map(Format1SourceOffset.OffsetRange::endOffset).toList());
+        createTopic(ranges.stream().map(Format1SourceOffset.OffsetRange::endOffset).toList()));
     format1SourceOffset = new Format1SourceOffset(1, watermarkMillis, topicId, null, ranges);
     restartReader(0);
     format1SourceOffset = null;

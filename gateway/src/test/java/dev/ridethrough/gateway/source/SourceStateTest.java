@@ -13,13 +13,19 @@ import dev.ridethrough.gateway.entry.SourceReport;
 import dev.ridethrough.gateway.entry.SourceReport.EventTimes;
 import dev.ridethrough.gateway.entry.SourceReport.IdleTime;
 import dev.ridethrough.gateway.entry.SourceReport.WritePattern;
+import dev.ridethrough.gateway.entry.SourceReset;
 import dev.ridethrough.gateway.entry.SourceStatus;
 import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
+import dev.ridethrough.gateway.entry.TopicIdentity;
+import dev.ridethrough.gateway.entry.TopicRanges;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SourceStateTest {
   private static final long DELAY_MILLIS = 500;
@@ -29,7 +35,7 @@ class SourceStateTest {
 
   @BeforeEach
   void openTopic() {
-    state.openTopic("topic", List.of(0L, 7L));
+    state.openTopic(createTopic("topic", 0L, 7L));
   }
 
   @Test
@@ -47,119 +53,116 @@ class SourceStateTest {
     assertThat(state.canAdvance(createAdvance(11, 13, 1))).isTrue();
   }
 
-  @Test
-  void resumesATopicThatReturnsAfterASubstitute() {
+  @ParameterizedTest
+  @CsvSource({
+    "cluster, substitute",
+    "mirror, substitute",
+    "mirror, topic",
+    "mirror, AAAAAAAAAAAAAAAAAAAAAA"
+  })
+  void keepsItsOffsetsWhileAnotherTopicHasTheName(String clusterId, String topicId) {
     state.applyAdvance(createAdvance(0, 11, 0));
-    state.openTopic("substitute", List.of(0L));
-    assertThat(state.canAdvance(createAdvance(11, 12, 0))).isFalse();
+    var identity = new TopicIdentity(clusterId, topicId);
+
+    state.openTopic(TopicRanges.createUnbounded(identity, List.of(0L, 0L, 0L)));
     restoreSnapshot();
-    state.openTopic("topic", List.of(0L, 0L, 0L));
-    assertThat(listOffsets()).containsExactly(20L, 7L, 0L);
-    assertThat(state.canAdvance(createAdvance(11, 12, 0))).isTrue();
+
+    assertThat(state.getBinding().topic().matchesTopic(identity)).isFalse();
+    assertThat(listOffsets()).containsExactly(20L, 7L);
+  }
+
+  @Test
+  void refusesAMirrorBeforeTheFirstCommitAfterAnUpgrade() {
+    state = new SourceState(DELAY_MILLIS);
+    var partition =
+        new LegacySourcePosition.Partition(CommittedSourceOffset.createInitial(5), null, 0);
+    state.restoreLegacy(
+        new LegacySourcePosition("topic", false, null, 0, null, null, List.of(partition)));
+
+    state.openTopic(createTopic("mirror", 0L));
+    state.openTopic(createTopic("topic", 0L));
+
+    assertThat(state.getBinding().topic()).isEqualTo(new TopicIdentity("cluster", "topic"));
+    assertThat(listOffsets()).containsExactly(5L);
+  }
+
+  @Test
+  void movesNoOffsetOfTheSameTopicBackAtAReset() {
+    state.applyAdvance(createAdvance(0, 11, 0));
+
+    state.applyReset(new SourceReset(99, 0, createTopic("topic", 3L, 9L, 4L), "gap"));
+    restoreSnapshot();
+
+    assertThat(listOffsets()).containsExactly(20L, 9L, 4L);
+    assertThat(state.canAdvance(createAdvance(11, 12, 0))).isFalse();
+    assertThat(state.canAdvance(createAdvance(99, 12, 0, 1, 2))).isTrue();
+  }
+
+  @Test
+  void appliesOnlyTheFirstOfTwoResetsAndNoEarlierCommit() {
+    state.applyReset(new SourceReset(98, 0, createTopic("substitute", 3L), null));
+    state.applyReset(new SourceReset(99, 0, createTopic("substitute", 5L), null));
+    assertThat(listOffsets()).containsExactly(3L);
+
+    state.applyReset(new SourceReset(100, 1, createTopic("topic", 0L), null));
+    applyReport(1, 10_000, ALL_COMMITTED, null);
+
+    assertThat(state.canAdvance(createAdvance(0, 11, 0))).isFalse();
+    assertThat(state.canAdvance(createAdvance(0, 11, 1))).isFalse();
+  }
+
+  @Test
+  void refusesAnotherDefinitionOfASchemaUntilAReset() {
+    state.applyAdvance(new SourceAdvance("topic", null, List.of(), Map.of("id=1", -5L), 0));
+    restoreSnapshot();
+    var changed = new SourceAdvance("topic", "gap", List.of(), Map.of("id=1", 6L, "id=2", 7L), 8);
+    ByteWriter writer = new ByteWriter();
+    changed.writeTo(writer);
+
+    assertThat(SourceAdvance.readFrom(new ByteReader(writer.toByteArray()))).isEqualTo(changed);
+    assertThat(state.canAdvance(changed)).isFalse();
+    state.applyReset(new SourceReset(99, 0, createTopic("topic", 0L, 0L), null));
+    assertThat(state.canAdvance(changed)).isTrue();
+  }
+
+  @Test
+  void readsNoPartitionThatIsAddedToABoundedSource() {
+    state = new SourceState(DELAY_MILLIS);
+    state.openTopic(
+        TopicRanges.fromOffsets(createTopic("topic").identity(), List.of(0L), List.of(20L)));
+    state.openTopic(createTopic("topic", 0L, 0L));
+    restoreSnapshot();
+    assertThat(state.hasEnded()).isFalse();
+
+    state.applyAdvance(createAdvance(0, 11, 0));
+
+    assertThat(state.hasEnded()).isTrue();
   }
 
   @Test
   void keepsTheOffsetsWhileKafkaAssignsTheFirstTopicId() {
     state = new SourceState(DELAY_MILLIS);
-    state.openTopic(SourceState.UNKNOWN_TOPIC_ID, List.of(5L));
-    state.openTopic("topic", List.of(0L));
-    state.openTopic(SourceState.UNKNOWN_TOPIC_ID, List.of(0L, 0L));
-    assertThat(state.getTopicId()).isEqualTo("topic");
+    state.openTopic(createTopic(TopicIdentity.UNKNOWN_TOPIC_ID, 5L));
+    state.openTopic(createTopic("topic", 0L));
+    state.openTopic(createTopic(TopicIdentity.UNKNOWN_TOPIC_ID, 0L, 0L));
+    assertThat(state.getBinding().topic().topicId()).isEqualTo("topic");
     assertThat(listOffsets()).containsExactly(5L, 0L);
   }
 
   @Test
   void readsATopicThatWasMissingFromItsStart() {
     state = new SourceState(DELAY_MILLIS);
-    state.openTopic("", List.of());
+    state.openTopic(TopicRanges.MISSING);
     restoreSnapshot();
-    state.openTopic("topic", List.of(250L));
+    state.openTopic(createTopic("topic", 250L));
     assertThat(listOffsets()).containsExactly(0L);
-  }
-
-  @Test
-  void storesTheOriginOfRowsUntilTheyAreFinal() {
-    for (long rowsEndMillis : List.of(9_000L, 5_000L)) {
-      var advance =
-          new SourceAdvance("topic", "gap", List.of(), "cluster", rowsEndMillis, rowsEndMillis + 1);
-      ByteWriter writer = new ByteWriter();
-      advance.writeTo(writer);
-      assertThat(SourceAdvance.readFrom(new ByteReader(writer.toByteArray()))).isEqualTo(advance);
-      state.applyAdvance(advance);
-    }
-    restoreSnapshot();
-
-    SourceOrigin origin = state.findOriginOfOpenRows(8_999);
-    assertThat(origin).isEqualTo(new SourceOrigin("cluster", "topic", 9_000, 9_001, 0));
-    assertThat(origin.mayHaveCopiesIn("other", "mirror")).isTrue();
-    assertThat(origin.mayHaveCopiesIn("cluster", "recreated")).isFalse();
-    assertThat(origin.mayHaveCopiesIn("other", "topic")).isFalse();
-    assertThat(state.findOriginOfOpenRows(9_000)).isNull();
-  }
-
-  @Test
-  void keepsTheFormerOriginAfterRowsOfAnotherCluster() {
-    commitRows("cluster", 0, 9_000, 9_000);
-    SourceOrigin origin = state.findOriginOfOpenRows(0);
-    state.openTopic("mirror", List.of(0L));
-    commitRows("other", 0, 0, 0);
-    assertThat(state.findOriginOfOpenRows(0)).as("after invalid messages").isEqualTo(origin);
-
-    commitRows("other", 0, 20_000, 20_000);
-    commitRows("other", 0, 30_000, 30_000);
-    restoreSnapshot();
-
-    assertThat(state.findFormerOriginOfOpenRows(8_999)).isEqualTo(origin);
-    assertThat(state.findFormerOriginOfOpenRows(9_000)).isNull();
-    assertThat(state.findOriginOfOpenRows(29_999).mayHaveCopiesIn("cluster", "topic")).isTrue();
-  }
-
-  @Test
-  void endsTheHistoryAfterTheFirstRowsAndTheWatermarks() {
-    state = new SourceState(500);
-    state.openTopic("topic", List.of(0L, 0L));
-    commitRows("cluster", 0, 1_000, 1_001);
-    commitRows("cluster", 0, 9_000, 60_000);
-    assertThat(state.findOriginOfOpenRows(0).historyEndMillis()).isEqualTo(8_501);
-
-    commitRows("cluster", 1, 9_000, 9_001);
-    assertThat(state.findOriginOfOpenRows(0).historyEndMillis()).isEqualTo(9_001);
-  }
-
-  private void commitRows(
-      String clusterId, int partitionIndex, long reachedMillis, long rowsEndMillis) {
-    var step =
-        new SourceAdvance.Step(
-            partitionIndex, 0, new CommittedSourceOffset(0, 1, null, reachedMillis));
-    state.applyAdvance(
-        new SourceAdvance(state.getTopicId(), null, List.of(step), clusterId, rowsEndMillis, 1));
-  }
-
-  @Test
-  void storesTheCycleOfAReport() {
-    var report =
-        new SourceReport(
-            0,
-            1,
-            2,
-            new EventTimes(3, 4, 5, 6),
-            7,
-            SourceReport.WritePattern.RARE,
-            null,
-            SourceStatus.HoldReason.SILENT,
-            8,
-            new SourceReport.MessageCycle(9, List.of(10L, 11L)));
-    state.applyReports("topic", List.of(report), 0);
-    restoreSnapshot();
-
-    assertThat(state.listPartitions().getFirst().report()).isEqualTo(report);
   }
 
   @Test
   void storesTheTruncationsOfACommittedOffset() {
     var next =
         new CommittedSourceOffset(
-            11, 100, null, 0, List.of(new CommittedSourceOffset.Truncation(3, 200)));
+            11, 100, null, 0, List.of(new CommittedSourceOffset.Truncation(3, 200)), true);
     state.applyAdvance(
         new SourceAdvance("topic", null, List.of(new SourceAdvance.Step(0, 0, next))));
     restoreSnapshot();
@@ -194,15 +197,27 @@ class SourceStateTest {
   @Test
   void reportsTheHoldOnlyWhileTheSourceLimitsTheWatermark() {
     assertThat(state.createStatus(true, 0, 12_500))
-        .isEqualTo(new SourceStatus(null, null, null, null, null, null));
+        .isEqualTo(
+            new SourceStatus(null, null, null, null, null, null, "cluster", "topic", 0, false));
     applyReport(0, 10_000, ALL_COMMITTED, null);
     applyReport(1, 12_000, ALL_COMMITTED, null);
 
     assertThat(state.createStatus(true, 0, 12_500))
         .isEqualTo(
-            new SourceStatus(0, HoldReason.SILENT, Instant.ofEpochMilli(11_000), 13L, 2.5, null));
+            new SourceStatus(
+                0,
+                HoldReason.SILENT,
+                Instant.ofEpochMilli(11_000),
+                13L,
+                2.5,
+                null,
+                "cluster",
+                "topic",
+                0,
+                false));
     assertThat(state.createStatus(false, 0, 12_500))
-        .isEqualTo(new SourceStatus(null, null, null, 13L, 2.5, null));
+        .isEqualTo(
+            new SourceStatus(null, null, null, 13L, 2.5, null, "cluster", "topic", 0, false));
   }
 
   @Test
@@ -252,5 +267,9 @@ class SourceStateTest {
         IntStream.of(indexes)
             .mapToObj(index -> new SourceAdvance.Step(index, previousVersion, next))
             .toList());
+  }
+
+  private static TopicRanges createTopic(String topicId, Long... offsets) {
+    return TopicRanges.createUnbounded(new TopicIdentity("cluster", topicId), List.of(offsets));
   }
 }

@@ -9,7 +9,6 @@ import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.LatePanes;
 import dev.ridethrough.gateway.entry.SourceStatus;
-import dev.ridethrough.gateway.ingest.IngestProblems;
 import dev.ridethrough.gateway.ingest.IngestStatus;
 import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.runtime.ingest.IngestCounters;
@@ -204,8 +203,7 @@ final class GatewayMetrics implements MultiCollector {
       addSample(Gauge.JOB_SINK_FAILING, jobLabels, ingest.sinkError() == null ? 0 : 1);
     }
     if (plan.source().kafka() != null) {
-      addSample(
-          Gauge.JOB_SOURCE_FAILING, jobLabels, IngestProblems.isSourceFailing(ingest) ? 1 : 0);
+      addSample(Gauge.JOB_SOURCE_FAILING, jobLabels, ingest.sourceError() != null ? 1 : 0);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.InputPlans;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEnd;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.core.status.JobStatusReport;
@@ -32,6 +33,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,10 +143,22 @@ final class JobRoutes implements HttpService {
       JobPlan plan =
           JobPlanner.planJob(sourceText, new ClusterSize(brokerCount, Math.max(1, workerCount)));
       Optional.ofNullable(plan.source().kafka()).ifPresent(endpointSettings::chooseSettings);
+      Optional.ofNullable(plan.source().kafka())
+          .map(KafkaEndpoint::end)
+          .ifPresent(JobRoutes::checkSourceEnd);
       Optional.ofNullable(plan.resultSink()).ifPresent(endpointSettings::chooseSettings);
       return plan;
     } catch (JobFileException | ConfigurationException e) {
       throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The stop offsets are fixed when the job starts, so they would precede a future time. */
+  private static void checkSourceEnd(KafkaEnd end) {
+    if (end.timeMillis() instanceof Long timeMillis && timeMillis > System.currentTimeMillis()) {
+      throw new ConfigurationException(
+          "source.kafka.end=%s is in the future; submit the job after that time"
+              .formatted(Instant.ofEpochMilli(timeMillis)));
     }
   }
 
@@ -188,7 +202,7 @@ final class JobRoutes implements HttpService {
   private void waitForSourceStart(
       UUID jobId, JobPlan plan, Duration timeout, ServerResponse response) {
     KafkaEndpoint endpoint = plan.source().kafka();
-    if (endpoint == null || endpoint.start() == null) {
+    if (endpoint == null || (endpoint.start() == null && endpoint.end() == null)) {
       return;
     }
     boolean isLatest = KafkaStart.LATEST.equals(endpoint.start());

@@ -267,15 +267,7 @@ record JobView(
   /** A failing source's lag is unknown, because it dates from the last successful read. */
   private static @Nullable SourceStatus describeKafkaSource(IngestStatus ingest) {
     SourceStatus source = ingest.kafkaSource();
-    return source == null || !IngestProblems.isSourceFailing(ingest)
-        ? source
-        : new SourceStatus(
-            source.holdingPartition(),
-            source.holdReason(),
-            source.holdingSince(),
-            null,
-            null,
-            source.lastGap());
+    return source == null || ingest.sourceError() == null ? source : source.withoutLag();
   }
 
   private static int countUnprotectedPartitions(JobState job) {

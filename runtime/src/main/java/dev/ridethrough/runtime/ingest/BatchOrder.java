@@ -50,7 +50,9 @@ final class BatchOrder {
     long expectedOffset = count == 1 ? fetchOffset : batches.get(count - 2).nextOffset();
     boolean isPlausible =
         batches.size() == 1
-            ? last.nextOffset() > fetchOffset && last.nextOffset() <= data.highWatermark()
+            ? last.baseOffset() >= 0
+                && last.nextOffset() > fetchOffset
+                && last.nextOffset() <= data.highWatermark()
             : count == batches.size() && last.nextOffset() == data.highWatermark();
     if (last.baseOffset() != expectedOffset && !isPlausible) {
       count--;

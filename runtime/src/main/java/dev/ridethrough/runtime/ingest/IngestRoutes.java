@@ -45,6 +45,7 @@ public final class IngestRoutes implements HttpService {
   private final MemoryPool pool;
   private final IngestCounters counters = new IngestCounters();
   private final SourceSupervisor sources;
+  private final SourceResetHandler sourceResets;
   private final ProducerLeaseRenewer holds;
   private final ScheduledExecutorService holdTimer =
       Executors.newSingleThreadScheduledExecutor(
@@ -63,6 +64,7 @@ public final class IngestRoutes implements HttpService {
         new ProducerLeaseRenewer(
             Thread::startVirtualThread,
             () -> client.submitAction(IngestService::renewAllProducers));
+    sourceResets = new SourceResetHandler(client, settings, jobFinder);
     sources = new SourceSupervisor(client, counters, settings, pool);
   }
 
@@ -76,6 +78,7 @@ public final class IngestRoutes implements HttpService {
     rules
         .post("/{job}/records", new RecordsHandler(client, jobFinder, counters, holds, pool))
         .post("/{job}/watermark", this::closeWindows)
+        .post("/{job}/source/reset", sourceResets)
         .delete("/{job}/producers/{+id}", this::deleteProducer)
         .get("/{job}/rejected", REJECTED_READS.wrapHandler(pool, this::sendRejectedPage));
   }

@@ -30,23 +30,23 @@ final class SourceBatch {
 
   private final JobPlan plan;
   private final String topicId;
-  private final @Nullable String clusterId;
+  private final Map<String, Long> schemaFingerprints;
   private final @Nullable Long batchId;
   private final long version = ThreadLocalRandom.current().nextLong();
   private final List<SourceAdvance.Step> steps = new ArrayList<>();
   private final NavigableMap<Integer, Part> partsByFirstRow = new TreeMap<>();
   private @Nullable String gap;
   private int rowCount;
-  private long timestampsEndMillis;
 
   /** The row of the message at which {@link #seekMessage} has left its cursor. */
   private int cursorRow = Integer.MAX_VALUE;
 
   /** {@code batchId} is null, except to repeat a batch of format version 1. */
-  SourceBatch(JobPlan plan, String topicId, @Nullable String clusterId, @Nullable Long batchId) {
+  SourceBatch(
+      JobPlan plan, String topicId, Map<String, Long> schemaFingerprints, @Nullable Long batchId) {
     this.plan = plan;
     this.topicId = topicId;
-    this.clusterId = clusterId;
+    this.schemaFingerprints = schemaFingerprints;
     this.batchId = batchId;
   }
 
@@ -60,8 +60,6 @@ final class SourceBatch {
     for (Part part : parts) {
       partsByFirstRow.put(rowCount, part);
       rowCount += part.rows.getRowCount();
-      timestampsEndMillis =
-          Math.max(timestampsEndMillis, part.records.computeTimestampsEndMillis());
     }
   }
 
@@ -80,7 +78,7 @@ final class SourceBatch {
               null,
               version,
               batchId,
-              new SourceAdvance(topicId, gap, steps, clusterId, 0, timestampsEndMillis));
+              new SourceAdvance(topicId, gap, steps, schemaFingerprints, 0));
       Admission admission = client.admitBatch(jobId, plan, request, BatchExtent.fromRows(rows));
       IntFunction<String> origins =
           row -> "%s-%d@%d".formatted(topic, seekMessage(cursor, row), cursor.getOffset());

@@ -3,22 +3,32 @@ package dev.ridethrough.runtime.ingest;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset.Truncation;
 import dev.ridethrough.gateway.batch.SourceAdvance;
+import dev.ridethrough.gateway.source.SourcePause;
+import dev.ridethrough.gateway.source.SourceProgress;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's position in one partition of a Kafka source, and the rows up to it. */
 final class SourceCursor {
+  private static final String ACCEPT_LOSS_REMEDY =
+      "accept the loss with `job reset-source --to=earliest`";
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** Otherwise each gateway that tries a paused partition would clear the source's error. */
+  private static final Duration FIRST_REPORT_DELAY = Duration.ofSeconds(1);
+
   private final int partitionIndex;
-  private final SourceGapCheck gapCheck = new SourceGapCheck();
+  private final long stopOffset;
+  private final long startNanos = System.nanoTime();
+  private final SourceGapCheck gapCheck;
   private final List<SourceBatch.Part> pendingParts = new ArrayList<>();
 
   /** The ledger's committed offset, and its successor if a commit is in flight. */
@@ -29,6 +39,8 @@ final class SourceCursor {
   private List<Truncation> truncations;
   private @Nullable String gap;
   private @Nullable String failure;
+  private boolean needsReset;
+  private boolean hasRead;
   private boolean mayHaveBacklog = true;
   private Duration retryDelay = MIN_RETRY_DELAY;
   private long retryNanos = System.nanoTime();
@@ -37,11 +49,32 @@ final class SourceCursor {
   /** When the last fetch was sent, if it has reached the partition's end. */
   private @Nullable Long caughtUpNanos;
 
-  SourceCursor(int partitionIndex, CommittedSourceOffset committedOffset) {
+  SourceCursor(int partitionIndex, SourceProgress.Partition stored, BooleanSupplier isCompacted) {
     this.partitionIndex = partitionIndex;
-    this.committedOffset = committedOffset;
+    stopOffset = stored.stopOffset();
+    gapCheck = new SourceGapCheck(isCompacted);
+    committedOffset = stored.committedOffset();
     position = new SourcePosition(committedOffset.offset(), committedOffset.leaderEpoch());
     truncations = committedOffset.truncations();
+    needsReset = committedOffset.needsReset();
+  }
+
+  boolean needsReset() {
+    return needsReset;
+  }
+
+  long getStopOffset() {
+    return stopOffset;
+  }
+
+  boolean isAtStopOffset() {
+    return position.offset() >= stopOffset;
+  }
+
+  /** Returns whether this gateway may report that it can read the partition. */
+  boolean isReadable() {
+    return findFailure() == null
+        && (hasRead || System.nanoTime() - startNanos >= FIRST_REPORT_DELAY.toNanos());
   }
 
   int getPartitionIndex() {
@@ -68,9 +101,12 @@ final class SourceCursor {
     return progressNanos;
   }
 
-  /** Returns why the last fetch failed, if it did. */
+  /** Returns why the partition cannot be read, if it cannot. */
   @Nullable String findFailure() {
-    return failure;
+    return needsReset
+        ? formatPause(
+            "Kafka has truncated the partition, so unread messages may be lost", ACCEPT_LOSS_REMEDY)
+        : failure;
   }
 
   /** Returns false if another reader has committed messages of this partition. */
@@ -80,7 +116,8 @@ final class SourceCursor {
 
   /** A partition without unread messages is fetched once in each aligned interval. */
   boolean isFetchDue(long nowNanos, long intervalNanos) {
-    return nowNanos - retryNanos >= 0
+    return !needsReset
+        && nowNanos - retryNanos >= 0
         && (caughtUpNanos == null
             || Math.floorDiv(nowNanos, intervalNanos)
                 != Math.floorDiv(caughtUpNanos, intervalNanos));
@@ -91,6 +128,7 @@ final class SourceCursor {
       SourcePosition next,
       boolean isAtEnd,
       @Nullable Long newCaughtUpNanos) {
+    hasRead = true;
     mayHaveBacklog = !isAtEnd;
     if (part.rows().getRowCount() > 0) {
       pendingParts.add(part);
@@ -105,7 +143,7 @@ final class SourceCursor {
   }
 
   void handleFetchFailure(String cause) {
-    gapCheck.skipFollower();
+    gapCheck.handleFetchFailure();
     failure = cause;
     delayFetch();
   }
@@ -121,15 +159,46 @@ final class SourceCursor {
     retryDelay = Collections.min(List.of(retryDelay.multipliedBy(2), MAX_RETRY_DELAY));
   }
 
+  /** The pause ends with the next fetch that succeeds. */
+  void pauseReading(String cause, String remedy) {
+    handleDecodeFailure(formatPause(cause, remedy));
+  }
+
+  /** The partition ends before its stop offset. A new leader may show that briefly. */
+  void handleMissingTail() {
+    pauseReading(
+        "Kafka lacks the messages up to offset=%d, which source.kafka.end selected"
+            .formatted(stopOffset),
+        ACCEPT_LOSS_REMEDY);
+  }
+
   /**
-   * Continues at {@code next}, because the partition no longer has the current position. {@code
-   * currentEpoch} is the present leader's, or -1.
+   * The leader has refused the position. {@code nearestOffset} is the nearest one that it has, and
+   * {@code currentEpoch} its epoch, or -1.
    */
-  void skipLostOffsets(String topic, SourcePosition next, int currentEpoch) {
+  void handleOffsetOutOfRange(long nearestOffset, int currentEpoch) {
     Integer readEpoch = position.leaderEpoch();
-    boolean isTruncated = next.offset() < position.offset() || next.leaderEpoch() != null;
+    boolean isEpochLost = readEpoch != null && currentEpoch >= 0 && readEpoch > currentEpoch;
+    if (nearestOffset > position.offset()) {
+      pauseReading(
+          "Kafka has deleted the unread messages before offset=%d".formatted(nearestOffset),
+          ACCEPT_LOSS_REMEDY);
+    } else if (nearestOffset < position.offset() || isEpochLost) {
+      handleTruncation(new SourcePosition(nearestOffset, null), currentEpoch);
+    } else {
+      // Retention has deleted the messages of readEpoch, all of which have been read.
+      position = new SourcePosition(nearestOffset, null);
+    }
+  }
+
+  /**
+   * Moves back to {@code next}, and pauses. The next commit stores that pause, because a partition
+   * that grows again may no longer show its truncation.
+   */
+  void handleTruncation(SourcePosition next, int currentEpoch) {
+    Integer readEpoch = position.leaderEpoch();
     // A Kafka whose epochs have gone back, as after a restore, gives new messages the old epochs.
-    if (isTruncated && readEpoch != null && readEpoch < currentEpoch) {
+    if (readEpoch != null && readEpoch < currentEpoch) {
       Truncation latest = new Truncation(readEpoch, position.offset());
       truncations =
           Stream.concat(
@@ -140,11 +209,10 @@ final class SourceCursor {
                   Stream.of(latest))
               .toList();
     }
-    if (isTruncated || next.offset() != position.offset()) {
-      gap =
-          "partition=%s-%d has lost offset=%d, so messages may be missing; continued at offset=%d"
-              .formatted(topic, partitionIndex, position.offset(), next.offset());
-    }
+    gap =
+        "partition=%d has lost offset=%d, and was truncated to offset=%d"
+            .formatted(partitionIndex, position.offset(), next.offset());
+    needsReset = true;
     position = next;
   }
 
@@ -165,7 +233,8 @@ final class SourceCursor {
             position.offset(),
             position.leaderEpoch(),
             reachedMillis,
-            truncations);
+            truncations,
+            needsReset);
     batch.addPartition(
         new SourceAdvance.Step(partitionIndex, committedOffset.version(), pendingOffset),
         pendingParts,
@@ -181,5 +250,13 @@ final class SourceCursor {
   void finishCommit() {
     committedOffset = Objects.requireNonNull(pendingOffset);
     pendingOffset = null;
+  }
+
+  private String formatPause(String cause, String remedy) {
+    return new SourcePause(
+            "partition=%d waits at offset=%d: %s"
+                .formatted(partitionIndex, position.offset(), cause),
+            remedy)
+        .formatError();
   }
 }

@@ -1,10 +1,11 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.runtime.kafka.CommittedRecords;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -12,20 +13,29 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a partition's followers for the offsets that its leader skips. Compaction leaves such gaps,
- * but so does a corrupt batch header. So it first probes the leader for the adjacent batches, which
- * contradict a corrupt one.
+ * Decides whether a partition may be read across a gap in its offsets. Compaction leaves such gaps,
+ * but so does a corrupt batch header. This first probes the leader for the adjacent batches, which
+ * contradict a corrupt one, and then asks the followers for the missing offsets. A gap that remains
+ * is legal only in a compacted topic. See {@code journal/proof-compacted-gap.md}.
  */
 final class SourceGapCheck {
-  /** After a gap that no follower can fill, the partition counts as compacted for this long. */
-  private static final Duration COMPACTION_PERIOD = Duration.ofMinutes(1);
+  /** Why no replica has served the next offset. Only {@code COMPACTED} lets the reader continue. */
+  enum Outcome {
+    COMPACTED,
+    /** A follower may have the offset, but does not serve it yet. */
+    UNDECIDED,
+    CORRUPT,
+    UNEXPLAINED
+  }
 
-  /** A follower serves a message only some time after the leader does. */
-  private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(5);
+  /** A follower responds with these until it has the leader's high watermark or epoch. */
+  private static final Set<Errors> TRANSIENT_ERRORS =
+      Set.of(Errors.OFFSET_NOT_AVAILABLE, Errors.FENCED_LEADER_EPOCH, Errors.UNKNOWN_LEADER_EPOCH);
 
   /** The first batch of a response, if it does not start at {@code fetchOffset}. */
   private record Suspect(long fetchOffset, long baseOffset, long checksum) {}
 
+  private final BooleanSupplier isCompacted;
   private final Queue<Long> probeOffsets = new ArrayDeque<>();
   private @Nullable Suspect suspect;
   private boolean isLeaderCorrupt;
@@ -34,11 +44,21 @@ final class SourceGapCheck {
   private long acceptedStartOffset;
   private long acceptedEndOffset;
 
-  private long gapOffset = -1;
-  private long deadlineNanos;
+  private long acceptedGapOffset = -1;
   private int replicaIndex;
+
+  // The leader's last response, and what its followers have responded since.
+  private long leaderFetchOffset;
+  private long leaderBaseOffset;
+  private long leaderChecksum;
   private long leaderEndOffset;
-  private long nextCheckNanos = System.nanoTime();
+  private boolean hasContradictingFollower;
+  private boolean hasUndecidedFollower;
+  private boolean isGapConfirmed;
+
+  SourceGapCheck(BooleanSupplier isCompacted) {
+    this.isCompacted = isCompacted;
+  }
 
   /** Returns the replica for the next fetch. The leader has index 0. */
   int getReplicaIndex() {
@@ -50,25 +70,28 @@ final class SourceGapCheck {
     return probeOffsets.peek();
   }
 
-  boolean isLeaderCorrupt() {
-    return isLeaderCorrupt;
-  }
-
-  void skipFollower() {
-    replicaIndex += replicaIndex > 0 ? 1 : 0;
-  }
-
-  /**
-   * Follows the last follower. Returns whether the gap is accepted, or else must be checked again.
-   */
-  boolean finishRound(int followerCount) {
-    replicaIndex = 0;
-    boolean isAccepted =
-        !isLeaderCorrupt && (followerCount == 0 || System.nanoTime() - deadlineNanos >= 0);
-    if (isAccepted) {
-      nextCheckNanos = System.nanoTime() + COMPACTION_PERIOD.toNanos();
+  /** The last fetch has had no response. */
+  void handleFetchFailure() {
+    if (replicaIndex > 0) {
+      hasUndecidedFollower = true;
+      replicaIndex++;
     }
-    return isAccepted;
+  }
+
+  /** Follows the last follower. The next fetch goes to the leader again. */
+  Outcome finishRound() {
+    replicaIndex = 0;
+    if (isLeaderCorrupt || hasContradictingFollower) {
+      return Outcome.CORRUPT;
+    }
+    if (hasUndecidedFollower && !isGapConfirmed) {
+      return Outcome.UNDECIDED;
+    }
+    if (!isCompacted.getAsBoolean()) {
+      return Outcome.UNEXPLAINED;
+    }
+    acceptedGapOffset = leaderFetchOffset;
+    return Outcome.COMPACTED;
   }
 
   /**
@@ -76,25 +99,45 @@ final class SourceGapCheck {
    */
   boolean filterResponse(PartitionData data, long fetchOffset) {
     if (data.errorCode() != Errors.NONE.code() || FetchResponse.isDivergingEpoch(data)) {
-      boolean isLeader = replicaIndex == 0;
-      skipFollower();
-      return isLeader;
+      if (replicaIndex == 0) {
+        return true;
+      }
+      hasUndecidedFollower |= TRANSIENT_ERRORS.contains(Errors.forCode(data.errorCode()));
+      replicaIndex++;
+      return false;
     }
     boolean isCorrupt = BatchOrder.removeSuspectBatches(data, fetchOffset);
     List<RecordBatch> batches = BatchOrder.listBatches(data);
     isCorrupt &= batches.isEmpty();
+    long baseOffset =
+        batches.isEmpty() || !BatchOrder.hasBaseOffset(batches.getFirst())
+            ? fetchOffset
+            : batches.getFirst().baseOffset();
+    long checksum = batches.isEmpty() ? -1 : batches.getFirst().checksum();
     if (replicaIndex == 0) {
+      leaderFetchOffset = fetchOffset;
+      leaderBaseOffset = baseOffset;
+      leaderChecksum = checksum;
+      hasContradictingFollower = false;
       leaderEndOffset = data.highWatermark();
+      hasUndecidedFollower = false;
+      isGapConfirmed = false;
       isLeaderCorrupt = isCorrupt;
       if (!batches.isEmpty() && needsProbe(batches.getFirst(), fetchOffset)) {
         return false;
       }
+    } else if (!isLeaderCorrupt
+        && baseOffset != fetchOffset
+        && baseOffset != leaderBaseOffset
+        && checksum == leaderChecksum) {
+      // One batch has two offsets, and either replica may be the corrupt one.
+      hasContradictingFollower = true;
+      replicaIndex++;
+      return false;
     }
-    // A follower that replaces a corrupt leader may be compacted.
     boolean hasGap =
         isCorrupt
-            || (!isLeaderCorrupt
-                && System.nanoTime() - nextCheckNanos >= 0
+            || (!allowsGaps(fetchOffset, baseOffset)
                 && CommittedRecords.truncateAtDiscontinuity(data, fetchOffset));
     batches = BatchOrder.listBatches(data);
     boolean hasBatches = !batches.isEmpty();
@@ -105,12 +148,9 @@ final class SourceGapCheck {
     if (replicaIndex == 0 && (hasBatches || !hasGap)) {
       return true;
     }
-    if (replicaIndex == 0) {
-      deadlineNanos =
-          gapOffset == fetchOffset ? deadlineNanos : System.nanoTime() + FOLLOWER_TIMEOUT.toNanos();
-      gapOffset = fetchOffset;
-    } else if (hasGap) {
-      deadlineNanos = System.nanoTime();
+    if (replicaIndex > 0) {
+      hasUndecidedFollower |= !hasGap;
+      isGapConfirmed |= hasGap && !isCorrupt;
     }
     // A follower learns of the end late.
     data.setHighWatermark(Math.max(data.highWatermark(), leaderEndOffset));
@@ -141,7 +181,8 @@ final class SourceGapCheck {
           BatchOrder.hasBaseOffset(first)
               && first.baseOffset() == suspect.baseOffset
               && first.checksum() == suspect.checksum;
-      isLeaderCorrupt = hasOverlap || !(isPredecessor || isSameBatch);
+      boolean precedesSuspect = isPredecessor && first.nextOffset() <= suspect.baseOffset;
+      isLeaderCorrupt = hasOverlap || !(precedesSuspect || isSameBatch);
       replicaIndex = isLeaderCorrupt ? 1 : 0;
     }
     if (batches.isEmpty() || isLeaderCorrupt) {
@@ -150,6 +191,14 @@ final class SourceGapCheck {
       probeOffsets.clear();
     }
     return !batches.isEmpty();
+  }
+
+  /** A response is a contiguous part of a segment, so only a gap before it can hide a batch. */
+  private boolean allowsGaps(long fetchOffset, long baseOffset) {
+    if (replicaIndex > 0) {
+      return (isLeaderCorrupt || baseOffset < leaderBaseOffset) && isCompacted.getAsBoolean();
+    }
+    return baseOffset > fetchOffset ? fetchOffset == acceptedGapOffset : acceptedGapOffset >= 0;
   }
 
   /**

@@ -1,15 +1,10 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.KafkaEndpoint;
-import dev.ridethrough.core.plan.KafkaStart;
-import dev.ridethrough.gateway.source.SourceOrigin;
 import dev.ridethrough.gateway.source.SourceProgress;
-import dev.ridethrough.gateway.source.SourceState;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,37 +13,35 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One gateway's reader of a job's Kafka source. It opens the topic in the ledger, and exchanges
- * reports and assignments with it. See {@code journal/distributed-source.md}.
+ * One gateway's reader of a job's Kafka source. It exchanges reports and assignments with the
+ * ledger. See {@code journal/distributed-source.md}.
  */
 final class SourceReader implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(50);
-  private static final Duration REOPEN_DELAY = Duration.ofSeconds(1);
-  private static final Duration SERVER_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
 
   private final IngestClient client;
   private final KafkaEndpoint endpoint;
-  private final SourceSession.Resources resources;
+  private final SourceResources resources;
 
-  /** Has all bootstrap servers, whereas the resources of a SASL client have one. */
-  private final KafkaClientSettings endpointSettings;
+  private final SourceOpener opener;
 
   private @Nullable SourceSession session;
   private @Nullable String failure;
   private long metadataNanos = System.nanoTime();
-  private long serverCheckNanos = System.nanoTime() - SERVER_CHECK_INTERVAL.toNanos();
-  private boolean hasReportedAbsence;
+
+  /** Null before the first cycle. */
+  private @Nullable Integer resetCount;
 
   SourceReader(
       IngestClient client,
       KafkaEndpoint endpoint,
       KafkaClientSettings endpointSettings,
-      SourceSession.Resources resources) {
+      SourceResources resources) {
     this.client = client;
     this.endpoint = endpoint;
-    this.endpointSettings = endpointSettings;
     this.resources = resources;
+    opener = new SourceOpener(client, endpoint, endpointSettings, resources);
   }
 
   /** Returns the ledger's state, after passing on why this gateway cannot read, if it cannot. */
@@ -57,7 +50,7 @@ final class SourceReader implements AutoCloseable {
     String error =
         failure == null
             ? null
-            : "cannot read topic=%s from %s: %.500s"
+            : "cannot read topic=%s from %s: %.1000s"
                 .formatted(
                     endpoint.topic(),
                     Objects.requireNonNullElse(endpoint.bootstrapServers(), "the default cluster"),
@@ -71,25 +64,36 @@ final class SourceReader implements AutoCloseable {
     return failure;
   }
 
-  void runCycle() {
+  /**
+   * Returns false after a reset of the source. That needs a new reader, because Kafka's client
+   * ignores the lower leader epochs of a restored cluster.
+   */
+  boolean runCycle() {
     Optional<Boolean> outcome = resources.committer().takeOutcome();
     if (session != null) {
       outcome.ifPresent(session::finishCommit);
     }
     SourceProgress progress = startCycle(client, resources.jobId(), endpoint, failure).orElse(null);
-    SourceClient.Topic topic = findTopic();
-    if (progress != null
-        && mayUseWrongCluster(topic, progress)
-        && System.nanoTime() - serverCheckNanos > SERVER_CHECK_INTERVAL.toNanos()) {
-      checkBootstrapServers();
+    if (progress == null || progress.hasEnded()) {
+      failure = null;
+      closeSession();
+      LockSupport.parkNanos(PAUSE.toNanos());
+      return true;
     }
-    if (progress == null
-        || topic == null
-        || mayBeMirror(topic, progress)
-        || !isOpen(topic, progress)) {
+    if (resetCount != null && resetCount != progress.binding().resetCount()) {
+      return false;
+    }
+    resetCount = progress.binding().resetCount();
+    SourceClient.Topic topic = findBoundTopic(progress);
+    if (topic != null && opener.openTopic(topic, progress)) {
+      runSession(topic, progress);
+    } else {
       handleResponses(resources.kafka().pollResponses(PAUSE));
-      return;
     }
+    return true;
+  }
+
+  private void runSession(SourceClient.Topic topic, SourceProgress progress) {
     if (session == null || !session.appliesTo(progress)) {
       closeSession();
       session = new SourceSession(resources, progress);
@@ -106,7 +110,9 @@ final class SourceReader implements AutoCloseable {
                         service
                             .findSource(resources.jobId())
                             .ifPresent(
-                                source -> source.submitReports(progress.topicId(), reports))));
+                                source ->
+                                    source.submitReports(
+                                        progress.binding().topic().topicId(), reports))));
   }
 
   @Override
@@ -119,25 +125,27 @@ final class SourceReader implements AutoCloseable {
   private void closeSession() {
     if (session != null) {
       session.close();
+      session = null;
     }
   }
 
-  private void handleResponses(List<SourceClient.Response<SourceSession.Fetch>> responses) {
-    for (SourceClient.Response<SourceSession.Fetch> response : responses) {
-      if (response.context().session() == session) {
-        response.context().session().handleResponse(response);
-      }
+  private void handleResponses(List<SourceClient.Response<SourceFetcher.Fetch>> responses) {
+    if (session != null) {
+      responses.forEach(session::handleResponse);
     }
   }
 
-  private SourceClient.@Nullable Topic findTopic() {
-    SourceClient.Topic topic = resources.kafka().findTopic();
+  /** Returns the topic if the job may read it, and otherwise sets the failure. */
+  private SourceClient.@Nullable Topic findBoundTopic(SourceProgress progress) {
     if (resources.kafka().hasMetadata()) {
       metadataNanos = System.nanoTime();
-      failure = topic == null ? "the topic does not exist" : null;
-      if (topic == null) {
-        reportAbsence();
+      SourceClient.Topic topic = resources.kafka().findTopic();
+      failure = SourceOpener.findPauseCause(topic, progress);
+      if (failure == null) {
+        return topic;
       }
+      closeSession();
+      opener.reportAbsence(progress);
     } else if (System.nanoTime() - metadataNanos > METADATA_TIMEOUT.toNanos()) {
       failure = "no broker responds; check the addresses, and the TLS and SASL settings";
       if (resources.settings().usesSasl()) {
@@ -147,92 +155,6 @@ final class SourceReader implements AutoCloseable {
         metadataNanos = System.nanoTime();
       }
     }
-    return topic;
-  }
-
-  /** Makes the job read the topic from its start once it exists, unless it has a start time. */
-  private void reportAbsence() {
-    KafkaStart start = endpoint.start();
-    if (!hasReportedAbsence && (start == null || start.timeMillis() == null)) {
-      checkBootstrapServers();
-      hasReportedAbsence = openTopic("", List.of()).isPresent();
-    }
-  }
-
-  /**
-   * Returns whether {@code topic} would get the offsets of another cluster's topic, because one of
-   * them has no ID, and sets that failure. {@link SourceCopyCheck} covers topics with IDs.
-   */
-  private boolean mayBeMirror(SourceClient.Topic topic, SourceProgress progress) {
-    SourceOrigin origin = progress.origin();
-    if (origin == null
-        || !origin.mayHaveCopiesIn(topic.clusterId(), topic.id())
-        || !List.of(topic.id(), progress.topicId()).contains(SourceState.UNKNOWN_TOPIC_ID)) {
-      return false;
-    }
-    failure = SourceCopyCheck.describeMirror(origin, topic.clusterId());
-    return true;
-  }
-
-  /** Returns whether the ledger has all partitions of {@code topic}, and otherwise adds them. */
-  private boolean isOpen(SourceClient.Topic topic, SourceProgress progress) {
-    boolean isFirstTopic = progress.topicId().isEmpty();
-    boolean isSameTopic =
-        topic.id().equals(progress.topicId())
-            || (!isFirstTopic && topic.id().equals(SourceState.UNKNOWN_TOPIC_ID));
-    if (isSameTopic && topic.partitionCount() <= progress.partitions().size()) {
-      return true;
-    }
-    List<Long> offsets = Collections.nCopies(topic.partitionCount(), 0L);
-    if (!isSameTopic) {
-      checkBootstrapServers();
-      try (SourceTopic current = new SourceTopic(resources.settings(), endpoint.topic())) {
-        current.checkClusterId(topic.clusterId());
-        if (isFirstTopic) {
-          offsets = current.fetchStartOffsets(topic.partitionCount(), endpoint.start());
-        } else if (!current.fetchTopicId().equals(topic.id())) {
-          // The cached metadata is older than the ledger.
-          return false;
-        }
-      }
-    }
-    if (!openTopic(topic.id(), offsets).orElse(true) && !isSameTopic) {
-      failure =
-          "the topic with id=%s has returned, but the job no longer has its offsets; submit the job again"
-              .formatted(topic.id());
-      LockSupport.parkNanos(REOPEN_DELAY.toNanos());
-    }
-    return false;
-  }
-
-  /** A client that has moved to another listed cluster during an outage does not move back. */
-  private boolean mayUseWrongCluster(SourceClient.@Nullable Topic topic, SourceProgress progress) {
-    SourceOrigin origin = progress.origin();
-    return topic == null
-        ? resources.kafka().hasMetadata() && !progress.topicId().isEmpty()
-        : origin != null && origin.mayHaveCopiesIn(topic.clusterId(), topic.id());
-  }
-
-  private void checkBootstrapServers() {
-    SourceTopic.checkBootstrapServers(
-        endpointSettings, endpoint.topic(), resources.kafka().findClusterId());
-    serverCheckNanos = System.nanoTime();
-  }
-
-  /** Returns whether the ledger now has {@code topicId}, or nothing if the job is not available. */
-  private Optional<Boolean> openTopic(String topicId, List<Long> offsets) {
-    return client.callService(
-        (service, callback) ->
-            service
-                .findSource(resources.jobId())
-                .ifPresentOrElse(
-                    source ->
-                        source.openTopic(
-                            topicId,
-                            offsets,
-                            Callback.of(
-                                isOpen -> callback.handleSuccess(Optional.of(isOpen)),
-                                callback::handleFailure)),
-                    () -> callback.handleSuccess(Optional.empty())));
+    return null;
   }
 }

@@ -4,40 +4,33 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.RowSlice;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.formats.SchemaResolver;
-import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.entry.Format1SourceOffset;
 import dev.ridethrough.gateway.entry.SourceReport;
-import dev.ridethrough.gateway.source.SourceOrigin;
+import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
+import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.source.SourceProgress;
 import dev.ridethrough.gateway.source.SourceRead;
 import dev.ridethrough.gateway.source.SourceWatermark;
 import dev.ridethrough.gateway.source.SourceWatermark.Observation;
+import dev.ridethrough.runtime.ingest.SourceFetcher.Fetch;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
-import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.KafkaErrors;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -45,16 +38,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One gateway's partitions of a Kafka source, for as long as the topic and the plan stay. */
+/** One gateway's partitions of a Kafka source, for as long as its binding and plan stay. */
 final class SourceSession implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceSession.class);
   private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
   private static final int MAX_BATCH_ROW_COUNT = 1_000_000;
-  private static final int MIN_FETCH_BYTES = 16 << 10;
-
-  /** Parsed rows may need this many times the memory of their compressed messages. */
-  private static final int ROW_TO_FETCH_RATIO = 16;
-
   private static final Duration FETCH_INTERVAL = Duration.ofMillis(50);
   private static final Duration SILENT_FETCH_INTERVAL = Duration.ofMillis(100);
   private static final long SILENCE_MILLIS = 2_000;
@@ -64,59 +52,46 @@ final class SourceSession implements AutoCloseable {
 
   private static final long MAX_CLOSE_WAIT_MILLIS = 500;
 
-  record Fetch(
-      SourceSession session,
-      Map<SourceCursor, SourcePosition> positions,
-      Map<SourceCursor, Long> probeOffsets,
-      Observation observation,
-      int maxBytes,
-      long sendNanos) {}
-
-  record Resources(
-      UUID jobId,
-      KafkaClientSettings settings,
-      SourceClient<Fetch> kafka,
-      SourceCommitter committer,
-      Supplier<@Nullable SchemaResolver> registries,
-      Supplier<MemoryPool.Reservation> reservations) {}
-
-  private final Resources resources;
+  private final SourceResources resources;
   private final JobPlan plan;
-  private final String topicName;
   private final String topicId;
   private final @Nullable Format1SourceOffset format1SourceOffset;
   private final SourceWatermark watermark;
   private final SourceDecoder decoder;
-  private final SourceFetchLimits limits = new SourceFetchLimits();
+  private final SourceFetcher fetcher;
+  private final SourceSchemaBindings schemas;
+  private final CompactionPolicy compaction;
   private final Map<Integer, SourceCursor> cursors = new TreeMap<>();
 
   /** The partitions that have been read up to the end of the format 1 committed offset's range. */
   private final Set<SourceCursor> finishedCursors = new HashSet<>();
 
-  private final Map<Integer, SourceCopyCheck> copyChecks = new HashMap<>();
-  private @Nullable SourceOrigin copiedOrigin;
-
   /** Covers the responses and the rows that await the next commit. */
   private MemoryPool.Reservation pendingMemory;
 
   private long floorMillis;
-  private long finalMillis;
   private long nextWarningNanos = System.nanoTime();
 
-  SourceSession(Resources resources, SourceProgress progress) {
+  SourceSession(SourceResources resources, SourceProgress progress) {
     this.resources = resources;
     plan = progress.plan();
-    topicName = Objects.requireNonNull(plan.source().kafka()).topic();
-    topicId = progress.topicId();
+    topicId = progress.binding().topic().topicId();
     format1SourceOffset = progress.format1SourceOffset();
     watermark = new SourceWatermark(plan);
-    // A registry that is created again together with the topic reuses its IDs.
-    decoder = new SourceDecoder(plan, resources.registries.get(), resources.reservations);
-    pendingMemory = resources.reservations.get();
+    fetcher = new SourceFetcher(resources.kafka());
+    schemas = new SourceSchemaBindings(progress.binding().schemaFingerprints());
+    compaction = new CompactionPolicy(resources, progress.getEndpoint().compacted());
+    decoder =
+        new SourceDecoder(
+            plan,
+            resources.registries().apply(plan.source(), schemas::bindSchema),
+            resources.reservations());
+    pendingMemory = resources.reservations().get();
   }
 
   boolean appliesTo(SourceProgress progress) {
-    return progress.topicId().equals(topicId)
+    return progress.binding().topic().topicId().equals(topicId)
+        && schemas.updateCommittedFingerprints(progress.binding().schemaFingerprints())
         && progress.plan().equals(plan)
         && Objects.equals(progress.format1SourceOffset(), format1SourceOffset);
   }
@@ -124,26 +99,25 @@ final class SourceSession implements AutoCloseable {
   /** Starts the fetches and the commit that are due, and returns the time until the next may be. */
   Duration startRequests(SourceProgress progress, SourceClient.Topic topic) {
     floorMillis = progress.floorMillis();
-    finalMillis = progress.finalMillis();
-    setCopiedOrigin(progress.findOriginOfCopies(topic.clusterId(), topic.id()));
     updateCursors(progress);
     Observation observation = watermark.observeTopic(progress);
-    if (resources.committer.canStart(isBatchFull() || watermark.isCloseAwaitingCommit())) {
-      startCommit(topic.clusterId());
+    if (resources.committer().canStart(isBatchFull() || watermark.isCloseAwaitingCommit())) {
+      startCommit();
     }
     long intervalNanos = selectFetchInterval(progress).toNanos();
-    if (!progress.isPaused() && !isBatchFull() && !resources.committer.isAwaitingRetry()) {
+    if (!progress.isPaused() && !isBatchFull() && !resources.committer().isAwaitingRetry()) {
       sendFetches(progress, topic, observation, intervalNanos);
     }
     return Duration.ofNanos(intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos));
   }
 
+  /** Ignores the partitions whose cursor has moved or been replaced since the request. */
   void handleResponse(SourceClient.Response<Fetch> response) {
     Fetch fetch = response.context();
-    limits.handleResponse(response, fetch.maxBytes, System.nanoTime());
+    fetcher.recordResponse(response);
     String failure = response.failure();
     if (failure != null) {
-      fetch.positions.keySet().forEach(cursor -> cursor.handleFetchFailure(failure));
+      fetch.positions().keySet().forEach(cursor -> cursor.handleFetchFailure(failure));
     }
     pendingMemory.forceResize(pendingMemory.getSizeBytes() + response.sumRecordBytes());
     Map<Integer, Long> lostOffsets = new HashMap<>();
@@ -151,11 +125,11 @@ final class SourceSession implements AutoCloseable {
     for (PartitionData data : response.partitions()) {
       SourceCursor cursor = cursors.get(data.partitionIndex());
       Errors error = Errors.forCode(data.errorCode());
-      if (cursor == null || !cursor.getPosition().equals(fetch.positions.get(cursor))) {
+      if (cursor == null || !cursor.getPosition().equals(fetch.positions().get(cursor))) {
         continue;
       }
       long offset = cursor.getPosition().offset();
-      Long probeOffset = fetch.probeOffsets.get(cursor);
+      Long probeOffset = fetch.probeOffsets().get(cursor);
       if (probeOffset != null) {
         if (!cursor.getGapCheck().handleProbe(data, probeOffset)) {
           cursor.delayFetch();
@@ -171,25 +145,28 @@ final class SourceSession implements AutoCloseable {
         cursor.handleFetchFailure(KafkaErrors.describeCauses(error.exception()));
       } else if (FetchResponse.isDivergingEpoch(data)) {
         long commonOffset = Math.min(offset, data.divergingEpoch().endOffset());
-        skipLostOffsets(cursor, new SourcePosition(commonOffset, data.divergingEpoch().epoch()));
+        cursor.handleTruncation(
+            new SourcePosition(commonOffset, data.divergingEpoch().epoch()),
+            resources.kafka().getLeaderEpoch(data.partitionIndex()));
       } else if (data.highWatermark() < offset) {
         cursor.handleFetchFailure(
             "partition=%d has highWatermark=%d, below the offset=%d that has been read"
                 .formatted(data.partitionIndex(), data.highWatermark(), offset));
+      } else if (data.highWatermark() == offset
+          && cursor.getStopOffset() != TopicRanges.UNBOUNDED_OFFSET) {
+        cursor.handleMissingTail();
       } else {
         readPartitions.add(data);
       }
     }
     readMessages(readPartitions, fetch, response.sumRecordBytes() > 0);
     if (!lostOffsets.isEmpty()) {
-      try (SourceTopic topic = new SourceTopic(resources.settings, topicName)) {
-        topic.checkClusterId(resources.kafka.findClusterId());
-        topic
-            .fetchNearestOffsets(lostOffsets)
-            .forEach(
-                (index, offset) ->
-                    skipLostOffsets(getCursor(index), new SourcePosition(offset, null)));
-      }
+      resources
+          .queryTopic(topic -> topic.fetchNearestOffsets(lostOffsets))
+          .forEach(
+              (index, offset) ->
+                  getCursor(index)
+                      .handleOffsetOutOfRange(offset, resources.kafka().getLeaderEpoch(index)));
     }
   }
 
@@ -207,29 +184,20 @@ final class SourceSession implements AutoCloseable {
 
   /** Returns the reports that are due. A partition that this gateway cannot read has none. */
   Optional<List<SourceReport>> takeReports(long clockMillis) {
-    boolean canCommit = resources.committer.findFailure() == null;
-    return watermark.takeReports(
-        index -> canCommit && getCursor(index).findFailure() == null, clockMillis);
+    boolean canCommit = resources.committer().findFailure() == null;
+    return watermark.takeReports(index -> canCommit && getCursor(index).isReadable(), clockMillis);
   }
 
   @Nullable String findFailure() {
     return cursors.values().stream()
         .flatMap(cursor -> Stream.ofNullable(cursor.findFailure()))
         .findFirst()
-        .orElse(resources.committer.findFailure());
+        .orElse(resources.committer().findFailure());
   }
 
   @Override
   public void close() {
     pendingMemory.close();
-  }
-
-  private void setCopiedOrigin(@Nullable SourceOrigin origin) {
-    if (origin != null && !origin.equals(copiedOrigin)) {
-      // Their pending rows have not been compared with this origin.
-      List.copyOf(cursors.values()).forEach(this::removeCursor);
-    }
-    copiedOrigin = origin;
   }
 
   private void updateCursors(SourceProgress progress) {
@@ -248,15 +216,9 @@ final class SourceSession implements AutoCloseable {
     }
     for (int index : indexes) {
       if (!cursors.containsKey(index)) {
-        CommittedSourceOffset committedOffset = progress.partitions().get(index).committedOffset();
-        cursors.put(index, new SourceCursor(index, committedOffset));
-        if (copiedOrigin != null) {
-          long delayMillis = plan.source().watermarkDelayMillis();
-          copyChecks.put(
-              index,
-              SourceCopyCheck.fromCommittedOffset(
-                  copiedOrigin, committedOffset, delayMillis, finalMillis));
-        }
+        cursors.put(
+            index,
+            new SourceCursor(index, progress.partitions().get(index), compaction::isCompacted));
         watermark.addPartition(index, progress);
       }
     }
@@ -265,15 +227,9 @@ final class SourceSession implements AutoCloseable {
     }
   }
 
-  private void skipLostOffsets(SourceCursor cursor, SourcePosition next) {
-    cursor.skipLostOffsets(
-        topicName, next, resources.kafka.getLeaderEpoch(cursor.getPartitionIndex()));
-  }
-
   private void removeCursor(SourceCursor cursor) {
     cursors.remove(cursor.getPartitionIndex());
     finishedCursors.remove(cursor);
-    copyChecks.remove(cursor.getPartitionIndex());
     watermark.removePartition(cursor.getPartitionIndex());
   }
 
@@ -302,8 +258,10 @@ final class SourceSession implements AutoCloseable {
         : FETCH_INTERVAL;
   }
 
-  private void startCommit(@Nullable String clusterId) {
-    if (finishedCursors.size() < cursors.size() && format1SourceOffset != null) {
+  private void startCommit() {
+    if (format1SourceOffset != null
+        && !cursors.values().stream()
+            .allMatch(cursor -> finishedCursors.contains(cursor) || cursor.needsReset())) {
       return;
     }
     List<SourceCursor> changedCursors =
@@ -314,13 +272,14 @@ final class SourceSession implements AutoCloseable {
       return;
     }
     Long batchId =
-        format1SourceOffset == null ? null : format1SourceOffset.computeBatchId(resources.jobId);
-    SourceBatch batch = new SourceBatch(plan, topicId, clusterId, batchId);
+        format1SourceOffset == null ? null : format1SourceOffset.computeBatchId(resources.jobId());
+    SourceBatch batch =
+        new SourceBatch(plan, topicId, schemas.copyUncommittedFingerprints(), batchId);
     for (SourceCursor cursor : changedCursors) {
       cursor.startCommit(batch, watermark.startCommit(cursor.getPartitionIndex()));
     }
-    resources.committer.startCommit(batch, pendingMemory, resources.kafka::wakeUp);
-    pendingMemory = resources.reservations.get();
+    resources.committer().startCommit(batch, pendingMemory, resources.kafka()::wakeUp);
+    pendingMemory = resources.reservations().get();
   }
 
   private void sendFetches(
@@ -336,77 +295,17 @@ final class SourceSession implements AutoCloseable {
                 progress.isLogNearLimit() || progress.isResultIndexFull()
                     ? watermark.listLeadingPartitions()
                     : watermark.listPartitionsBeyondLeadLimit());
-    Map<Node, List<SourceCursor>> cursorsByLeader = new HashMap<>();
+    List<SourceCursor> dueCursors = new ArrayList<>();
     for (SourceCursor cursor : cursors.values()) {
-      int index = cursor.getPartitionIndex();
-      if (cursor.isFetchDue(nowNanos, intervalNanos) && !pausedIndexes.contains(index)) {
-        Node leader = findReplica(cursor);
-        if (leader == null) {
-          cursor.handleFetchFailure(
-              Objects.requireNonNullElse(
-                  cursor.findFailure(), "partition=%d has no reachable leader".formatted(index)));
-        } else if (resources.kafka.canSend(leader)) {
-          cursorsByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(cursor);
-        }
+      if (cursor.isAtStopOffset()) {
+        watermark.stopPartition(
+            cursor.getPartitionIndex(), cursor.getPosition().offset(), observation);
+      } else if (cursor.isFetchDue(nowNanos, intervalNanos)
+          && !pausedIndexes.contains(cursor.getPartitionIndex())) {
+        dueCursors.add(cursor);
       }
     }
-    long totalBytes =
-        Math.min(limits.getFetchBytes(), pendingMemory.getLimitBytes() / ROW_TO_FETCH_RATIO);
-    int maxBytes = (int) Math.max(MIN_FETCH_BYTES, totalBytes / topic.leaderCount());
-    cursorsByLeader.forEach(
-        (leader, dueCursors) -> {
-          dueCursors.sort(
-              Comparator.<SourceCursor, Boolean>comparing(
-                      cursor ->
-                          cursor.getGapCheck().getReplicaIndex() == 0
-                              && cursor.getGapCheck().findProbeOffset() == null)
-                  .thenComparingLong(cursor -> cursor.getProgressNanos() - nowNanos));
-          SequencedMap<Integer, SourcePosition> positions = new LinkedHashMap<>();
-          Fetch fetch =
-              new Fetch(this, new HashMap<>(), new HashMap<>(), observation, maxBytes, nowNanos);
-          for (SourceCursor cursor : dueCursors) {
-            SourcePosition position = cursor.getPosition();
-            Long probeOffset = cursor.getGapCheck().findProbeOffset();
-            if (probeOffset != null) {
-              fetch.probeOffsets.put(cursor, probeOffset);
-              position = new SourcePosition(probeOffset, null);
-            }
-            positions.put(cursor.getPartitionIndex(), position);
-            fetch.positions.put(cursor, cursor.getPosition());
-          }
-          resources.kafka.sendFetch(
-              leader,
-              topic,
-              positions,
-              new SourceClient.FetchOptions(
-                  maxBytes,
-                  limits.getTimeout(),
-                  dueCursors.stream().anyMatch(SourceCursor::mayHaveBacklog),
-                  progress.partitions().size(),
-                  progress.isBehindClock()),
-              fetch);
-        });
-  }
-
-  /** Returns the partition's leader, unless a follower has to confirm a gap. */
-  private @Nullable Node findReplica(SourceCursor cursor) {
-    SourceGapCheck gapCheck = cursor.getGapCheck();
-    if (gapCheck.getReplicaIndex() > 0) {
-      List<Node> followers = resources.kafka.listFollowers(cursor.getPartitionIndex());
-      if (gapCheck.getReplicaIndex() <= followers.size()) {
-        return followers.get(gapCheck.getReplicaIndex() - 1);
-      }
-      if (!gapCheck.finishRound(followers.size())) {
-        cursor.delayFetch();
-      }
-      if (gapCheck.isLeaderCorrupt()) {
-        cursor.handleDecodeFailure(
-            ("partition=%d has a corrupt batch header at offset=%d, and no follower has an intact"
-                 + " copy; repair the replica, or delete the records up to the next intact segment")
-                .formatted(cursor.getPartitionIndex(), cursor.getPosition().offset()));
-      }
-    }
-    return resources.kafka.findLeader(cursor.getPartitionIndex());
+    fetcher.sendFetches(dueCursors, progress, topic, observation, pendingMemory.getLimitBytes());
   }
 
   private void readMessages(List<PartitionData> partitions, Fetch fetch, boolean hasRecords) {
@@ -421,14 +320,13 @@ final class SourceSession implements AutoCloseable {
     Iterator<SourceDecoder.Output> outputs =
         decoder.decodeInputs(inputs, floorMillis, pendingMemory).iterator();
     for (PartitionData data : partitions) {
-      SourceDecoder.Output output =
-          stopAtCopy(limitLead(outputs.next(), fetch.observation), fetch.observation);
+      SourceDecoder.Output output = limitLead(outputs.next(), fetch.observation());
       SourceCursor cursor = getCursor(data.partitionIndex());
       long nextOffset = output.next().offset();
       boolean isAtEnd =
           nextOffset >= Math.min(data.lastStableOffset(), getEndOffset(data.partitionIndex()));
       cursor.addRead(
-          output.part(), output.next(), isAtEnd, isAtEnd || !hasRecords ? fetch.sendNanos : null);
+          output.part(), output.next(), isAtEnd, isAtEnd || !hasRecords ? fetch.sendNanos() : null);
       if (isAtEnd
           && format1SourceOffset != null
           && hasReadRange(data.partitionIndex(), nextOffset)) {
@@ -438,9 +336,15 @@ final class SourceSession implements AutoCloseable {
         cursor.handleDecodeFailure(output.failure());
       }
       RowSlice rows = output.part().rows();
+      HoldReason backlogReason = fetcher.isThrottled() ? HoldReason.THROTTLED : HoldReason.BACKLOG;
       SourceRead read =
-          new SourceRead(rows.fromRow(), rows.toRow(), nextOffset, data.highWatermark(), isAtEnd);
-      watermark.addRead(data.partitionIndex(), rows.batch(), read, fetch.observation);
+          new SourceRead(
+              rows.fromRow(),
+              rows.toRow(),
+              nextOffset,
+              Math.min(data.highWatermark(), cursor.getStopOffset()),
+              isAtEnd ? HoldReason.OPEN_TRANSACTION : backlogReason);
+      watermark.addRead(data.partitionIndex(), rows.batch(), read, fetch.observation());
       logWarnings(rows.batch());
     }
   }
@@ -453,19 +357,6 @@ final class SourceSession implements AutoCloseable {
     return endRow == rows.toRow() ? output : output.truncateRows(endRow, null);
   }
 
-  private SourceDecoder.Output stopAtCopy(SourceDecoder.Output output, Observation observation) {
-    SourceBatch.Part part = output.part();
-    SourceCopyCheck check = copyChecks.get(part.partitionIndex());
-    if (copiedOrigin == null || check == null) {
-      return output;
-    }
-    int endRow = check.findEndRow(part, finalMillis, observation.clockMillis());
-    return endRow == part.rows().toRow()
-        ? output
-        : output.truncateRows(
-            endRow, SourceCopyCheck.describeMirror(copiedOrigin, resources.kafka.findClusterId()));
-  }
-
   /**
    * Returns whether no message of the format 1 committed offset's range follows {@code nextOffset}.
    * A new leader's fetch responses can show an old end, but it lists no offsets until that is
@@ -475,17 +366,17 @@ final class SourceSession implements AutoCloseable {
     if (nextOffset >= getEndOffset(index)) {
       return true;
     }
-    try (SourceTopic topic = new SourceTopic(resources.settings, topicName)) {
-      topic.checkClusterId(resources.kafka.findClusterId());
-      return topic.fetchNearestOffsets(Map.of(index, getEndOffset(index))).values().stream()
-          .allMatch(endOffset -> endOffset <= nextOffset);
-    }
+    return resources
+        .queryTopic(topic -> topic.fetchNearestOffsets(Map.of(index, getEndOffset(index))))
+        .values()
+        .stream()
+        .allMatch(endOffset -> endOffset <= nextOffset);
   }
 
   /** Returns the offset at which this session stops reading the partition. */
   private long getEndOffset(int index) {
     return format1SourceOffset == null
-        ? Long.MAX_VALUE
+        ? getCursor(index).getStopOffset()
         : Math.max(
             format1SourceOffset.ranges().get(index).endOffset(),
             getCursor(index).getPosition().offset());

@@ -107,8 +107,7 @@ final class SourceSupervisor {
   }
 
   private void runCycles(JobState job, SourceReader reader) {
-    while (sourceJobIds.contains(job.getId())) {
-      reader.runCycle();
+    while (sourceJobIds.contains(job.getId()) && reader.runCycle()) {
       if (reader.findFailure() != null) {
         logFailure(job, reader.findFailure());
       }
@@ -131,12 +130,12 @@ final class SourceSupervisor {
         client,
         endpoint,
         endpointSettings,
-        new SourceSession.Resources(
+        new SourceResources(
             jobId,
             clientSettings,
             new SourceClient<>(clientSettings, endpoint.topic(), reservations.get()),
             new SourceCommitter(jobId, client, counters),
-            () -> settings.findSchemaRegistry(job.getPlan().source(), (_, _) -> {}),
+            settings::findSchemaRegistry,
             reservations));
   }
 

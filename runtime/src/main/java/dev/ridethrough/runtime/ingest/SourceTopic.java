@@ -1,6 +1,9 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.core.plan.KafkaEnd;
 import dev.ridethrough.core.plan.KafkaStart;
+import dev.ridethrough.gateway.entry.TopicIdentity;
+import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.runtime.kafka.BoundedClients;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
@@ -26,10 +29,16 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +46,8 @@ import org.jspecify.annotations.Nullable;
 final class SourceTopic implements AutoCloseable {
   /** A server that has not responded this long after the first one counts as down. */
   private static final Duration SERVER_CHECK_TIMEOUT = Duration.ofSeconds(2);
+
+  record Description(TopicIdentity identity, int partitionCount) {}
 
   private final Admin admin;
   private final String name;
@@ -96,29 +107,70 @@ final class SourceTopic implements AutoCloseable {
     compareClusterIds(expectedClusterId, fetchClusterId().orElse(null));
   }
 
-  String fetchTopicId() {
-    return admin
-        .describeTopics(List.of(name))
-        .allTopicNames()
-        .toCompletionStage()
-        .toCompletableFuture()
-        .join()
-        .values()
-        .iterator()
-        .next()
-        .topicId()
-        .toString();
+  /** Returns nothing if the topic does not exist. */
+  Optional<Description> fetchDescription() {
+    try {
+      TopicDescription topic =
+          waitForResult(admin.describeTopics(List.of(name)).allTopicNames())
+              .values()
+              .iterator()
+              .next();
+      var identity = new TopicIdentity(fetchClusterId().orElse(null), topic.topicId().toString());
+      return Optional.of(new Description(identity, topic.partitions().size()));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UnknownTopicOrPartitionException) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** Returns false if Kafka refuses to show the topic's {@code cleanup.policy}. */
+  boolean hasCompactPolicy() {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    try {
+      return waitForResult(admin.describeConfigs(List.of(resource)).all()).values().stream()
+          .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
+          .anyMatch(
+              entry ->
+                  entry != null
+                      && String.valueOf(entry.value())
+                          .contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof AuthorizationException
+          || e.getCause() instanceof UnsupportedVersionException) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Returns the offset of each partition before which a job with this {@code end} stops. */
+  List<Long> fetchStopOffsets(int partitionCount, @Nullable KafkaEnd end) {
+    return end == null
+        ? Collections.nCopies(partitionCount, TopicRanges.UNBOUNDED_OFFSET)
+        : fetchOffsetsAtTime(partitionCount, end.timeMillis(), OffsetSpec.latest());
   }
 
   /** Returns the offset of each partition at which a job with this {@code start} begins. */
   List<Long> fetchStartOffsets(int partitionCount, @Nullable KafkaStart start) {
-    List<Integer> indexes = IntStream.range(0, partitionCount).boxed().toList();
     if (start == null) {
-      return fetchOffsets(indexes, OffsetSpec.earliest());
+      return fetchOffsets(
+          IntStream.range(0, partitionCount).boxed().toList(), OffsetSpec.earliest());
     }
+    Long timeMillis = start.timeMillis() == null ? start.submissionMillis() : start.timeMillis();
+    return fetchOffsetsAtTime(partitionCount, timeMillis, OffsetSpec.earliest());
+  }
+
+  /**
+   * Returns each partition's first offset at {@code timeMillis} or later, or else its end. {@code
+   * fallback} applies if Kafka cannot find that offset, and must omit no message.
+   */
+  private List<Long> fetchOffsetsAtTime(
+      int partitionCount, @Nullable Long timeMillis, OffsetSpec fallback) {
+    List<Integer> indexes = IntStream.range(0, partitionCount).boxed().toList();
     // The ends come first, so that a message that arrives between the requests is not skipped.
     List<Long> offsets = new ArrayList<>(fetchOffsets(indexes, OffsetSpec.latest()));
-    Long timeMillis = start.timeMillis() == null ? start.submissionMillis() : start.timeMillis();
     if (timeMillis == null) {
       return offsets;
     }
@@ -131,7 +183,7 @@ final class SourceTopic implements AutoCloseable {
           && newest.get(index).timestamp() >= timeMillis
           && newest.get(index).offset() < offsets.get(index)) {
         // After a deletion of records, a broker may find no match although there is one.
-        offsets.set(index, fetchOffsets(List.of(index), OffsetSpec.earliest()).getFirst());
+        offsets.set(index, fetchOffsets(List.of(index), fallback).getFirst());
       }
     }
     return offsets;
@@ -166,8 +218,7 @@ final class SourceTopic implements AutoCloseable {
   }
 
   private Optional<String> fetchClusterId() {
-    return Optional.ofNullable(
-        admin.describeCluster().clusterId().toCompletionStage().toCompletableFuture().join());
+    return Optional.ofNullable(waitForResult(admin.describeCluster().clusterId()));
   }
 
   /** Returns nothing for brokers before Kafka 3.0. */
@@ -195,8 +246,11 @@ final class SourceTopic implements AutoCloseable {
             partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)),
             new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED));
     return partitions.stream()
-        .map(partition -> result.partitionResult(partition).toCompletionStage())
-        .map(stage -> stage.toCompletableFuture().join())
+        .map(partition -> waitForResult(result.partitionResult(partition)))
         .toList();
+  }
+
+  private static <T> T waitForResult(KafkaFuture<T> future) {
+    return future.toCompletionStage().toCompletableFuture().join();
   }
 }

@@ -107,15 +107,6 @@ public record CommittedRecords(SourcePosition start, SourcePosition end, List<Ba
     return new CommittedRecords(newStart, end, batches);
   }
 
-  /** Returns a time after the Kafka timestamps of all batches, and at least 0. */
-  public long computeTimestampsEndMillis() {
-    long maxMillis = RecordBatch.NO_TIMESTAMP;
-    for (Batch batch : batches) {
-      maxMillis = Math.max(maxMillis, batch.header.maxTimestamp());
-    }
-    return Math.min(maxMillis, Long.MAX_VALUE - 1) + 1;
-  }
-
   /** Returns the number of messages by the headers, which may exceed that after {@code start}. */
   public long estimateMessageCount() {
     return batches.stream()

@@ -51,12 +51,9 @@ public final class MessageCursor implements AutoCloseable {
 
   private long baseOffset;
   private int leaderEpoch;
-  private long baseTimestampMillis;
-  private boolean usesLogAppendTime;
   private int remainingCount;
 
   private long offset;
-  private long timestampDeltaMillis;
   private int valueLength;
 
   /** The bytes of the current record from its value on. */
@@ -87,11 +84,6 @@ public final class MessageCursor implements AutoCloseable {
 
   public long getOffset() {
     return offset;
-  }
-
-  /** Returns the Kafka timestamp of the current message, or 0 in a format before Kafka 0.11. */
-  public long getTimestampMillis() {
-    return baseTimestampMillis + (usesLogAppendTime ? 0 : timestampDeltaMillis);
   }
 
   /** Returns the position of the current message, from which a fetch would repeat it. */
@@ -155,7 +147,7 @@ public final class MessageCursor implements AutoCloseable {
     ByteReader header = new ByteReader(bytes, position, limit - position);
     long recordLength = header.readSignedVarLong();
     int recordStart = header.skipBytes(1);
-    timestampDeltaMillis = header.readSignedVarLong();
+    header.readSignedVarLong(); // The timestamp delta is unused.
     offset = baseOffset + header.readSignedVarLong();
     long keyLength = Math.max(0, header.readSignedVarLong());
     position = header.getPosition();
@@ -179,8 +171,6 @@ public final class MessageCursor implements AutoCloseable {
     DefaultRecordBatch header = (DefaultRecordBatch) batch.header();
     baseOffset = header.baseOffset();
     leaderEpoch = header.partitionLeaderEpoch();
-    usesLogAppendTime = header.timestampType() == TimestampType.LOG_APPEND_TIME;
-    baseTimestampMillis = usesLogAppendTime ? header.maxTimestamp() : header.baseTimestamp();
     remainingCount = header.countOrNull();
     trailingBytes = 0;
     if (header.isCompressed() && remainingCount > 0) {

@@ -39,14 +39,14 @@ final class ReplicaMetadata extends Metadata {
     return !cluster.isBootstrapConfigured() && !cluster.nodes().isEmpty();
   }
 
-  /** Returns the leader and then the followers on live brokers, or nothing without a leader. */
+  /** Returns the leader and then the in-sync followers, or nothing without a leader. */
   List<Node> listLiveReplicas(TopicPartition partition) {
     PartitionInfo info = fetch().partition(partition);
     if (info == null || info.leader() == null || info.leader().isEmpty()) {
       return List.of();
     }
     List<Node> replicas = new ArrayList<>(List.of(info.leader()));
-    for (Node replica : info.replicas()) {
+    for (Node replica : info.inSyncReplicas()) {
       if (!replica.isEmpty() && replica.id() != info.leader().id()) {
         replicas.add(replica);
       }

@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.gateway.entry.TopicIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,8 +82,8 @@ public final class SourceClient<T> implements AutoCloseable {
       int maxPartitionCount,
       boolean isBehindClock) {}
 
-  /** {@code id} distinguishes the topic from an earlier one of the same name. */
-  public record Topic(String id, int partitionCount, int leaderCount, @Nullable String clusterId) {}
+  /** The topic in the latest metadata. */
+  public record Topic(TopicIdentity identity, int partitionCount, int leaderCount) {}
 
   /** The outcome of a fetch. It has no partitions if {@code failure} is set. */
   public record Response<T>(
@@ -122,8 +123,7 @@ public final class SourceClient<T> implements AutoCloseable {
 
     boolean appliesTo(@Nullable Topic current) {
       return current != null
-          && current.id.equals(topic.id)
-          && Objects.equals(current.clusterId, topic.clusterId)
+          && current.identity.equals(topic.identity)
           && current.partitionCount <= options.maxPartitionCount;
     }
   }
@@ -160,6 +160,10 @@ public final class SourceClient<T> implements AutoCloseable {
         .formatted(subject, byteCount);
   }
 
+  public String getTopicName() {
+    return topicName;
+  }
+
   /** Returns whether any broker has sent its metadata. */
   public boolean hasMetadata() {
     return metadata.hasBrokers();
@@ -180,10 +184,10 @@ public final class SourceClient<T> implements AutoCloseable {
     return partitions.isEmpty()
         ? null
         : new Topic(
-            cluster.topicId(topicName).toString(),
+            new TopicIdentity(
+                cluster.clusterResource().clusterId(), cluster.topicId(topicName).toString()),
             partitions.stream().mapToInt(PartitionInfo::partition).max().orElseThrow() + 1,
-            (int) partitions.stream().map(PartitionInfo::leader).distinct().count(),
-            cluster.clusterResource().clusterId());
+            (int) partitions.stream().map(PartitionInfo::leader).distinct().count());
   }
 
   /** Returns the partition's leader, or null if it has none or the last connection failed. */
@@ -228,7 +232,7 @@ public final class SourceClient<T> implements AutoCloseable {
 
   FetchRequest.Builder buildFetch(
       Topic topic, SequencedMap<Integer, SourcePosition> positions, FetchOptions options) {
-    Uuid topicId = Uuid.fromString(topic.id);
+    Uuid topicId = Uuid.fromString(topic.identity.topicId());
     Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
     positions.forEach(
         (index, position) ->

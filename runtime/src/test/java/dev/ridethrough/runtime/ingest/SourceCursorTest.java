@@ -4,34 +4,64 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset.Truncation;
+import dev.ridethrough.gateway.entry.TopicRanges;
+import dev.ridethrough.gateway.source.SourceProgress;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SourceCursorTest {
   private static final List<Truncation> EARLIER =
       List.of(new Truncation(1, 300), new Truncation(2, 150));
 
   private final SourceCursor cursor =
-      new SourceCursor(0, new CommittedSourceOffset(1, 200, 3, 0, EARLIER));
+      createCursor(new CommittedSourceOffset(1, 200, 3, 0, EARLIER, false));
 
   @Test
-  void reportsAGapBeforeTheFirstMessage() {
-    SourceCursor unread = new SourceCursor(0, new CommittedSourceOffset(0, 0, null, 0));
-    unread.skipLostOffsets("topic", new SourcePosition(200, null), 0);
-    assertThat(unread).extracting("gap").asString().contains("lost offset=0", "at offset=200");
+  void pausesAtAGapBeforeTheFirstMessage() {
+    SourceCursor unread = createCursor(new CommittedSourceOffset(0, 0, null, 0));
+
+    unread.handleOffsetOutOfRange(200, 0);
+
+    assertThat(unread.findFailure()).contains("waits at offset=0", "before offset=200");
+    assertThat(unread.needsCommit()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "3, false", "4, false"})
+  void needsAResetAtAnExistingOffsetOnlyIfTheLeaderEpochWentBack(int epoch, boolean needsReset) {
+    cursor.handleOffsetOutOfRange(200, epoch);
+
+    assertThat(cursor.needsReset()).isEqualTo(needsReset);
+  }
+
+  @Test
+  void fetchesNothingAfterACommittedTruncation() {
+    SourceCursor truncated = createCursor(new CommittedSourceOffset(1, 100, 3, 0, EARLIER, true));
+
+    assertThat(truncated.isFetchDue(System.nanoTime(), 1)).isFalse();
+    assertThat(truncated.findFailure()).contains("truncated", "reset-source");
   }
 
   @Test
   void remembersHowFarItHadReadBeforeATruncation() {
-    cursor.skipLostOffsets("topic", new SourcePosition(100, 3), 4);
+    cursor.handleTruncation(new SourcePosition(100, 3), 4);
     assertThat(cursor.listTruncations())
         .containsExactly(new Truncation(1, 300), new Truncation(3, 200));
   }
 
   @Test
   void remembersNoTruncationIfNewMessagesCanHaveTheSameEpoch() {
-    cursor.skipLostOffsets("topic", new SourcePosition(0, null), 3);
+    cursor.handleTruncation(new SourcePosition(0, null), 3);
     assertThat(cursor.listTruncations()).isEqualTo(EARLIER);
+  }
+
+  private static SourceCursor createCursor(CommittedSourceOffset offset) {
+    return new SourceCursor(
+        0,
+        new SourceProgress.Partition(offset, TopicRanges.UNBOUNDED_OFFSET, null, 0),
+        () -> false);
   }
 }

@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.runtime.ingest.SourceGapCheck.Outcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceGapCheckTest {
   private static final long[] CONTIGUOUS_OFFSETS = {0, 4, 8, 12, 16, 20, 24, 28};
@@ -52,14 +52,14 @@ class SourceGapCheckTest {
     }
   }
 
-  private SourceGapCheck gapCheck = new SourceGapCheck();
+  private SourceGapCheck gapCheck = new SourceGapCheck(() -> true);
   private boolean hasReportedCorruption;
 
   @Test
   void skipsNoOffsetsAtACorruptHeaderOfTheOnlyReplica() {
     assertThat(gapCheck.filterResponse(createCorruptResponse(), 0)).isFalse();
 
-    gapCheck.finishRound(0);
+    gapCheck.finishRound();
 
     assertThat(gapCheck.filterResponse(createCorruptResponse(), 0))
         .as("the corrupt batch is accepted")
@@ -96,24 +96,47 @@ class SourceGapCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Kafka never serves a segment's first batch if its base offset is too low",
-      withExceptions = AssertionError.class)
   void reportsALowOffsetInTheFirstBatchOfTheOnlyReplica() {
     readMessages(new Replica(CONTIGUOUS_OFFSETS, 8, 0, Long.MIN_VALUE));
     assertThat(hasReportedCorruption).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsNoMessageAtACorruptBatchThatFillsAFetch(boolean isCompacted) {
+    long[] offsets = isCompacted ? COMPACTED_OFFSETS : CONTIGUOUS_OFFSETS;
+    for (int index = 0; index < offsets.length - 1; index++) {
+      for (long error : new long[] {Long.MIN_VALUE, -8, -2, 1, 8, 32, 4_096}) {
+        String description = "index=%d, error=%d".formatted(index, error);
+        Replica leader = new Replica(offsets, 1, index, error);
+
+        List<Long> messages = readMessages(leader, new Replica(offsets, 1, 0, 0));
+        // Between two gaps, the replicas' offsets of the batch can both be plausible.
+        int expectedCount =
+            (isCompacted && hasReportedCorruption ? index : offsets.length) * BATCH_MESSAGE_COUNT;
+        assertThat(messages)
+            .as(description)
+            .isEqualTo(listOffsets(offsets).subList(0, expectedCount));
+        if (!isCompacted) {
+          assertThat(readMessages(leader))
+              .as(description)
+              .isEqualTo(listOffsets(offsets).subList(0, index * BATCH_MESSAGE_COUNT));
+          assertThat(hasReportedCorruption).as(description).isTrue();
+        }
+      }
+    }
+  }
+
   /** Returns the messages' timestamps, which are their true offsets. The first replica leads. */
   private List<Long> readMessages(Replica... replicas) {
-    gapCheck = new SourceGapCheck();
+    gapCheck = new SourceGapCheck(() -> Arrays.equals(replicas[0].offsets, COMPACTED_OFFSETS));
     hasReportedCorruption = false;
     List<Long> messages = new ArrayList<>();
     long offset = 0;
     for (int fetchCount = 0; fetchCount < 100; fetchCount++) {
       if (gapCheck.getReplicaIndex() == replicas.length) {
-        gapCheck.finishRound(replicas.length - 1);
-        hasReportedCorruption |= gapCheck.isLeaderCorrupt();
+        Outcome outcome = gapCheck.finishRound();
+        hasReportedCorruption |= outcome == Outcome.CORRUPT || outcome == Outcome.UNEXPLAINED;
       }
       Long probeOffset = gapCheck.findProbeOffset();
       PartitionData data =

@@ -7,6 +7,8 @@ import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.entry.Format1SourceOffset;
 import dev.ridethrough.gateway.entry.SourceReport;
+import dev.ridethrough.gateway.entry.TopicRanges;
+import dev.ridethrough.gateway.source.SourceBinding;
 import dev.ridethrough.gateway.source.SourceProgress;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import dev.ridethrough.runtime.kafka.SourceClient;
@@ -24,9 +26,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,8 +63,9 @@ class SourceSessionTest {
   private final MemoryPool pool = new MemoryPool(1 << 30);
   private final SourceCommitter committer = new SourceCommitter(new UUID(0, 0), null, null);
   @TempDir private Path directory;
+  private String jobFile = JOB_FILE;
   private EmbeddedKafka kafka;
-  private SourceClient<SourceSession.Fetch> client;
+  private SourceClient<SourceFetcher.Fetch> client;
   private SourceProgress progress;
   private SourceSession session;
 
@@ -139,14 +145,34 @@ class SourceSessionTest {
   }
 
   /** Compaction can leave such a gap. */
-  @Test
-  void readsPastAGapInAscendingOffsets() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsPastAGapOnlyOnceTheTopicIsKnownToBeCompacted(boolean isDeclared) throws Exception {
     for (int brokerId = 0; brokerId < 2; brokerId++) {
       byte[] segment = Files.readAllBytes(getSegmentPath(brokerId));
       int batchBytes = segment.length / 3;
       System.arraycopy(segment, batchBytes, segment, 0, 2 * batchBytes);
       Files.write(getSegmentPath(brokerId), segment, StandardOpenOption.WRITE);
       corruptOffset(brokerId, 2 * batchBytes, 3);
+    }
+    startSession(null);
+    for (long clockMillis = 1_000;
+        !String.valueOf(session.findFailure()).contains("source.kafka.compacted");
+        clockMillis += 1_000) {
+      session.handleResponse(fetchResponse());
+      assertThat(session.takeReports(clockMillis).orElseThrow()).isEmpty();
+    }
+
+    if (isDeclared) {
+      jobFile = JOB_FILE.replace("topic: input", "topic: input, compacted: true");
+    } else {
+      try (Admin admin = Admin.create(kafka.createSettings().createAdminProperties())) {
+        var change =
+            new AlterConfigOp(
+                new ConfigEntry("cleanup.policy", "delete,compact"), AlterConfigOp.OpType.SET);
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, "input");
+        admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+      }
     }
     startSession(null);
     List<SourceReport> reports = List.of();
@@ -207,8 +233,8 @@ class SourceSessionTest {
     return pool.createReservation("source", 1);
   }
 
-  private SourceClient.Response<SourceSession.Fetch> fetchResponse() {
-    List<SourceClient.Response<SourceSession.Fetch>> responses = List.of();
+  private SourceClient.Response<SourceFetcher.Fetch> fetchResponse() {
+    List<SourceClient.Response<SourceFetcher.Fetch>> responses = List.of();
     while (responses.isEmpty()) {
       responses = client.pollResponses(session.startRequests(progress, client.findTopic()));
     }
@@ -223,31 +249,34 @@ class SourceSessionTest {
       Format1SourceOffset format1SourceOffset, int partitionCount, boolean isLive) {
     progress =
         new SourceProgress(
-            JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)),
-            client.findTopic().id(),
+            JobPlanner.planJob(jobFile, new ClusterSize(1, 1)),
+            new SourceBinding(client.findTopic().identity(), false, 0, 0, Map.of()),
             Collections.nCopies(
                 partitionCount,
-                new SourceProgress.Partition(new CommittedSourceOffset(0, 0, null, 0), null, 0)),
+                new SourceProgress.Partition(
+                    new CommittedSourceOffset(0, 0, null, 0),
+                    TopicRanges.UNBOUNDED_OFFSET,
+                    null,
+                    0)),
             format1SourceOffset,
             List.of(0),
             isLive,
             false,
             false,
             false,
+            false,
+            false,
             0,
             0,
-            0,
-            System.currentTimeMillis(),
-            null,
-            null);
+            System.currentTimeMillis());
     session =
         new SourceSession(
-            new SourceSession.Resources(
+            new SourceResources(
                 new UUID(0, 0),
                 kafka.createSettings(),
                 client,
                 committer,
-                () -> null,
+                (_, _) -> null,
                 this::createReservation),
             progress);
   }

@@ -14,6 +14,8 @@ import dev.ridethrough.gateway.entry.SourceReport;
 import dev.ridethrough.gateway.entry.SourceReport.EventTimes;
 import dev.ridethrough.gateway.entry.SourceReport.WritePattern;
 import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
+import dev.ridethrough.gateway.entry.TopicIdentity;
+import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.gateway.ingest.SourceIngest;
 import dev.ridethrough.gateway.serving.ResultService;
@@ -124,13 +126,13 @@ class ResultIndexMemoryTest extends GatewayFixture {
   void readsOnlyTheSlowestKafkaPartitionUntilClosedWindowsFillTheIndex() {
     submitHeldJob("kafka: {topic: input}", "24h");
     startMillis -= 86_400_000;
-    getSource().openTopic("input", List.of(0L), Callback.ignoreOutcome());
+    var topic = TopicRanges.createUnbounded(new TopicIdentity(null, "input"), List.of(0L));
+    getSource().openTopic(topic, Callback.ignoreOutcome());
     assertThat(reportSourceTime(0).isResultIndexFull()).isFalse();
     // These rows stand for those of a leading partition.
     assertThat(postRows("leader", IntStream.range(0, 300), 300)).isTrue();
 
     SourceProgress progress = reportSourceTime(100);
-
     assertThat(summarizeQuery().windowCount()).isEqualTo(99);
     assertThat(progress.isResultIndexFull()).isTrue();
     assertThat(progress.isPaused()).isFalse();

@@ -15,7 +15,10 @@ import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.entry.SourceReport;
+import dev.ridethrough.gateway.entry.SourceReset;
 import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
+import dev.ridethrough.gateway.entry.TopicIdentity;
+import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.ingest.SourceIngest;
 import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.rejection.RejectedPage;
@@ -27,6 +30,7 @@ import dev.ridethrough.sql.UpdatePlanner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -57,7 +61,7 @@ class SourceFormatsTest {
     sample.cluster.getScheduler().runFor(15_000);
 
     SourceProgress progress = getSource().startCycle(null);
-    assertThat(progress.topicId()).isEqualTo("second");
+    assertThat(progress.binding().topic().topicId()).isEqualTo("second");
     assertThat(progress.plan().getVersion()).isOne();
     assertThat(progress.partitions()).hasSize(1);
     assertThat(progress.partitions().getFirst().committedOffset())
@@ -74,9 +78,7 @@ class SourceFormatsTest {
     assertThat(listFirstRows(0)).containsExactly("[200, 1]", "[202, 1]", "[204, 1]");
     assertThat(listFirstRows(1)).containsExactly("[1, 100]");
     assertThat(listFirstRows(2)).containsExactly("[1, 101]", "[1, 102]");
-    assertThat(openTopic("first"))
-        .as("the replaced topic may return, unless version 2 replaced it")
-        .isEqualTo(!file.startsWith(DIRECTORY.resolve("v2-final")));
+    assertThat(openTopic("first")).as("only a reset returns to the replaced topic").isFalse();
   }
 
   @ParameterizedTest
@@ -90,7 +92,8 @@ class SourceFormatsTest {
     UUID jobId = sample.callGateway((node, callback) -> node.submitJob(JOB_FILE, plan, callback));
     sample.cluster.getScheduler().runFor(1_000);
     openTopic("first");
-    openTopic("second");
+    SourceReset reset = new SourceReset(0, 0, createTopic("second"), "replaced");
+    sample.<SourceProgress>callGateway((_, callback) -> getSource().resetSource(reset, callback));
     commitWindow(0);
     sample.closeWindow(0);
     JobUpdate update =
@@ -132,7 +135,7 @@ class SourceFormatsTest {
   private boolean openTopic(String topicId) {
     SourceIngest source = getSource();
     return sample.<Boolean>callGateway(
-        (_, callback) -> source.openTopic(topicId, List.of(0L), callback));
+        (_, callback) -> source.openTopic(createTopic(topicId), callback));
   }
 
   /** Commits the message at offset {@code windowIndex}, and an invalid row. */
@@ -147,7 +150,12 @@ class SourceFormatsTest {
                 List.of(1L, "Oslo", -1L, 0L)));
     new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(rows);
     var advance =
-        new SourceAdvance("second", null, List.of(new SourceAdvance.Step(0, windowIndex, next)));
+        new SourceAdvance(
+            "second",
+            null,
+            List.of(new SourceAdvance.Step(0, windowIndex, next)),
+            Map.of("id=1", 2L),
+            0);
     var request = new BatchRequest(null, next.version(), null, advance);
     sample.<IngestReply>callGateway(
         (node, callback) ->
@@ -171,5 +179,9 @@ class SourceFormatsTest {
         new SourceReport.EventTimes(timeMillis, timeMillis + 1, timeMillis + 2, Long.MAX_VALUE);
     return new SourceReport(
         0, 2, 3, times, 4, SourceReport.WritePattern.BUSY, null, HoldReason.BACKLOG, 5);
+  }
+
+  private static TopicRanges createTopic(String topicId) {
+    return TopicRanges.createUnbounded(new TopicIdentity("cluster", topicId), List.of(0L));
   }
 }

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The command-line options that determine the job file. The defaults give the Gridwell job. */
@@ -35,7 +37,10 @@ public final class JobOptions {
       converter = DurationConverter.class,
       description =
           "The job's source.allowed_lateness, at least --max-lateness if readings are late.")
-  public Duration allowedLateness = Duration.ZERO;
+  public @Nullable Duration allowedLateness;
+
+  /** What the job must allow if its file has no {@code allowed_lateness}. */
+  public Duration defaultLateness = Duration.ZERO;
 
   /** Job file settings by dotted name. They take precedence over {@link #defaultSettings}. */
   @Option(
@@ -51,7 +56,7 @@ public final class JobOptions {
         shortWindow.toMillis(),
         longWindow.toMillis(),
         new ErrorBudget(relativeErrorPercent, absoluteError),
-        allowedLateness.toMillis());
+        Objects.requireNonNullElse(allowedLateness, defaultLateness).toMillis());
   }
 
   /** Adds a query to the six that the window lengths imply. */
@@ -80,7 +85,7 @@ public final class JobOptions {
     allSettings.put("source.partition_key", "meter_id");
     allSettings.put("source.event_time", "ts");
     allSettings.put("source.watermark_delay", "500ms");
-    if (allowedLateness.isPositive()) {
+    if (allowedLateness != null) {
       allSettings.put("source.allowed_lateness", allowedLateness.toMillis() + "ms");
     }
     shape.listQueries().forEach(query -> putQuery(allSettings, query));

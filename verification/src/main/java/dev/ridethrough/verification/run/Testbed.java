@@ -27,6 +27,9 @@ public final class Testbed implements AutoCloseable {
 
   public Testbed(TestbedOptions options) {
     this.options = options;
+    if (options.usesKafkaSource()) {
+      options.job.defaultLateness = Duration.ofMinutes(2);
+    }
     cluster =
         LocalCluster.startCluster(options.createClusterOptions(), options.kafkaParentDirectory);
     Progress.printLine(

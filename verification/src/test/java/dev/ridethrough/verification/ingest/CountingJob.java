@@ -1,7 +1,9 @@
 package dev.ridethrough.verification.ingest;
 
+import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.ApiResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -16,6 +18,7 @@ record CountingJob(ApiClient gateway, String name) implements AutoCloseable {
   static final String QUERY = "totals";
   static final String CSV_HEADER = "id,ts,amount\n";
 
+  private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(60);
   private static final String TEMPLATE =
       """
       name: %s
@@ -85,6 +88,34 @@ record CountingJob(ApiClient gateway, String name) implements AutoCloseable {
 
   void closeWindows(long timeMillis) {
     gateway.postWatermark(name, timeMillis).requireStatus(200);
+  }
+
+  ApiResponse resetSource(String body) {
+    return gateway.sendPost(getPath("/source/reset"), "application/json", body);
+  }
+
+  /** Waits for the pause at another topic, and confirms the ID that its error names. */
+  void resetToCurrentTopic(String positionField) {
+    String topicId = waitForSourcePause().replaceAll(".*--topic-id=(\\S+).*", "$1");
+    resetSource("{\"topic_id\": \"%s\", %s}".formatted(topicId, positionField)).requireStatus(200);
+    waitUntilSourceIsRead();
+  }
+
+  /** Returns the job's {@code source_error}. */
+  String waitForSourcePause() {
+    Waits.waitUntil(
+        "code=source_paused",
+        SOURCE_TIMEOUT,
+        () -> getStatus().at("/problems/0/code").asString("").equals("source_paused"));
+    return getStatus().path("source_error").asString();
+  }
+
+  /** Waits for the messages that the topic had at the job's submission or at its pause. */
+  void waitUntilSourceIsRead() {
+    Waits.waitUntil(
+        "lag_messages=0",
+        SOURCE_TIMEOUT,
+        () -> getStatus().at("/kafka_source/lag_messages").toString().equals("0"));
   }
 
   JsonNode getStatus() {

@@ -198,6 +198,7 @@ class KafkaMessagesIT {
               .put(json)
               .array());
       sendMessage("reused", 0, HISTORY_MILLIS, formatJson(1));
+      job.resetToCurrentTopic("\"to\": \"earliest\"");
       assertThat(readAllAndSumAmounts(job, 2)).isEqualTo(101);
     }
   }

@@ -21,19 +21,25 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source whose address fails over to another Kafka cluster with a copy of its topic. */
 class KafkaMirrorIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final long SECOND_WINDOW_MILLIS = HISTORY_MILLIS + WINDOW_MILLIS;
 
-  @Test
-  void readsAMirrorOnlyOnceItsCopiesAreLate(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsEachMessageOnceFromAMirror(boolean hasSameClusterId, @TempDir Path directory)
+      throws Exception {
+    String clusterId = Uuid.randomUuid().toString();
+    String mirrorId = hasSameClusterId ? clusterId : Uuid.randomUuid().toString();
     try (PortRange ports = PortRange.reserveRange();
-        var original = new StockKafka(directory.resolve("a"), ports.getBasePort(), 1, Map.of());
-        var mirror = new StockKafka(directory.resolve("b"), ports.getBasePort(), 1, Map.of());
+        var original =
+            new StockKafka(directory.resolve("a"), ports.getBasePort(), 1, Map.of(), clusterId);
+        var mirror =
+            new StockKafka(directory.resolve("b"), ports.getBasePort(), 1, Map.of(), mirrorId);
         LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
       startKafka(original, HISTORY_MILLIS);
       CountingJob job = submitJobAndWaitForCommit(cluster, original);
@@ -49,7 +55,7 @@ class KafkaMirrorIT {
 
       original.close();
       mirror.startAllBrokers();
-      waitForMirror(job);
+      job.resetToCurrentTopic("\"offsets\": {\"0\": 1}");
       job.closeWindows(SECOND_WINDOW_MILLIS);
       assertThat(job.waitForTotals(HISTORY_MILLIS).get("row_count").asLong()).isOne();
 
@@ -60,49 +66,21 @@ class KafkaMirrorIT {
   }
 
   @Test
-  void readsARebuiltKafkaThatHasOnlyNewMessages(@TempDir Path directory) throws Exception {
+  void readsARebuiltKafkaWithEarlierEventTimesAfterAReset(@TempDir Path directory)
+      throws Exception {
     try (PortRange ports = PortRange.reserveRange();
         var original = new StockKafka(directory.resolve("a"), ports.getBasePort(), 1, Map.of());
         var rebuilt = new StockKafka(directory.resolve("b"), ports.getBasePort(), 1, Map.of());
         LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
-      startKafka(original, HISTORY_MILLIS);
+      startKafka(original, HISTORY_MILLIS + 1);
       CountingJob job = submitJobAndWaitForCommit(cluster, original);
 
       original.close();
-      startKafka(rebuilt, HISTORY_MILLIS + 1, HISTORY_MILLIS + 2);
-      waitForMirror(job);
+      startKafka(rebuilt, HISTORY_MILLIS, HISTORY_MILLIS + 2);
+      job.resetToCurrentTopic("\"to\": \"earliest\"");
       job.closeWindows(SECOND_WINDOW_MILLIS);
 
       assertThat(job.waitForTotals(HISTORY_MILLIS).get("row_count").asLong()).isEqualTo(3);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a mirror with the same cluster ID looks like a recreated topic",
-      withExceptions = AssertionFailedError.class)
-  void countsEachMessageOnceFromAMirrorWithTheSameClusterId(@TempDir Path directory)
-      throws Exception {
-    String clusterId = Uuid.randomUuid().toString();
-    try (PortRange ports = PortRange.reserveRange();
-        var original =
-            new StockKafka(directory.resolve("a"), ports.getBasePort(), 1, Map.of(), clusterId);
-        var mirror =
-            new StockKafka(directory.resolve("b"), ports.getBasePort(), 1, Map.of(), clusterId);
-        LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
-      startKafka(original, HISTORY_MILLIS);
-      CountingJob job = submitJobAndWaitForCommit(cluster, original);
-
-      original.close();
-      startKafka(mirror, HISTORY_MILLIS, SECOND_WINDOW_MILLIS);
-      waitForMirror(job);
-      job.closeWindows(SECOND_WINDOW_MILLIS);
-
-      assertThat(job.waitForTotals(HISTORY_MILLIS).get("row_count").asLong()).isEqualTo(1);
-
-      Waits.waitUntil("the mirror's commit", TIMEOUT, () -> hasRead(job, "input-0@2"));
-      job.closeWindows(SECOND_WINDOW_MILLIS + WINDOW_MILLIS);
-      assertThat(job.waitForRowCount(SECOND_WINDOW_MILLIS)).isOne();
     }
   }
 
@@ -155,12 +133,7 @@ class KafkaMirrorIT {
   }
 
   private static void waitForMirror(CountingJob job) {
-    Waits.waitUntil(
-        "a source_error that names the mirror, or its commit",
-        TIMEOUT,
-        () ->
-            job.getStatus().path("source_error").toString().contains("may be a mirror")
-                || hasRead(job, "input-0@2"));
+    assertThat(job.waitForSourcePause()).contains("may be missing or count twice");
   }
 
   private static boolean hasRead(CountingJob job, String markerOrigin) {

@@ -30,13 +30,12 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +57,12 @@ class KafkaSourceIT {
             ClusterOptions.ofSize(1, 1, 2, 1)
                 .withKafka(KafkaUse.ENDPOINTS)
                 .withExtraArguments("--gateway-java-options=-Xmx512m"));
+  }
+
+  @AfterEach
+  void restartKilledBrokers() {
+    cluster.startNodes(
+        cluster.listNodes(Role.BROKER).stream().filter(node -> !node.isAlive()).toList());
   }
 
   @AfterAll
@@ -138,22 +143,6 @@ class KafkaSourceIT {
     }
   }
 
-  @Test
-  void readsARecreatedTopicFromItsStart() throws Exception {
-    try (CountingJob job = startReadingJob("recreated", 100)) {
-      List<Node> gateways = cluster.listNodes(Role.GATEWAY);
-      cluster.pauseNodes(gateways);
-      try (Admin admin = createAdmin()) {
-        admin.deleteTopics(List.of("recreated")).all().get();
-      }
-      createTopic("recreated");
-      produceMessages("recreated", 0, createHistory(300));
-      cluster.resumeNodes(gateways);
-      produceAndWait(job, 5);
-      assertThat(closeAndCountRows(job)).isEqualTo(405);
-    }
-  }
-
   /** A partition that grows past the old offset again differs only in its leader epoch. */
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 0", "true, 80"})
@@ -179,29 +168,12 @@ class KafkaSourceIT {
       }
       cluster.startNodes(gateways);
 
-      waitForSourceError(job, "continued at offset=101");
+      waitForSourceError(job, "waits at offset=101: Kafka has truncated");
       assertThat(job.getStatus().at("/kafka_source/last_gap").asString())
           .containsPattern("has lost offset=15[23],");
+      job.resetSource("{\"to\": \"earliest\"}").requireStatus(200);
       produceAndWait(job, 5);
       assertThat(closeAndCountRows(job)).isEqualTo(155 + regrownCount);
-    }
-  }
-
-  @Test
-  void reportsMessagesThatWereDeletedUnread() throws Exception {
-    try (CountingJob job = startReadingJob("expired", 100)) {
-      waitForCommit(job);
-      List<Node> gateways = cluster.listNodes(Role.GATEWAY);
-      cluster.killNodes(gateways);
-      produceMessages("expired", 0, createHistory(50));
-      try (Admin admin = createAdmin()) {
-        var deletion = Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(122));
-        admin.deleteRecords(deletion).all().get();
-      }
-      cluster.startNodes(gateways);
-      waitForSourceError(job, "continued at offset=122");
-      produceAndWait(job, 5);
-      assertThat(closeAndCountRows(job)).isEqualTo(135);
     }
   }
 
@@ -264,7 +236,7 @@ class KafkaSourceIT {
       Waits.waitUntil(
           "a failed commit",
           TIMEOUT,
-          () -> cluster.findLogLines("job=compacted").toString().contains("outcome is unknown"));
+          () -> cluster.findLogLines("job=compacted").toString().contains("has not been stored"));
       setConfig(ConfigResource.Type.TOPIC, "compacted", "max.compaction.lag.ms", "1");
       setConfig(ConfigResource.Type.TOPIC, "compacted", "cleanup.policy", "compact");
       setConfig(ConfigResource.Type.BROKER, "", "log.cleaner.backoff.ms", "200");
