@@ -1,4 +1,4 @@
-# An expired certificate is not reported (open)
+# An expired certificate was not reported
 
 **Found by** an independent tester of the operator's tools, in one run.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Credentials` does not check the validity of its own certificate.
 
-**No fix was tried.** A refusal to start would also stop a node whose clock is wrong, and would not cover an expiry while it runs.
+**Fix.** `/readyz` fails after the expiry, a metric has its time, and each node logs it every hour from 30 days before.
 
-**Test.** `CredentialsTest.reportsAnExpiredCertificate` is expected to fail.
+**Rejected.** A refusal to start would also stop a node whose clock is wrong, and would not cover an expiry while it runs.
+
+**Test.** `CredentialsTest.reportsAnExpiredCertificate` was an expected failure that required the refusal. It now requires the failed readiness check.

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.http;
 
+import java.util.Optional;
 import dev.ridethrough.runtime.config.NodeConfig;
 import io.helidon.http.DirectHandler;
 import io.helidon.http.Status;
@@ -28,7 +29,8 @@ public record NodeRouting(
       WebServerConfig.Builder server, Consumer<HttpRouting.Builder> routes) {
     ProblemHandler problemHandler = new ProblemHandler();
     PrometheusRegistry registry = PrometheusRegistry.defaultRegistry;
-    HttpRouting.Builder routing =
+    findCertificateMonitor().ifPresent(monitor -> monitor.startReports(registry));
+HttpRouting.Builder routing =
         HttpRouting.builder()
             .addFilter(new ChunkedBodyFilter())
             .addFilter(new HeadFilter())
@@ -61,7 +63,12 @@ public record NodeRouting(
     server.routing(routing).directHandlers(directHandlers.build());
   }
 
+  private Optional<CertificateMonitor> findCertificateMonitor() {
+    return Optional.ofNullable(config.credentials()).map(CertificateMonitor::new);
+  }
+
   private void checkReadiness() {
+    findCertificateMonitor().ifPresent(CertificateMonitor::checkValidity);
     if (!readiness.getAsBoolean()) {
       throw new ProblemException(
           Status.SERVICE_UNAVAILABLE_503,

@@ -1,5 +1,10 @@
 package dev.ridethrough.runtime.security;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.time.Instant;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.runtime.config.ConfigurationException;
@@ -8,6 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.KeyStoreException;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
 import java.security.MessageDigest;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -33,11 +41,14 @@ public final class Credentials {
 
   private final Path directory;
   private final SSLContext sslContext;
+private final Instant expiryTime;
   private final Map<AccessRight, String> tokens = new EnumMap<>(AccessRight.class);
 
   private Credentials(Path directory) throws IOException, GeneralSecurityException {
     this.directory = directory;
-    this.sslContext = loadSslContext(directory.resolve(KEY_STORE_FILE));
+    KeyStore keyStore = loadKeyStore(directory.resolve(KEY_STORE_FILE));
+this.sslContext = createSslContext(keyStore);
+this.expiryTime = findExpiryTime(keyStore);
     for (AccessRight right : AccessRight.values()) {
       tokens.put(right, readToken(directory.resolve(right.getTokenFileName())));
     }
@@ -59,6 +70,11 @@ public final class Credentials {
   /** Returns a context that presents the node certificate and trusts only the cluster's CA. */
   public SSLContext getSslContext() {
     return sslContext;
+  }
+
+  /** Returns when the first certificate of the node's chain expires. */
+  public Instant getExpiryTime() {
+    return expiryTime;
   }
 
   /** Returns the rights that an {@code Authorization} header grants: none for an unknown token. */
@@ -88,12 +104,27 @@ public final class Credentials {
     return token;
   }
 
-  private static SSLContext loadSslContext(Path keyStoreFile)
+  private static KeyStore loadKeyStore(Path keyStoreFile)
       throws IOException, GeneralSecurityException {
     KeyStore keyStore = KeyStore.getInstance("PKCS12");
     try (var input = Files.newInputStream(keyStoreFile)) {
       keyStore.load(input, KEY_STORE_PASSWORD.toCharArray());
     }
+    return keyStore;
+  }
+
+  private static Instant findExpiryTime(KeyStore keyStore) throws GeneralSecurityException {
+    List<Certificate> certificates = new ArrayList<>();
+    for (String alias : Collections.list(keyStore.aliases())) {
+      if (keyStore.getCertificateChain(alias) instanceof Certificate[] chain) {
+        certificates.addAll(List.of(chain));
+      }
+    }
+    return certificates.stream().map(certificate -> ((X509Certificate) certificate).getNotAfter().toInstant())
+        .min(Comparator.naturalOrder()).orElseThrow(() -> new KeyStoreException(KEY_STORE_FILE + " has no private key with a certificate"));
+  }
+
+  private static SSLContext createSslContext(KeyStore keyStore) throws GeneralSecurityException {
     KeyManagerFactory keyManagers =
         KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
     keyManagers.init(keyStore, KEY_STORE_PASSWORD.toCharArray());

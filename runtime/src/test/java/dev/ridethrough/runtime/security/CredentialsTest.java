@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.security;
 
+import dev.ridethrough.runtime.http.CertificateMonitor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,9 +54,7 @@ class CredentialsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no node checks the validity of its own certificate",
-      withExceptions = AssertionError.class)
+  
   void reportsAnExpiredCertificate() throws Exception {
     Path expiredDirectory = parentDirectory.resolve("expired");
     CredentialsGenerator.createCredentials(expiredDirectory, List.of());
@@ -69,7 +68,8 @@ class CredentialsTest {
       throw new IllegalStateException("keytool failed with exitCode=" + exitCode);
     }
 
-    assertThatThrownBy(() -> Credentials.loadCredentials(expiredDirectory))
+    new CertificateMonitor(Credentials.loadCredentials(directory)).checkValidity();
+assertThatThrownBy(new CertificateMonitor(Credentials.loadCredentials(expiredDirectory))::checkValidity)
         .hasMessageContaining("certificate");
   }
 
