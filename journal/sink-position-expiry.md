@@ -21,3 +21,5 @@ The sink stores all positions again every 20 s.
 ## Rejected options and cost
 
 It costs one small transaction for each sink in that time. A position still expires if no gateway reaches Kafka for the whole retention, which is 7 days by default.
+
+Since [the log has the sink's progress](sink-progress-in-the-log.md), that expiry repeats nothing.

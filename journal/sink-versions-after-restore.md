@@ -1,4 +1,4 @@
-# After a restore, a sink writes older versions (open)
+# After a restore, a sink writes older versions
 
 **Found by** an independent tester of the operator's procedures.
 
@@ -14,4 +14,6 @@
 | Skip the windows that the topic already has | The topic would keep results that count records which the restored job lacks, and would differ from the HTTP API. |
 | Raise the restored log's versions | The sink's Kafka may be unreachable when the first results are published. `unavailable` would still follow `exact`. |
 
-**Test.** `RestoredSinkTest`, which is expected to fail.
+**Test.** `RestoredSinkTest`, which was expected to fail.
+
+**Fixed** by [keeping the sink's progress in the log](sink-progress-in-the-log.md).

@@ -7,6 +7,8 @@ With 24 queries of 1 s and one broker at a round-trip time of 150 ms, the topic 
 
 **Cause.** Each query's position has its own consumer group, and a transaction stores them one after another. Changes of the group coordinator probably add to that with several brokers, which was not isolated.
 
-**Open.** One group for all positions would change the stored format, and was not attempted.
+**At first.** One group for all positions would change the stored format, and was not attempted.
 
-**Test.** `KafkaSinkIT.writesResultsOf64QueriesWithinTwoSeconds` is expected to fail.
+**Test.** `KafkaSinkIT.writesResultsOf64QueriesWithinTwoSeconds` was expected to fail.
+
+**Fixed** by [keeping the sink's progress in the log](sink-progress-in-the-log.md).

@@ -10,6 +10,9 @@
 
 **Cost.** Other jobs' pending windows do not count against that overlap, as before the limit.
 
-**Not changed.** By the code, the open windows of a long `watermark_delay` still count as a backlog.
-
 **Test.** `ResultIndexMemoryTest.acceptsCurrentRowsOfSlidingWindowsBesideALiveJobWhoseForecastExceedsThePool` failed before.
+
+## The watermark delay
+
+The allowance now also includes the windows that end within `watermark_delay`. The first attempt had no cap, and failed `boundsTheOpenWindowsOfSeveralLiveJobs`: jobs with a delay of 800 s together exceeded its bound.
+So the jobs with such windows share a tenth of the pool. Beyond that share, the heap is the limit, and 429 is right. The case `watermark_delay: 25s` of `acceptsCurrentRowsBesideALiveJobWhoseForecastExceedsThePool` covers it.

@@ -62,6 +62,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/JobId"}
         - {name: expected_version, in: query, schema: {type: integer}, description: Answer 409 if the job has another version and another file.}
+        - {name: effective_at, in: query, schema: {type: string}, description: "Accepts that a record far ahead delays the update until this time, which the 409 names."}
         - {name: discard, in: query, schema: {type: array, items: {type: string}}, description: Removed or redefined queries to stop at once. Their results are deleted.}
       requestBody: {required: true, content: {application/yaml: {schema: {type: string}}}}
       responses:
@@ -533,6 +534,16 @@ components:
         name: {type: string}
         id: {type: string, format: uuid}
         state: {$ref: "#/components/schemas/JobState"}
+        problems:
+          type: array
+          description: Why the job is degraded.
+          items:
+            type: object
+            required: [code, cause, remedy]
+            properties:
+              code: {type: string, enum: [missing_input, oversized_window, log_full, source_error, source_paused, sink_error]}
+              cause: {type: string}
+              remedy: {type: string}
         suspension_reason: {type: [string, "null"]}
         exact_until: {$ref: "#/components/schemas/OptionalTime"}
         rejections:

@@ -1,15 +1,15 @@
 package dev.ridethrough.runtime.http;
 
+import dev.ridethrough.runtime.security.Credentials;
+import io.helidon.http.Status;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
-import java.util.concurrent.Executors;
 import java.time.Instant;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.helidon.http.Status;
-import java.util.concurrent.TimeUnit;
-import dev.ridethrough.runtime.security.Credentials;
-import io.prometheus.metrics.core.metrics.Gauge;
 
 /**
  * Reports the expiry of the node's certificate. Nodes still accept each other after it, but clients
@@ -26,8 +26,9 @@ public record CertificateMonitor(Credentials credentials) {
         .help("When the node's certificate expires")
         .register(registry)
         .set((double) credentials.getExpiryTime().getEpochSecond());
-    var _ = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("certificate").factory())
-        .scheduleWithFixedDelay(this::logExpiry, 0, 1, TimeUnit.HOURS);
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("certificate").factory())
+            .scheduleWithFixedDelay(this::logExpiry, 0, 1, TimeUnit.HOURS);
   }
 
   /** Throws a 503 once the certificate has expired. */

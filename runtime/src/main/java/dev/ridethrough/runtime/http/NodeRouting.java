@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.http;
 
-import java.util.Optional;
 import dev.ridethrough.runtime.config.NodeConfig;
 import io.helidon.http.DirectHandler;
 import io.helidon.http.Status;
@@ -10,6 +9,7 @@ import io.helidon.webserver.http.HttpRouting;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,7 +30,7 @@ public record NodeRouting(
     ProblemHandler problemHandler = new ProblemHandler();
     PrometheusRegistry registry = PrometheusRegistry.defaultRegistry;
     findCertificateMonitor().ifPresent(monitor -> monitor.startReports(registry));
-HttpRouting.Builder routing =
+    HttpRouting.Builder routing =
         HttpRouting.builder()
             .addFilter(new ChunkedBodyFilter())
             .addFilter(new HeadFilter())

@@ -1,10 +1,5 @@
 package dev.ridethrough.runtime.security;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.time.Instant;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.runtime.config.ConfigurationException;
@@ -14,11 +9,16 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.KeyStoreException;
+import java.security.MessageDigest;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
-import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import javax.net.ssl.KeyManagerFactory;
@@ -41,14 +41,14 @@ public final class Credentials {
 
   private final Path directory;
   private final SSLContext sslContext;
-private final Instant expiryTime;
+  private final Instant expiryTime;
   private final Map<AccessRight, String> tokens = new EnumMap<>(AccessRight.class);
 
   private Credentials(Path directory) throws IOException, GeneralSecurityException {
     this.directory = directory;
     KeyStore keyStore = loadKeyStore(directory.resolve(KEY_STORE_FILE));
-this.sslContext = createSslContext(keyStore);
-this.expiryTime = findExpiryTime(keyStore);
+    this.sslContext = createSslContext(keyStore);
+    this.expiryTime = findExpiryTime(keyStore);
     for (AccessRight right : AccessRight.values()) {
       tokens.put(right, readToken(directory.resolve(right.getTokenFileName())));
     }
@@ -120,8 +120,11 @@ this.expiryTime = findExpiryTime(keyStore);
         certificates.addAll(List.of(chain));
       }
     }
-    return certificates.stream().map(certificate -> ((X509Certificate) certificate).getNotAfter().toInstant())
-        .min(Comparator.naturalOrder()).orElseThrow(() -> new KeyStoreException(KEY_STORE_FILE + " has no private key with a certificate"));
+    return certificates.stream()
+        .map(certificate -> ((X509Certificate) certificate).getNotAfter().toInstant())
+        .min(Comparator.naturalOrder())
+        .orElseThrow(
+            () -> new KeyStoreException(KEY_STORE_FILE + " has no private key with a certificate"));
   }
 
   private static SSLContext createSslContext(KeyStore keyStore) throws GeneralSecurityException {

@@ -1,10 +1,10 @@
 package dev.ridethrough.runtime.security;
 
-import dev.ridethrough.runtime.http.CertificateMonitor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.http.CertificateMonitor;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CredentialsTest {
   @TempDir private static Path parentDirectory;
@@ -54,7 +53,6 @@ class CredentialsTest {
   }
 
   @Test
-  
   void reportsAnExpiredCertificate() throws Exception {
     Path expiredDirectory = parentDirectory.resolve("expired");
     CredentialsGenerator.createCredentials(expiredDirectory, List.of());
@@ -69,7 +67,8 @@ class CredentialsTest {
     }
 
     new CertificateMonitor(Credentials.loadCredentials(directory)).checkValidity();
-assertThatThrownBy(new CertificateMonitor(Credentials.loadCredentials(expiredDirectory))::checkValidity)
+    assertThatThrownBy(
+            new CertificateMonitor(Credentials.loadCredentials(expiredDirectory))::checkValidity)
         .hasMessageContaining("certificate");
   }
 

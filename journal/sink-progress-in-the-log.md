@@ -1,0 +1,44 @@
+# A sink's progress is bounded in the results topic
+
+**Problem.** Only the user's Kafka stored a sink's positions, one consumer group for each query. Three faults followed.
+
+- After a restore, the sink [wrote `unavailable` after `exact`](sink-versions-after-restore.md), since a version is an offset, which a restore reuses.
+- After Kafka had [expired the groups](sink-position-expiry.md), it wrote every retained result again.
+- Each query's position took its own round trips, so [64 queries lagged by seconds](sink-with-many-queries.md).
+
+## Design
+
+All queries of a job share the offsets of its results topic, so one position is enough: (version, query index, window end).
+Kafka commits it with the messages, in one group. Before each transaction, the gateway appends a `SinkProgress` record with two positions:
+the *committed* one, and the one that it *reserves*. Both only grow, so a repeated record or one of a fenced session has no effect, and no append is conditional.
+
+| At the start of a session, Kafka has | The sink |
+| --- | --- |
+| a position up to the reserved one | continues there. Every version up to it precedes the reservation in this log, so both have the same history. |
+| a later position | stops. A reservation is missing from the log, which only a restore causes. It reserves nothing more for that topic name, so the stop lasts. |
+| no position, and the same topic ID | reads the topic from the time of the committed position, and takes the later of that position and the job's last committed message. The two rules above then apply. |
+| no position, and another topic ID | does the same without the committed position, so a recreated topic gets all retained results. |
+
+The groups of earlier releases are still read, in the same request, and their versions are skipped. Any gateway can now expire results, where only the sink's could.
+
+## Rejected options
+
+| option | why not |
+| --- | --- |
+| A record with every query's position, and the last message's offset | It exceeds the 128 bytes that a full disk accepts. The sink could then not commit, results would not expire, and [the disk would stay full](sink-outage-fills-disk.md). |
+| Numbered transactions with random IDs, or the brokers' `HistoryPosition` | The first needs a conditional append against fenced sessions, and the second ties the gateway to Raft's terms. The reservation needs neither. |
+| A header with the transaction's number | `query_id` and the value already give the position. |
+| Continuing after a restore | The topic has final results of a discarded history, so no continuation is right. |
+
+## Evidence
+
+`RestoredSinkTest`, and `KafkaSinkIT`'s tests of an expired position and of 64 queries at a round-trip time of 150 ms, were expected failures. `SinkFeedTest` kills the gateway inside a transaction, with and without the group.
+`KafkaSinkIT.stopsAfterARestoreUntilAnUpdateNamesANewTopic` restores a real cluster.
+
+## Cost and limits
+
+Each transaction waits for one small append, and an idle sink makes a second. A session without a position in Kafka, as a job's first, reads the topic's last minute.
+
+- Once Kafka has deleted both the group and the messages, [two cases cannot be decided](proof-sink-without-evidence.md).
+- The search of the topic allows one minute between the log's clock and the messages' timestamps. With an expired group and a larger error, it may miss messages, with the same two effects.
+- A restore is not detected if every transaction after the backup was aborted. Only a `read_uncommitted` consumer has seen those messages.
