@@ -24,6 +24,7 @@ undeclared column, such as a phase, are refused if they have equal values at one
 
 ## Costs that remain
 
+- A load of 5M records took 5.3 to 6.3 s, against 4.4 to 4.9 s at 9f0999b9: three runs each, not alternated, on a busy machine.
 - An interrupted load keeps its whole summary, because it may resume. Loading its remainder from another file needs `--allow-overlap`.
 - Loads of earlier releases have no summary. Until the records from before the upgrade are final, a new load among them is refused.
 - Records that other producers have sent are not compared.

@@ -110,7 +110,7 @@ public final class LoadTable {
     registrationCount++;
     summaries.add(summary);
     if (summaries.size() > MAX_LOAD_COUNT) {
-      addUnknownLoads(
+      addTimeSummary(
           Math.max(
               summaries.removeFirst().eventTimes().endMillis(),
               summaries.removeFirst().eventTimes().endMillis()));
@@ -121,6 +121,11 @@ public final class LoadTable {
 
   /** Notes that loads without a summary may have sent any record before {@code endMillis}. */
   public void addUnknownLoads(long endMillis) {
+    registrationCount++;
+    addTimeSummary(endMillis);
+  }
+
+  private void addTimeSummary(long endMillis) {
     summaries.addFirst(
         new LoadSummary("", new TimeRange(0, endMillis), LongList.of(), LongList.of()));
   }

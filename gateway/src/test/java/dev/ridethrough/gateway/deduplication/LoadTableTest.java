@@ -71,6 +71,14 @@ class LoadTableTest {
     assertThat(table.getRegisteredLoads(2).summaries()).containsExactly(createSummary(2, 1));
   }
 
+  @Test
+  void ignoresARegistrationThatWasNotComparedWithUnknownLoads() {
+    table.addUnknownLoads(10);
+    table.registerLoad(0, createSummary(0, 1));
+
+    assertThat(table.getRegisteredLoads(0).listProducerIds()).containsExactly("");
+  }
+
   @ParameterizedTest
   @CsvSource({"100, 4096", "16400, 1"})
   void coversEveryRecordWithinItsSizeLimits(int loadCount, int hashCount) {
