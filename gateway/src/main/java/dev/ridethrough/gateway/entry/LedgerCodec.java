@@ -50,6 +50,7 @@ public final class LedgerCodec {
   private static final int EXPIRE_PRODUCERS_TAG = 12;
   private static final int ADVANCE_WATERMARK_TAG = 13;
   private static final int FOLLOW_CLOCK_TAG = 14;
+  private static final int DEFER_EXPIRY_TAG = 15;
   private static final int RELEASE_PANES_TAG = 16;
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
@@ -159,6 +160,7 @@ public final class LedgerCodec {
           writer.writeByte(RELEASE_PANES_TAG).writeVarLong(timeMillis);
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) ->
           blocks.writeTo(writer.writeByte(ADOPT_BLOCKS_TAG));
+      case LedgerCommand.DeferExpiry() -> writer.writeByte(DEFER_EXPIRY_TAG);
       case LedgerCommand.RenewAllProducers() -> writer.writeByte(RENEW_ALL_PRODUCERS_TAG);
       case LedgerCommand.ExpireProducers(long activeMillis) ->
           writer.writeByte(EXPIRE_PRODUCERS_TAG).writeVarLong(activeMillis);
@@ -231,6 +233,7 @@ public final class LedgerCodec {
               reader.readVarLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
       case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
+      case DEFER_EXPIRY_TAG -> new LedgerCommand.DeferExpiry();
       case RENEW_ALL_PRODUCERS_TAG -> new LedgerCommand.RenewAllProducers();
       case EXPIRE_PRODUCERS_TAG -> new LedgerCommand.ExpireProducers(reader.readVarLong());
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());

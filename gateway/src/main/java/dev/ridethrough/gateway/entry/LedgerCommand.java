@@ -108,6 +108,9 @@ public sealed interface LedgerCommand {
    */
   record RenewAllProducers() implements ProducerEvent {}
 
+  /** States that commands remain queued in the writer, so that this entry confirms no timeout. */
+  record DeferExpiry() implements ProducerEvent {}
+
   /** Ends the timeouts that were due at {@code activeMillis}. Nothing else does. */
   record ExpireProducers(long activeMillis) implements ProducerEvent {}
 

@@ -24,10 +24,11 @@ final class ProducerTimeoutGuard {
   private static final long ACTIVITY_RETENTION_MILLIS = 60_000;
 
   /**
-   * A writer reads each entry back before it creates the next, so its latest entry has the renewals
-   * that were queued by {@code previousEntryMillis}.
+   * The ledger has every command that the writer had queued by {@code flushedMillis}. A writer
+   * reads each entry back before it creates the next, so that is the time of the entry before its
+   * latest complete one.
    */
-  private record Activity(long entryMillis, long previousEntryMillis, long requestMillis) {}
+  private record Activity(long entryMillis, long flushedMillis, long requestMillis) {}
 
   /** The writers in use. */
   private final Map<Long, Activity> activityByWriterId = new HashMap<>();
@@ -37,15 +38,19 @@ final class ProducerTimeoutGuard {
 
   void recordEntry(LedgerRecord.Entry entry, long activeMillis) {
     Activity previous = activityByWriterId.get(entry.writerId());
-    if (entry.isAdmitting()
-        || entry.commands().stream().anyMatch(LedgerCommand.Commit.class::isInstance)) {
-      activityByWriterId.put(
-          entry.writerId(),
-          new Activity(activeMillis, previous == null ? 0 : previous.entryMillis, activeMillis));
+    boolean hasRequest =
+        entry.isAdmitting()
+            || entry.commands().stream().anyMatch(ProducerTimeoutGuard::impliesRequest);
+    if (previous == null && hasRequest) {
+      activityByWriterId.put(entry.writerId(), new Activity(activeMillis, 0, activeMillis));
     } else if (previous != null) {
+      boolean isDeferred = entry.commands().contains(new LedgerCommand.DeferExpiry());
       activityByWriterId.put(
           entry.writerId(),
-          new Activity(activeMillis, previous.entryMillis, previous.requestMillis));
+          new Activity(
+              activeMillis,
+              isDeferred ? previous.flushedMillis : previous.entryMillis,
+              hasRequest ? activeMillis : previous.requestMillis));
     }
     if (isTimeoutDue(activeMillis)
         && entry.commands().stream().anyMatch(LedgerCommand.RenewAllProducers.class::isInstance)) {
@@ -75,7 +80,7 @@ final class ProducerTimeoutGuard {
             .filter(Objects::nonNull)
             .toList();
     long confirmedMillis =
-        activities.stream().mapToLong(Activity::previousEntryMillis).min().orElse(activeMillis);
+        activities.stream().mapToLong(Activity::flushedMillis).min().orElse(activeMillis);
     if (confirmedMillis >= deadlineMillis) {
       return new LedgerCommand.ExpireProducers(confirmedMillis);
     }
@@ -95,11 +100,17 @@ final class ProducerTimeoutGuard {
 
   boolean isHeartbeatDue(long writerId, long activeMillis) {
     Activity activity = isTimeoutDue(activeMillis) ? activityByWriterId.get(writerId) : null;
-    return activity != null && activity.previousEntryMillis < deadlineMillis;
+    return activity != null && activity.flushedMillis < deadlineMillis;
   }
 
   private boolean isSilent(Activity activity, long activeMillis) {
-    return activity.previousEntryMillis < deadlineMillis
+    return activity.flushedMillis < deadlineMillis
         && activeMillis - Math.max(deadlineMillis, activity.entryMillis) >= SILENCE_MILLIS;
+  }
+
+  /** An overloaded gateway may refuse every request, and then only renews their producers. */
+  private static boolean impliesRequest(LedgerCommand command) {
+    return command instanceof LedgerCommand.Commit
+        || command instanceof LedgerCommand.RenewProducer;
   }
 }

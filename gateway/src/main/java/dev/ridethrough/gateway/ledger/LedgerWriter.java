@@ -191,6 +191,9 @@ public final class LedgerWriter {
       queue.remove(submission);
       commands.add(submission.command);
     }
+    if (!renewedProducerIds.isEmpty() || !queue.isEmpty()) {
+      commands.add(new LedgerCommand.DeferExpiry());
+    }
     commands.addAll(proposals);
     LedgerRecord.Entry entry =
         new LedgerRecord.Entry(

@@ -6,6 +6,7 @@ import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -330,15 +331,18 @@ class BackfillClosingTest {
     assertThat(fixture.runAndGetSealed(60_000)).isGreaterThan(HISTORY_MILLIS);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "wrong records before a pause equal correct input that ends after a gap",
-      withExceptions = AssertionError.class)
-  void acceptsBackfillThatPausesAfterRecordsWithWrongPastTime() {
-    fixture.postHistory(createHeaders("a", 0), 1, 2, 3_600, 3_600, 3_600, 3_600);
-    fixture.scheduler.runFor(2_000);
+  /** Without a mode, this equals correct input after a gap; see journal/proof-watermarks.md. */
+  @ParameterizedTest
+  @CsvSource({"'mode: backfill', 0", "'', 2"})
+  void acceptsBackfillThatPausesAfterRecordsWithWrongTimeOnlyInBackfillMode(
+      String setting, int lateCount) {
+    IngestFixture job = new IngestFixture(1, IngestFixture.planJob(setting, 10));
+    job.postHistory(createHeaders("a", 0), 1, 2, 3_600, 3_600, 3_600, 3_600);
+    job.scheduler.runFor(2_000);
 
-    assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
+    assertThat(job.postHistory(createHeaders("a", 1), 3, 4))
+        .isEqualTo(Collections.nCopies(lateCount, LATE));
+    assertThat(job.listCountedKeys()).hasSize(8 - lateCount);
   }
 
   @Test

@@ -5,10 +5,12 @@ import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.Rejection;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -234,18 +236,21 @@ class RunStartTest {
         LongStream.of(offsetSeconds).map(seconds -> baseMillis + seconds * 1_000).toArray());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a live producer's first batch is late if it follows its second and a due result",
-      withExceptions = AssertionError.class)
-  void acceptsFirstLiveBatchThatArrivesAfterWindowOfSecondIsDue() {
-    fixture.scheduler.runFor(19_000 - fixture.scheduler.getEpochMillis() % 10_000);
-    long nowMillis = fixture.scheduler.getEpochMillis();
-    fixture.postRows(createHeaders("a", 1), nowMillis, nowMillis, nowMillis, nowMillis);
-    fixture.scheduler.runFor(2_000);
-    fixture.postRows(createHeaders("a", 2), nowMillis + 2_000, nowMillis + 2_000);
-    fixture.scheduler.runFor(1_000);
+  /** Until sequence 0 arrives, this equals a run from 1; see journal/proof-watermarks.md. */
+  @ParameterizedTest
+  @CsvSource({"'allowed_lateness: 2m', 0", "'', 1"})
+  void acceptsFirstLiveBatchAfterWindowOfSecondIsDueOnlyWithLateness(
+      String setting, int lateCount) {
+    IngestFixture job = new IngestFixture(1, IngestFixture.planJob(setting, 10));
+    job.scheduler.runFor(19_000 - job.scheduler.getEpochMillis() % 10_000);
+    long nowMillis = job.scheduler.getEpochMillis();
+    job.postRows(createHeaders("a", 1), nowMillis, nowMillis, nowMillis, nowMillis);
+    job.scheduler.runFor(2_000);
+    job.postRows(createHeaders("a", 2), nowMillis + 2_000, nowMillis + 2_000);
+    job.scheduler.runFor(1_000);
 
-    assertThat(fixture.postRows(createHeaders("a", 0), nowMillis - 1_000)).isEmpty();
+    assertThat(job.postRows(createHeaders("a", 0), nowMillis - 1_000))
+        .isEqualTo(Collections.nCopies(lateCount, Rejection.Reason.LATE));
+    assertThat(job.listCountedKeys()).hasSize(7 - lateCount);
   }
 }

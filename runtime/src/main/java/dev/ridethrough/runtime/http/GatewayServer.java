@@ -4,6 +4,7 @@ import dev.ridethrough.core.control.NodeState;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.ingest.AcceptQueueMonitor;
 import dev.ridethrough.runtime.ingest.IngestRoutes;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.HttpServers;
@@ -70,8 +71,18 @@ public final class GatewayServer {
                 routing.configureServer(
                     builder.maxTcpConnections(getMaxConnectionCount()), this::addRoutes));
     runtime.startAgent(gateway);
+    AcceptQueueMonitor.startMonitor(config.listen().resolveAddress(), this::renewAllProducers);
     new ResultSinks(endpointSettings, runtime, gateway).startSinks();
     NodeDrain.installShutdownHook(runtime, gateway.getMember(), server::stop);
+  }
+
+  private void renewAllProducers() {
+    var _ =
+        runtime.supplyAsync(
+            () -> {
+              gateway.getIngestService().renewAllProducers();
+              return true;
+            });
   }
 
   private void addRoutes(HttpRouting.Builder routing) {

@@ -15,6 +15,9 @@ public final class HttpServers {
   /** Linux would otherwise buffer 4 MiB outside the heap for each client that stops reading. */
   public static final int SEND_BUFFER_BYTES = 32 << 10;
 
+  /** Holds a connection of each producer. A client whose SYN is dropped waits for up to 32 s. */
+  private static final int ACCEPT_QUEUE_LENGTH = 4_096;
+
   private HttpServers() {}
 
   /**
@@ -35,6 +38,7 @@ public final class HttpServers {
             .address(config.listen().resolveAddress().getAddress())
             .port(config.listen().port())
             .maxTcpConnections(getConnectionLimit())
+            .backlog(ACCEPT_QUEUE_LENGTH)
             // With Nagle's algorithm, a chunked response waits 40 ms for a delayed acknowledgement.
             .connectionOptions(
                 options -> options.tcpNoDelay(true).socketSendBufferSize(SEND_BUFFER_BYTES))

@@ -1,0 +1,56 @@
+package dev.ridethrough.runtime.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.helidon.webserver.WebServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class AcceptQueueMonitorTest {
+  private final Semaphore renewals = new Semaphore(0);
+  private final WebServer server =
+      WebServer.builder()
+          .address(InetAddress.getLoopbackAddress())
+          .maxTcpConnections(1)
+          .build()
+          .start();
+  private final InetSocketAddress address =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port());
+
+  @AfterEach
+  void stopServer() {
+    server.stop();
+  }
+
+  @Test
+  void renewsProducersUntilServerAcceptsConnectionsAgain() throws Exception {
+    Thread probe;
+    try (Socket _ = new Socket(address.getAddress(), address.getPort())) {
+      probe =
+          Thread.ofPlatform()
+              .start(new AcceptQueueMonitor(address, 20, renewals::release)::probeServer);
+      assertThat(renewals.tryAcquire(3, 30, TimeUnit.SECONDS)).isTrue();
+    }
+
+    assertThat(probe.join(Duration.ofSeconds(20))).isTrue();
+  }
+
+  @Test
+  void renewsNoProducerIfServerIsIdleOrStopped() {
+    var monitor = new AcceptQueueMonitor(address, 20_000, renewals::release);
+
+    monitor.probeServer();
+    server.stop();
+    monitor.probeServer();
+
+    assertThat(renewals.availablePermits()).isZero();
+  }
+}
