@@ -10,7 +10,7 @@ import dev.ridethrough.gateway.batch.EventTimeSummary;
  * The condition of a job update on its boundary, which follows every stored row. One row with a
  * wrong time could otherwise postpone the update indefinitely.
  *
- * @param maxGapMillis the longest interval of open panes without rows that may precede the boundary
+ * @param maxGapMillis the longest open interval between rows that may precede the boundary
  * @param acceptedBoundaryMillis a boundary up to this time is accepted despite a longer gap
  */
 public record BoundaryLimit(long maxGapMillis, long acceptedBoundaryMillis) {

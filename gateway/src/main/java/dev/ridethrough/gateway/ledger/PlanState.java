@@ -103,18 +103,18 @@ public final class PlanState {
     return reachedMillis == 0 ? 0 : plan.createPaneLayout().getPaneEnd(reachedMillis - 1);
   }
 
-  /** Returns the longest interval without rows before an open pane with rows; 0 in a live job. */
+  /** Returns the longest open interval between two panes with rows; 0 in a live job. */
   private static long computeLongestGapMillis(LedgerState ledger) {
     if (ledger.getWatermark().isLive()) {
       return 0;
     }
     long gapMillis = 0;
-    long previousEndMillis = ledger.getClosingMillis();
+    long previousEndMillis = 0;
     for (TimeRange panes : ledger.getClosedInput().populatedTimes().ranges()) {
       if (previousEndMillis > 0) {
         gapMillis = Math.max(gapMillis, panes.startMillis() - previousEndMillis);
       }
-      previousEndMillis = Math.max(previousEndMillis, panes.endMillis());
+      previousEndMillis = Math.max(ledger.getClosingMillis(), panes.endMillis());
     }
     return gapMillis;
   }
