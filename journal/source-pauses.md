@@ -35,6 +35,10 @@ holds its windows, as in an outage. Only an operator's `ResetSource` changes the
 
 Only the chosen options were built.
 
+A new test corrupts each batch while a fetch holds only one. It found three more misreads, also with an intact follower. A negative base offset and one inside the preceding batch
+were taken for a fetch within a batch, so `4, 5, 6, 7` was read as `6, 7, 6, 7`; both are now corrupt. Between two gaps, a batch was read twice, at the leader's offset and at the follower's.
+A batch with one checksum and two offsets now pauses the partition.
+
 ## Stale metadata
 
 `metadata.max.age.ms=180000` in a properties file hid an added partition: 20 messages in each window instead of 40. `retry.backoff.ms` has the same effect,

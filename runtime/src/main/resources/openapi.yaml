@@ -175,6 +175,36 @@ paths:
           description: The job's ingest status.
           content: {application/json: {schema: {$ref: "#/components/schemas/IngestStatus"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/source/reset:
+    parameters: [{$ref: "#/components/parameters/Job"}]
+    post:
+      operationId: resetSource
+      summary: Resume a paused Kafka source
+      parameters: [{$ref: "#/components/parameters/JobId"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Needs either `to` or `offsets`.
+              properties:
+                to: {type: string, description: "`earliest`, `latest` or a time."}
+                offsets: {type: object, additionalProperties: {type: integer, format: int64}, description: The next offsets by partition.}
+                topic_id: {type: string, description: The ID that the topic must have. Required if the job has not read it.}
+                reset_count: {type: integer, description: The number of resets that the job must have had.}
+      responses:
+        "200":
+          description: The source is reset.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  topic_id: {type: string}
+                  reset_count: {type: integer}
+                  last_gap: {type: [string, "null"], description: Null if this reset has skipped nothing.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/jobs/{job}/producers/{id}:
     parameters:
       - {$ref: "#/components/parameters/Job"}
@@ -513,11 +543,15 @@ components:
           description: Null without a Kafka source. A lag is null while it is unknown.
           properties:
             holding_partition: {type: [integer, "null"]}
-            hold_reason: {type: [string, "null"], enum: [backlog, open_transaction, behind, silent, topic_silent, null]}
+            hold_reason: {type: [string, "null"], enum: [backlog, open_transaction, behind, silent, topic_silent, throttled, null]}
             holding_since: {$ref: "#/components/schemas/OptionalTime"}
             lag_messages: {type: [integer, "null"], format: int64}
             lag_seconds: {type: [number, "null"]}
             last_gap: {type: [string, "null"], description: The last loss of messages in the topic.}
+            cluster_id: {type: [string, "null"]}
+            topic_id: {type: [string, "null"]}
+            reset_count: {type: integer}
+            ended: {type: boolean, description: Whether every message before source.kafka.end is committed.}
         producers:
           type: array
           items:

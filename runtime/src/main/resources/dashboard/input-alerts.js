@@ -12,6 +12,7 @@ const HOLD_REASON_TEXTS = {
   behind: "its event times are behind",
   silent: "it has stopped receiving messages",
   topic_silent: "the topic has stopped receiving messages",
+  throttled: "a Kafka quota limits the reading",
 };
 
 const formatInstant = (time) => `${formatDate(time)} ${formatTime(time)} UTC`;
