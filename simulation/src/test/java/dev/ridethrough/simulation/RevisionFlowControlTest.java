@@ -2,9 +2,11 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
@@ -12,11 +14,14 @@ import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.simulator.RecordDefect;
 import dev.ridethrough.simulator.StoredPartition;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Revisions whose partials exceed a worker's limit, or that follow revisions with lost input. */
 class RevisionFlowControlTest {
@@ -35,6 +40,7 @@ class RevisionFlowControlTest {
 
   private RevisionFixture fixture;
   private long nowSeconds;
+  private long nextSecond;
   private long nextBatchId = 1L << 40;
 
   @Test
@@ -51,9 +57,6 @@ class RevisionFlowControlTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "with fan_in=2 and a small heap, only about three windows are revised per second",
-      withExceptions = AssertionError.class)
   void revisesRoundInDeepMergeTreeWithinDeadline() {
     startJob(12, "merge: {fan_in: 2}\n");
     postWindows(-1_400, 0, ITEM_COUNT);
@@ -143,6 +146,54 @@ class RevisionFlowControlTest {
     assertRevisedWithinDeadline(-100, -80);
     fixture.scheduler.runFor(1_000);
     assertThat(fixture.job.findLostPanes()).isEqualTo(createTimes(-200, -180));
+  }
+
+  /** Allocation stands for work here, because it does not depend on the machine's load. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "150, 2"})
+  void addsLittleWorkForRevisionsThatNeedManyLostRanges(int roundCount, int logPartitionCount) {
+    fixture =
+        new RevisionFixture(
+            RevisionFixture.formatJob(40, 4, 1, "'1' SECOND")
+                .replace("queries:", "  log_partitions: " + logPartitionCount + "\nqueries:"));
+    nowSeconds = fixture.scheduler.getEpochMillis() / 1_000 - 3_600;
+    nextSecond = nowSeconds;
+    long[] lostSeconds = LongStream.range(0, 150).map(index -> 4 * index - 1_000).toArray();
+    for (long second : lostSeconds) {
+      fixture.postRows(LongStream.generate(() -> nowSeconds + second).limit(100));
+    }
+    closeWindows();
+    long usualBytes = measureWindowAllocation();
+
+    killWorkerAndLoseBlocks();
+    int windowCount = lostSeconds.length / roundCount;
+    for (int index = 0; index < lostSeconds.length; index += windowCount) {
+      startRound(Arrays.stream(lostSeconds, index, index + windowCount));
+    }
+    fixture.startWorker();
+    fixture.scheduler.runUntil(
+        () -> fixture.job.findLostPanes().ranges().size() >= 150, DEADLINE_MILLIS);
+    // The first close seals the pane of the late records, which every round then reads once.
+    measureWindowAllocation();
+
+    assertThat(fixture.job.findLostPanes().ranges()).hasSizeGreaterThanOrEqualTo(150);
+    assertThat(measureWindowAllocation()).isLessThan(4 * usualBytes);
+  }
+
+  /** Returns the bytes that the cluster allocates to finish ten further windows in ten seconds. */
+  private long measureWindowAllocation() {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    for (int second = 0; second < 10; second++) {
+      fixture.postRows(LongStream.of(nextSecond++));
+      fixture
+          .gateway
+          .getIngestService()
+          .closeWindows(fixture.job.getId(), nextSecond * 1_000, Callback.ignoreOutcome());
+      fixture.scheduler.runFor(1_000);
+    }
+    assertThat(fixture.job.findUnfinishedStartMillis()).isEqualTo(nextSecond * 1_000);
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 
   private void startJob(int partitionCount) {

@@ -96,8 +96,8 @@ final class HedgePolicy {
         || MassRecovery.mayBeResuming(job, peers)) {
       return Set.of();
     }
-    if (placementVersion != job.getPlacementVersion()) {
-      placementVersion = job.getPlacementVersion();
+    if (placementVersion != job.getPlacement().getVersion()) {
+      placementVersion = job.getPlacement().getVersion();
       updateTargets(job);
     }
     ProbeRate rate = isNearClose ? ProbeRate.FAST : ProbeRate.SLOW;

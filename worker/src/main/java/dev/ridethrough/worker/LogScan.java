@@ -433,7 +433,7 @@ final class LogScan {
   }
 
   private long findStartOffset(long timeMillis) {
-    return job.findStartOffset(logPartition.index(), timeMillis);
+    return job.getProgress().findStartOffset(logPartition.index(), timeMillis);
   }
 
   private long findNextPaneMillis() {

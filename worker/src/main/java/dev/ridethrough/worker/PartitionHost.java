@@ -148,8 +148,8 @@ final class PartitionHost {
   }
 
   void handleJobChange(JobState job, FinishedWindows finished) {
-    if (placementVersion != job.getPlacementVersion()) {
-      placementVersion = job.getPlacementVersion();
+    if (placementVersion != job.getPlacement().getVersion()) {
+      placementVersion = job.getPlacement().getVersion();
       applyAssignments(job);
     }
     List.copyOf(lostPartitions).forEach(partition -> releasePartition(job, partition));

@@ -39,7 +39,7 @@ record ClusterSnapshot(
       long submittedOffset,
       List<AssignmentSnapshot> partitions,
       List<AssignmentSnapshot> mergers,
-      List<JobState.Phase> phases,
+      List<JobPlacement.Phase> phases,
       List<TimeRanges> finishedEnds,
       List<Recovery> recoveries,
       long closedTimeMillis,

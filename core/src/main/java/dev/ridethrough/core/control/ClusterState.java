@@ -215,14 +215,15 @@ public final class ClusterState {
           retireJob(jobId);
         }
       }
-      case JobClosed close -> updateJob(close.jobId(), job -> job.applyClose(close));
+      case JobClosed close -> updateJob(close.jobId(), job -> job.getProgress().applyClose(close));
       case ControlRecord.PanesLost loss ->
-          updateJob(loss.jobId(), job -> job.setLostPanes(loss.panesByPartition()));
-      case JobProgress progress -> updateJob(progress.jobId(), job -> job.applyProgress(progress));
+          updateJob(loss.jobId(), job -> job.getProgress().setLostPanes(loss.panesByPartition()));
+      case JobProgress progress ->
+          updateJob(progress.jobId(), job -> job.getProgress().applyProgress(progress));
       case ControlRecord.LateRecordsSealed report ->
-          updateJob(report.jobId(), job -> job.getRevisions().applyReport(report));
+          updateJob(report.jobId(), job -> job.getProgress().applyLateRecords(report));
       case ControlRecord.RevisionProgress progress ->
-          updateJob(progress.jobId(), job -> job.getRevisions().applyProgress(progress));
+          updateJob(progress.jobId(), job -> job.getProgress().applyRevisionProgress(progress));
       case PartitionsReady ready ->
           updateJob(ready.jobId(), job -> placement.markReady(job, ready));
       case NodeJoined join -> addMember(join, offset, timeMillis, placement);

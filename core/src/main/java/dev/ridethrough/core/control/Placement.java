@@ -1,6 +1,6 @@
 package dev.ridethrough.core.control;
 
-import dev.ridethrough.core.control.JobState.Phase;
+import dev.ridethrough.core.control.JobPlacement.Phase;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.util.ArrayList;
@@ -91,13 +91,14 @@ record Placement(
       Assignment assignment = job.getAssignment(partition);
       if (worker.equals(assignment.successor())) {
         // A new primary sends a new key dictionary anyway, and the former primary had the capacity.
-        job.setAssignment(partition, new Assignment(worker, assignment.primary(), null, offset));
-        job.setPhase(partition, Phase.RESTORED);
+        job.getPlacement()
+            .setAssignment(partition, new Assignment(worker, assignment.primary(), null, offset));
+        job.getPlacement().setPhase(partition, Phase.RESTORED);
         moved = true;
       }
       if (worker.equals(job.getAssignment(partition).primary())
           && !Boolean.TRUE.equals(report.stalled())) {
-        job.setPhase(partition, Phase.READY);
+        job.getPlacement().setPhase(partition, Phase.READY);
         readyPartitions.add(partition);
       }
     }
@@ -127,9 +128,9 @@ record Placement(
       if (departed.equals(assignment.successor())) {
         assignment = assignment.withSuccessor(null);
       }
-      job.setAssignment(partition, assignment);
+      job.getPlacement().setAssignment(partition, assignment);
     }
-    if (job.hasMerger(departed)
+    if (job.getPlacement().hasMerger(departed)
         || lostPartitions.stream().anyMatch(index -> job.getAssignment(index).primary() == null)) {
       WorkerLoadTable table = createTable(job);
       lostPartitions.forEach(partition -> placeOrphan(table, partition));
@@ -145,8 +146,10 @@ record Placement(
     NodeIdentity successor = job.getAssignment(partition).successor();
     NodeIdentity primary = standby == null ? successor : standby;
     NodeIdentity remainingSuccessor = Objects.equals(primary, successor) ? null : successor;
-    job.setAssignment(partition, new Assignment(primary, null, remainingSuccessor, offset));
-    job.setPhase(partition, mayHoldBackups(job, standby) ? Phase.RESTORED : Phase.COLD);
+    job.getPlacement()
+        .setAssignment(partition, new Assignment(primary, null, remainingSuccessor, offset));
+    job.getPlacement()
+        .setPhase(partition, mayHoldBackups(job, standby) ? Phase.RESTORED : Phase.COLD);
   }
 
   private boolean mayHoldBackups(JobState job, @Nullable NodeIdentity standby) {
@@ -174,12 +177,13 @@ record Placement(
       WorkerLoad current = table.findWorker(primary);
       if (table.listEligibleWorkers().isEmpty()) {
         if (current == null && primary != null) {
-          job.setMergerAssignment(merger, new Assignment(null, null, null, offset));
+          job.getPlacement().setMergerAssignment(merger, new Assignment(null, null, null, offset));
         }
       } else if (current == null || current.draining || (balances && current.mergerCount > 1)) {
         WorkerLoad best = candidates.getBestWorker();
         if (current == null || current.draining || best.mergerCount + 1 < current.mergerCount) {
-          job.setMergerAssignment(merger, new Assignment(best.identity, null, null, offset));
+          job.getPlacement()
+              .setMergerAssignment(merger, new Assignment(best.identity, null, null, offset));
           candidates.addMergerCount(best, 1);
           if (current != null) {
             candidates.addMergerCount(current, -1);

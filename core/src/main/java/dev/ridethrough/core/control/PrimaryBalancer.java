@@ -1,6 +1,6 @@
 package dev.ridethrough.core.control;
 
-import dev.ridethrough.core.control.JobState.Phase;
+import dev.ridethrough.core.control.JobPlacement.Phase;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -130,6 +130,6 @@ final class PrimaryBalancer {
   }
 
   private boolean isCold(int partition) {
-    return job.getPhase(partition) == Phase.COLD;
+    return job.getPlacement().getPhase(partition) == Phase.COLD;
   }
 }

@@ -17,7 +17,12 @@ public record RevisionRound(
   }
 
   public boolean hasPendingWindow() {
-    return pendingEnds.values().stream().anyMatch(TimeRanges::hasAny);
+    for (TimeRanges ends : pendingEnds.values()) {
+      if (ends.hasAny()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the closed windows that need nothing more from this round. */

@@ -33,6 +33,9 @@ public final class RevisionState {
       Map<Integer, TimeRanges> dueEnds,
       List<RevisionRound> rounds) {}
 
+  private record UnblockedRound(
+      RevisionRound round, TimeRanges lostPanes, RevisionRound unblocked) {}
+
   private final JobState job;
   private final Map<Integer, TimeRanges> outdatedEnds = new TreeMap<>();
   private final Map<Integer, TimeRanges> dueEnds = new TreeMap<>();
@@ -40,6 +43,9 @@ public final class RevisionState {
 
   /** By query, the union of the pending windows of {@link #rounds}, which are disjoint. */
   private final Map<Integer, TimeRanges> allPendingEnds = new TreeMap<>();
+
+  /** A cache by round number, because blocked rounds stay and are visited at every change. */
+  private final Map<Long, UnblockedRound> unblockedRounds = new TreeMap<>();
 
   private LatePosition position = LatePosition.ZERO;
   private LatePosition duePosition = LatePosition.ZERO;
@@ -83,21 +89,12 @@ public final class RevisionState {
     if (!lostPanes.hasAny()) {
       return round;
     }
-    long latenessMillis = Objects.requireNonNull(job.getPlan().source().lateness()).allowedMillis();
-    TimeRanges earlierPanes =
-        lostPanes.intersectRanges(TimeRanges.of(0, round.position().getEndMillis()));
-    TimeRanges lostTimes =
-        TimeRanges.computeUnion(
-            earlierPanes.ranges().stream()
-                .map(
-                    range ->
-                        TimeRanges.of(
-                            Math.max(0, range.startMillis() - latenessMillis), range.endMillis())));
-    SortedMap<Integer, TimeRanges> unblockedEnds = new TreeMap<>(round.pendingEnds());
-    unblockedEnds.replaceAll(
-        (index, ends) ->
-            ends.subtractRanges(WindowEnds.findOverlappingEnds(getWindow(index), lostTimes)));
-    return new RevisionRound(round.number(), round.position(), unblockedEnds);
+    UnblockedRound cached = unblockedRounds.get(round.number());
+    if (cached == null || !cached.round.equals(round) || !cached.lostPanes.equals(lostPanes)) {
+      cached = new UnblockedRound(round, lostPanes, computeUnblockedWindows(round, lostPanes));
+      unblockedRounds.put(round.number(), cached);
+    }
+    return cached.unblocked;
   }
 
   /** Returns null if the round has finished or has not started. */
@@ -210,8 +207,27 @@ public final class RevisionState {
     dueEnds.clear();
     dueEnds.putAll(snapshot.dueEnds());
     rounds.clear();
+    unblockedRounds.clear();
     allPendingEnds.clear();
     snapshot.rounds().forEach(this::putRound);
+  }
+
+  private RevisionRound computeUnblockedWindows(RevisionRound round, TimeRanges lostPanes) {
+    long latenessMillis = Objects.requireNonNull(job.getPlan().source().lateness()).allowedMillis();
+    TimeRanges earlierPanes =
+        lostPanes.intersectRanges(TimeRanges.of(0, round.position().getEndMillis()));
+    TimeRanges lostTimes =
+        TimeRanges.computeUnion(
+            earlierPanes.ranges().stream()
+                .map(
+                    range ->
+                        TimeRanges.of(
+                            Math.max(0, range.startMillis() - latenessMillis), range.endMillis())));
+    SortedMap<Integer, TimeRanges> unblockedEnds = new TreeMap<>(round.pendingEnds());
+    unblockedEnds.replaceAll(
+        (index, ends) ->
+            ends.subtractRanges(WindowEnds.findOverlappingEnds(getWindow(index), lostTimes)));
+    return new RevisionRound(round.number(), round.position(), unblockedEnds);
   }
 
   /** A window that ends after the position counts those records at its close. */
@@ -248,6 +264,7 @@ public final class RevisionState {
 
   private void removeRound(RevisionRound round) {
     rounds.remove(round.number());
+    unblockedRounds.remove(round.number());
     removeEnds(allPendingEnds, round.pendingEnds());
   }
 

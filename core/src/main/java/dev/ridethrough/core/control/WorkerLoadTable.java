@@ -87,7 +87,7 @@ final class WorkerLoadTable {
     if (standby != null) {
       standby.standbyPartitions.rem(partition);
     }
-    job.setAssignment(partition, assignment);
+    job.getPlacement().setAssignment(partition, assignment);
     indexPartition(partition);
   }
 

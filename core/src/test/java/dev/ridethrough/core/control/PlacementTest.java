@@ -243,7 +243,7 @@ class PlacementTest {
         .allMatch(assignment -> workers.getFirst().equals(assignment.primary()));
 
     topic.runUntilBalanced();
-    assertThat(job.hasPrimary(workers.getFirst())).isFalse();
+    assertThat(job.getPlacement().hasPrimary(workers.getFirst())).isFalse();
     assertBalanced(job, 2);
   }
 

@@ -43,8 +43,8 @@ final class RecoveryEstimator {
   }
 
   void handleJobChange(JobState job, long firstUnfinishedEndMillis) {
-    if (placementVersion != job.getPlacementVersion()) {
-      placementVersion = job.getPlacementVersion();
+    if (placementVersion != job.getPlacement().getVersion()) {
+      placementVersion = job.getPlacement().getVersion();
       countTakeovers(job);
     }
     if (job.isLive() && firstUnfinishedEndMillis > unfinishedEndMillis) {

@@ -3,6 +3,7 @@ package dev.ridethrough.worker.merge;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.merge.PartialBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The flow control class of a batch, which senders and mergers both derive from the control topic.
@@ -25,22 +26,11 @@ enum BatchPriority {
   static BatchPriority classifyBatch(PartialBatch batch, JobState job, FinishedWindows finished) {
     OperatorPlan operator = finished.operators().get(batch.operatorIndex());
     if (batch.round() > 0) {
-      RevisionRound unblocked = finished.firstUnblockedRound();
-      if (unblocked != null
-          && unblocked.number() == batch.round()
-          && batch.ends().containsTime(operator.findFirstPendingEnd(unblocked))) {
-        return OLDEST;
-      }
-      for (RevisionRound round : job.getRevisions().listRounds()) {
-        long endMillis =
-            operator.findFirstPendingEnd(job.getOversizedWindows().selectBuildableWindows(round));
-        if (endMillis != Long.MAX_VALUE) {
-          return round.number() == batch.round() && batch.ends().containsTime(endMillis)
-              ? OLDEST
-              : BACKLOG;
-        }
-      }
-      return BACKLOG;
+      RevisionRound oldest = findOldestBuildableRound(job, operator);
+      return answersFirstWindow(batch, operator, finished.firstUnblockedRound())
+              || answersFirstWindow(batch, operator, oldest)
+          ? OLDEST
+          : BACKLOG;
     }
     if (batch.ends().containsTime(finished.findFirstUnfinishedEnd(operator))) {
       return OLDEST;
@@ -57,5 +47,23 @@ enum BatchPriority {
     return batch.round() == 0
         && job.isLive()
         && nextEndMillis >= job.getClosedTimeMillis() - CURRENT_PERIOD_MILLIS;
+  }
+
+  /** Returns the oldest round with a window of {@code operator}, without its oversized windows. */
+  static @Nullable RevisionRound findOldestBuildableRound(JobState job, OperatorPlan operator) {
+    for (RevisionRound round : job.getRevisions().listRounds()) {
+      RevisionRound buildable = job.getOversizedWindows().selectBuildableWindows(round);
+      if (operator.findFirstPendingEnd(buildable) != Long.MAX_VALUE) {
+        return buildable;
+      }
+    }
+    return null;
+  }
+
+  private static boolean answersFirstWindow(
+      PartialBatch batch, OperatorPlan operator, @Nullable RevisionRound round) {
+    return round != null
+        && round.number() == batch.round()
+        && batch.ends().containsTime(operator.findFirstPendingEnd(round));
   }
 }

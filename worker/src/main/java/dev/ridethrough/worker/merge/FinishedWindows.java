@@ -5,7 +5,9 @@ import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.plan.WindowEnds;
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param lostPanes panes whose windows cannot finish, so that later windows must not wait for them
  * @param firstUnblockedRound the oldest revision round with buildable windows that need none of
  *     {@code lostPanes}, reduced to those; null if no pane is lost
- * @param firstUnfinishedEndMillis derived from the other components, once for all hedge checks
+ * @param firstUnfinishedEnds by operator index, derived from the other components once for all
+ *     batches and hedge checks
  */
 public record FinishedWindows(
     List<OperatorPlan> operators,
     List<TimeRanges> endsByOperator,
     TimeRanges lostPanes,
     @Nullable RevisionRound firstUnblockedRound,
-    long firstUnfinishedEndMillis) {
+    List<Long> firstUnfinishedEnds) {
   public FinishedWindows(
       List<OperatorPlan> operators, List<TimeRanges> endsByOperator, TimeRanges lostPanes) {
     this(operators, endsByOperator, lostPanes, null);
@@ -40,9 +43,8 @@ public record FinishedWindows(
         lostPanes,
         firstUnblockedRound,
         operators.stream()
-            .mapToLong(operator -> findFirstUnfinishedEnd(operator, endsByOperator, lostPanes))
-            .min()
-            .orElse(Long.MAX_VALUE));
+            .map(operator -> findFirstUnfinishedEnd(operator, endsByOperator, lostPanes))
+            .toList());
   }
 
   public static FinishedWindows fromJob(JobState job, List<OperatorPlan> operators) {
@@ -93,19 +95,21 @@ public record FinishedWindows(
 
   /** Returns the earliest end of any unfinished window without a lost pane. */
   public long findFirstUnfinishedEndMillis() {
-    return firstUnfinishedEndMillis;
+    return firstUnfinishedEnds.isEmpty() ? Long.MAX_VALUE : Collections.min(firstUnfinishedEnds);
   }
 
   long findFirstUnfinishedEnd(OperatorPlan operator) {
-    return findFirstUnfinishedEnd(operator, endsByOperator, lostPanes);
+    return firstUnfinishedEnds.get(operator.index());
   }
 
   private static long findFirstUnfinishedEnd(
       OperatorPlan operator, List<TimeRanges> endsByOperator, TimeRanges lostPanes) {
+    WindowSpec window = operator.window();
+    TimeRanges finishedEnds = endsByOperator.get(operator.index());
+    long startMillis =
+        window.getFirstPaneStart(WindowEnds.findFirstAbsentEnd(window, finishedEnds));
+    TimeRanges laterLostPanes = lostPanes.subtractRanges(TimeRanges.of(0, startMillis));
     return WindowEnds.findFirstAbsentEnd(
-        operator.window(),
-        endsByOperator
-            .get(operator.index())
-            .addRanges(WindowEnds.findOverlappingEnds(operator.window(), lostPanes)));
+        window, finishedEnds.addRanges(WindowEnds.findOverlappingEnds(window, laterLostPanes)));
   }
 }

@@ -167,8 +167,8 @@ final class MergeHedger {
   }
 
   private void updateDownstreamWorkers(JobState job) {
-    if (placementVersion != job.getPlacementVersion()) {
-      placementVersion = job.getPlacementVersion();
+    if (placementVersion != job.getPlacement().getVersion()) {
+      placementVersion = job.getPlacement().getVersion();
       updateLeafMergers(job);
     }
     downstreamWorkers.clear();

@@ -52,6 +52,18 @@ public final class MergeService {
 
     final MergerId id;
 
+    /** The state of its revision round at the latest {@link #dropFinishedWindows}. */
+    @Nullable RevisionRound appliedRound;
+
+    /**
+     * Whether it belongs to a revision round and has only waited for input since {@link #idleBytes}
+     * was measured. Rounds with lost input stay so for good, and must then cost no time.
+     */
+    boolean isIdle;
+
+    long idleBytes;
+    boolean hasOutput;
+
     Merger(MergerKey key) {
       id = key.id;
       round = key.round;
@@ -74,8 +86,15 @@ public final class MergeService {
     }
 
     long getRetainedBytes() {
-      return operatorMergers.stream().mapToLong(OperatorMerger::getRetainedBytes).sum()
-          + (publisher == null ? 0 : publisher.getRetainedBytes());
+      return isIdle
+          ? idleBytes
+          : operatorMergers.stream().mapToLong(OperatorMerger::getRetainedBytes).sum()
+              + (publisher == null ? 0 : publisher.getRetainedBytes());
+    }
+
+    void compactWindows() {
+      operatorMergers.forEach(merger -> merger.compactWindows(job.getClosedTimeMillis()));
+      isIdle = false;
     }
 
     void dropFinishedWindows() {
@@ -83,12 +102,17 @@ public final class MergeService {
         oversizedRootEpoch = job.getOversizedWindows().findRootEpoch();
       }
       RevisionRound revision = job.getRevisions().findRound(round);
+      RevisionRound buildable =
+          revision == null ? null : job.getOversizedWindows().selectBuildableWindows(revision);
+      if (buildable != null && buildable.equals(appliedRound) && buildable.equals(revision)) {
+        return;
+      }
+      appliedRound = buildable;
+      isIdle = false;
       IntFunction<TimeRanges> finishedEnds =
           revision == null ? job::getFinishedEnds : revision::computeFinishedEnds;
       IntFunction<TimeRanges> skippedEnds =
-          revision == null
-              ? job::findSkippedEnds
-              : job.getOversizedWindows().selectBuildableWindows(revision)::computeFinishedEnds;
+          buildable == null ? job.getProgress()::findSkippedEnds : buildable::computeFinishedEnds;
       for (OperatorPlan operator : operators) {
         operatorMergers
             .get(operator.index())
@@ -146,17 +170,17 @@ public final class MergeService {
 
   /** Returns the size of the partials that wait for their window's exact result. */
   public long getRetainedBytes() {
-    return outbox.getRetainedBytes();
+    return outbox.getUsage().getRetainedBytes();
   }
 
   /** Returns the part of the retained bytes that belongs to revisions. */
   public long getRevisionBytes() {
-    return outbox.getRevisionBytes();
+    return outbox.getUsage().getRevisionBytes();
   }
 
   /** Returns the part of the revisions' bytes that {@code partition} has added above the limit. */
   public long getExcessRevisionBytes(int partition) {
-    return outbox.getExcessRevisionBytes(partition);
+    return outbox.getUsage().getExcessRevisionBytes(partition);
   }
 
   /** Returns the memory of the windows that this worker's mergers have not passed on. */
@@ -301,9 +325,10 @@ public final class MergeService {
     boolean isHedge = assignment.epoch() == delivery.epoch() && !isLocal(assignment);
     boolean accepted =
         operatorMerger.canAddBatch(delivery.batch())
-            && admitsBatch(operatorMerger, delivery.batch(), isHedge);
+            && admitsBatch(merger.id, operatorMerger, delivery.batch(), isHedge);
     if (accepted) {
       operatorMerger.addBatch(delivery.batch());
+      merger.isIdle = false;
     }
     acknowledgeDelivery(queued, accepted);
   }
@@ -323,14 +348,13 @@ public final class MergeService {
   /** Windows that wait for a slow input would otherwise leave no memory for the current one. */
   private void compactWindowsIfNeeded() {
     if (getPendingBytes() > memory.getLimitBytes(BufferLimit.EXPANDED_WINDOWS)) {
-      mergers.values().stream()
-          .flatMap(merger -> merger.operatorMergers.stream())
-          .forEach(merger -> merger.compactWindows(job.getClosedTimeMillis()));
+      mergers.values().forEach(Merger::compactWindows);
     }
   }
 
   /** A refused batch stays with its sender, which stops reading once it keeps too many. */
-  private boolean admitsBatch(OperatorMerger merger, PartialBatch batch, boolean isHedge) {
+  private boolean admitsBatch(
+      MergerId id, OperatorMerger merger, PartialBatch batch, boolean isHedge) {
     List<Long> growingEnds = merger.listGrowingEnds(batch);
     if (growingEnds.isEmpty()) {
       return true;
@@ -344,22 +368,41 @@ public final class MergeService {
         isHedge ? BatchPriority.CURRENT : BatchPriority.classifyBatch(batch, job, finished);
     return switch (priority) {
       case OLDEST -> memory.requestRoom(Math.max(0, requiredBytes - memory.getStepBytes()));
-      case CURRENT -> hasRoom(BufferLimit.CURRENT_WINDOWS, requiredBytes);
-      case BACKLOG ->
-          hasRoom(
-              growingEnds.stream().allMatch(merger::isPending)
-                  ? BufferLimit.PENDING_BACKLOG_WINDOWS
-                  : BufferLimit.NEW_BACKLOG_WINDOWS,
-              requiredBytes);
+      case CURRENT -> isWithinLimit(BufferLimit.CURRENT_WINDOWS) && memory.hasRoom(requiredBytes);
+      case BACKLOG -> {
+        BufferLimit limit =
+            growingEnds.stream().allMatch(merger::isPending)
+                ? BufferLimit.PENDING_BACKLOG_WINDOWS
+                : BufferLimit.NEW_BACKLOG_WINDOWS;
+        yield (isWithinLimit(limit) || isWithinShare(id, limit)) && memory.hasRoom(requiredBytes);
+      }
     };
   }
 
-  private boolean hasRoom(BufferLimit limit, long requiredBytes) {
-    return getPendingBytes() + outbox.getMergedBytes() < memory.getLimitBytes(limit)
-        && memory.hasRoom(requiredBytes);
+  private boolean isWithinLimit(BufferLimit limit) {
+    return getPendingBytes() + outbox.getUsage().getMergedBytes() < memory.getLimitBytes(limit);
+  }
+
+  /**
+   * Each of a worker's mergers can use an equal share of the limit, whatever the others hold.
+   * Otherwise the output of the lower levels, which only the root's progress releases, blocks the
+   * upper levels.
+   */
+  private boolean isWithinShare(MergerId id, BufferLimit limit) {
+    long mergerCount = mergers.keySet().stream().map(MergerKey::id).distinct().count();
+    long byteCount =
+        outbox.getUsage().getMergedBytes(id)
+            + mergers.values().stream()
+                .filter(merger -> merger.id.equals(id))
+                .mapToLong(Merger::getRetainedBytes)
+                .sum();
+    return byteCount < memory.getLimitBytes(limit) / mergerCount;
   }
 
   private int advanceMerger(MergerId id, Merger merger) {
+    if (merger.isIdle) {
+      return 0;
+    }
     long nowMillis = environment.clock().getMonotonicMillis();
     for (OperatorPlan operator : operators) {
       merger
@@ -367,10 +410,15 @@ public final class MergeService {
           .get(operator.index())
           .emitBatches(nowMillis, batch -> forwardBatch(id, merger, operator, batch));
     }
+    if (merger.round > 0 && !merger.hasOutput) {
+      merger.idleBytes = merger.getRetainedBytes();
+      merger.isIdle = true;
+    }
     return merger.publisher == null ? 0 : merger.publisher.doWork();
   }
 
   private void forwardBatch(MergerId id, Merger merger, OperatorPlan operator, MergedBatch batch) {
+    merger.hasOutput = true;
     if (merger.publisher != null) {
       merger.publisher.addBatch(operator, batch);
       if (merger.round == 0) {

@@ -119,7 +119,7 @@ public record OperatorPlan(
    * of this operator's queries.
    */
   public TimeRanges getFinishedEnds(JobState job) {
-    return intersectEnds(job::findSkippedEnds);
+    return intersectEnds(job.getProgress()::findSkippedEnds);
   }
 
   /** Returns the window ends that {@code endsByQuery} has for all of this operator's queries. */

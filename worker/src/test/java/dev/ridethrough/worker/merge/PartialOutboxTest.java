@@ -122,12 +122,12 @@ class PartialOutboxTest {
   @Test
   void dropsFinishedBatchesWithoutVisitingLaterOnes() {
     backlog.forEach(delivery -> acknowledgeDelivery(delivery, true, 0));
-    long entryBytes = outbox.getRetainedBytes() / WINDOW_COUNT;
+    long entryBytes = outbox.getUsage().getRetainedBytes() / WINDOW_COUNT;
 
     finishWindows(2);
 
     assertThat(sendDueBatches()).isEmpty();
-    assertThat(outbox.getRetainedBytes()).isEqualTo((WINDOW_COUNT - 2) * entryBytes);
+    assertThat(outbox.getUsage().getRetainedBytes()).isEqualTo((WINDOW_COUNT - 2) * entryBytes);
     assertThat(visitedWindowIndexes).containsExactly(0, 1, 2);
   }
 

@@ -38,6 +38,7 @@ final class LateSlices {
   private final List<LateSegment> stepRows = new ArrayList<>();
 
   private LatePosition stepPosition = LatePosition.ZERO;
+  private long firstChangeMillis = Long.MAX_VALUE;
 
   LateSlices(OperatorPlan plan, AggregationState aggregation) {
     this.plan = plan;
@@ -57,6 +58,13 @@ final class LateSlices {
         : readPositions;
   }
 
+  /** Returns the earliest change of the read times since the previous call, or Long.MAX_VALUE. */
+  long takeFirstChangeMillis() {
+    long changeMillis = firstChangeMillis;
+    firstChangeMillis = Long.MAX_VALUE;
+    return changeMillis;
+  }
+
   /** Copies all steps before {@code position} anew, because their pane merges the older ones. */
   void replaceStepRows(LatePosition position, List<LateSegment> segments) {
     if (position.step() == 0
@@ -65,6 +73,12 @@ final class LateSlices {
       return;
     }
     releaseStepRows();
+    // The steps of the previous position count as read no longer.
+    long changeMillis =
+        stepPosition.step() == 0 || readPositions.containsTime(stepPosition.timeMillis())
+            ? position.timeMillis()
+            : stepPosition.timeMillis();
+    firstChangeMillis = Math.min(firstChangeMillis, changeMillis);
     stepPosition = position;
     for (LateSegment late : segments) {
       if (isNeeded(late)
@@ -87,7 +101,11 @@ final class LateSlices {
         addSegment(window.getSliceStart(late.paneStartMillis()), late.position(), late.segment());
       }
     }
-    readPositions = readPositions.addRanges(positions);
+    if (newPositions.hasAny()) {
+      readPositions = readPositions.addRanges(newPositions);
+      firstChangeMillis =
+          Math.min(firstChangeMillis, newPositions.ranges().getFirst().startMillis());
+    }
     if (readPositions.containsTime(stepPosition.timeMillis())) {
       releaseStepRows();
     }

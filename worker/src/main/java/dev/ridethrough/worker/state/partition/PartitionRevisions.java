@@ -169,7 +169,8 @@ public final class PartitionRevisions {
   private TimeRanges collectTimes(Function<RevisionOperator, TimeRanges> selector) {
     TimeRanges times = TimeRanges.EMPTY;
     for (RevisionOperator operator : operators) {
-      times = times.addRanges(selector.apply(operator));
+      TimeRanges selected = selector.apply(operator);
+      times = selected.equals(times) ? times : times.addRanges(selected);
     }
     for (SealedPanes queued : queue) {
       times = times.subtractRanges(queued.range);

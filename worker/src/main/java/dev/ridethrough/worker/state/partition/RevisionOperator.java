@@ -13,6 +13,8 @@ import dev.ridethrough.worker.merge.OperatorRevisions.Task;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,6 +38,17 @@ final class RevisionOperator {
   /** Bounds a step over windows without rows, which {@link StepBudget} does not count. */
   private static final int MAX_BATCH_WINDOW_COUNT = 8_192;
 
+  /**
+   * What the tasks lack. It is polled several times a second, and tasks with lost input stay for
+   * good, so it is computed again only after a change of the tasks or of the input before their
+   * positions.
+   */
+  private static final class TaskInput {
+    final Map<RevisionSelection, TimeRanges> unreadTimes = new EnumMap<>(RevisionSelection.class);
+    final Set<RevisionSelection> incompleteSelections = EnumSet.noneOf(RevisionSelection.class);
+    @Nullable TimeRanges neededTimes;
+  }
+
   private final WindowOperator onTimeOperator;
   private final OperatorPlan plan;
   private final WindowSpec window;
@@ -51,6 +64,12 @@ final class RevisionOperator {
   private OperatorRevisions revisions =
       new OperatorRevisions(List.of(), LatePosition.ZERO, TimeRanges.EMPTY);
   private TimeRanges cachedPanes = TimeRanges.EMPTY;
+
+  /** Null after a change of the tasks. */
+  private @Nullable TaskInput taskInput;
+
+  /** The earliest change of {@link #cachedPanes} since {@link #getTaskInput}, or Long.MAX_VALUE. */
+  private long firstChangedPaneMillis = Long.MAX_VALUE;
 
   RevisionOperator(
       WindowOperator onTimeOperator,
@@ -72,21 +91,20 @@ final class RevisionOperator {
   }
 
   void setRevisions(OperatorRevisions changedRevisions) {
+    boolean hasSameTasks =
+        tasksByRound.size() == revisions.tasks().size()
+            && changedRevisions.tasks().equals(revisions.tasks());
     revisions = changedRevisions;
-    Map<Long, Task> previousTasks = new TreeMap<>(tasksByRound);
-    tasksByRound.clear();
-    for (Task task : revisions.tasks()) {
-      setTaskEnds(
-          task, previousTasks.getOrDefault(task.round(), task).ends().intersectRanges(task.ends()));
+    if (!hasSameTasks) {
+      Map<Long, Task> previousTasks = new TreeMap<>(tasksByRound);
+      restartTasks();
+      for (Task task : revisions.tasks()) {
+        setTaskEnds(
+            task,
+            previousTasks.getOrDefault(task.round(), task).ends().intersectRanges(task.ends()));
+      }
     }
-    cachedPanes
-        .subtractRanges(revisions.neededPanes())
-        .ranges()
-        .forEach(
-            range ->
-                cache.removeSlices(
-                    new TimeRange(window.getSliceStart(range.startMillis()), range.endMillis())));
-    cachedPanes = cachedPanes.intersectRanges(revisions.neededPanes());
+    removePanes(cachedPanes.subtractRanges(revisions.neededPanes()));
     // A hopping window's result at its close leaves out the later rows too.
     long pendingEndMillis =
         window.getSliceCount() > 1 ? onTimeOperator.getFirstPendingEnd() : Long.MAX_VALUE;
@@ -98,6 +116,7 @@ final class RevisionOperator {
   }
 
   void restartTasks() {
+    taskInput = null;
     tasksByRound.clear();
   }
 
@@ -128,25 +147,68 @@ final class RevisionOperator {
       }
     }
     cachedPanes = cachedPanes.addRanges(newPanes);
+    recordChangedPanes(newPanes);
   }
 
   /** Returns the panes, and the positions in panes, that any window still lacks. */
   TimeRanges findNeededTimes() {
-    return findUnreadTimes(Task::ends);
+    if (tasksByRound.isEmpty()) {
+      return TimeRanges.EMPTY;
+    }
+    TaskInput input = getTaskInput();
+    if (input.neededTimes == null) {
+      input.neededTimes = computeUnreadTimes(Task::ends);
+    }
+    return input.neededTimes;
   }
 
   /** Returns the panes, and the positions in panes, that the selected windows still lack. */
   TimeRanges findUnreadTimes(RevisionSelection selection) {
-    return findUnreadTimes(
-        task -> {
-          TimeRanges ends = selectEnds(task, selection);
-          return ends.selectFirstRanges(MAX_RANGE_COUNT)
-              .addRanges(
-                  ends.intersectRanges(task.unblockedEnds().selectFirstRanges(MAX_RANGE_COUNT)));
-        });
+    return tasksByRound.isEmpty()
+        ? TimeRanges.EMPTY
+        : getTaskInput()
+            .unreadTimes
+            .computeIfAbsent(
+                selection, _ -> computeUnreadTimes(task -> selectEndsToRead(task, selection)));
   }
 
-  private TimeRanges findUnreadTimes(Function<Task, TimeRanges> endSelector) {
+  private TimeRanges selectEndsToRead(Task task, RevisionSelection selection) {
+    TimeRanges ends = selectEnds(task, selection);
+    return ends.selectFirstRanges(MAX_RANGE_COUNT)
+        .addRanges(ends.intersectRanges(task.unblockedEnds().selectFirstRanges(MAX_RANGE_COUNT)));
+  }
+
+  /** Requires a task. The newest one has the latest position. */
+  private TaskInput getTaskInput() {
+    long changeMillis = Math.min(firstChangedPaneMillis, lateSlices.takeFirstChangeMillis());
+    firstChangedPaneMillis = Long.MAX_VALUE;
+    if (taskInput == null
+        || changeMillis < tasksByRound.lastEntry().getValue().position().getEndMillis()) {
+      taskInput = new TaskInput();
+    }
+    return taskInput;
+  }
+
+  private void removePanes(TimeRanges panes) {
+    if (!panes.hasAny()) {
+      return;
+    }
+    for (TimeRange range : panes.ranges()) {
+      cache.removeSlices(
+          new TimeRange(window.getSliceStart(range.startMillis()), range.endMillis()));
+    }
+    cachedPanes = cachedPanes.subtractRanges(panes);
+    recordChangedPanes(panes);
+  }
+
+  private void recordChangedPanes(TimeRanges panes) {
+    if (panes.hasAny()) {
+      firstChangedPaneMillis =
+          Math.min(firstChangedPaneMillis, panes.ranges().getFirst().startMillis());
+    }
+  }
+
+  private TimeRanges computeUnreadTimes(Function<Task, TimeRanges> endSelector) {
     List<TimeRanges> times = new ArrayList<>();
     for (Task task : tasksByRound.values()) {
       TimeRanges ends = endSelector.apply(task);
@@ -175,15 +237,18 @@ final class RevisionOperator {
   /** Does one {@link StepBudget} of work and emits at most one batch, or returns false. */
   boolean emitRevisions(
       RevisionSelection selection, LongUnaryOperator closedAtByEnd, Consumer<PartialBatch> output) {
+    if (tasksByRound.isEmpty() || getTaskInput().incompleteSelections.contains(selection)) {
+      return false;
+    }
     RevisionSelection taskSelection = selection;
     for (Task task : tasksByRound.values()) {
       TimeRanges ends = selectEnds(task, taskSelection);
       TimeRanges completeEnds = ends.hasAny() ? selectCompleteEnds(ends, task.position()) : ends;
-      if (taskSelection == RevisionSelection.IN_ORDER
+      if (taskSelection != RevisionSelection.OLDEST
           && !completeEnds.containsAll(task.unblockedEnds())) {
         TimeRange firstGap = task.unblockedEnds().subtractRanges(completeEnds).ranges().getFirst();
         completeEnds = completeEnds.intersectRanges(TimeRanges.of(0, firstGap.startMillis()));
-        taskSelection = RevisionSelection.OLDEST;
+        taskSelection = selection == RevisionSelection.ALL ? selection : RevisionSelection.OLDEST;
       }
       if (completeEnds.hasAny()) {
         PartialBatch batch =
@@ -195,6 +260,7 @@ final class RevisionOperator {
         return true;
       }
     }
+    getTaskInput().incompleteSelections.add(selection);
     return false;
   }
 
@@ -214,8 +280,7 @@ final class RevisionOperator {
     }
     if (startMillis != null) {
       long endMillis = window.getFirstEnd(startMillis);
-      cache.removeSlices(new TimeRange(startMillis, endMillis));
-      cachedPanes = cachedPanes.subtractRanges(TimeRanges.of(startMillis, endMillis));
+      removePanes(TimeRanges.of(startMillis, endMillis));
     }
     return startMillis != null;
   }
@@ -242,6 +307,7 @@ final class RevisionOperator {
   }
 
   private void setTaskEnds(Task task, TimeRanges ends) {
+    taskInput = null;
     tasksByRound.put(
         task.round(),
         new Task(task.round(), task.position(), ends, ends.intersectRanges(task.unblockedEnds())));
@@ -292,6 +358,7 @@ final class RevisionOperator {
     long fromMillis = window.getFirstPaneStart(WindowEnds.getFirstEnd(window, ends));
     long toMillis = Math.min(position.getEndMillis(), ends.ranges().getLast().endMillis() - 1);
     TimeRanges panes = cachedPanes.intersectRanges(TimeRanges.of(fromMillis, toMillis));
+    List<TimeRanges> incompletePanes = new ArrayList<>();
     for (TimeRange unread :
         TimeRanges.of(fromMillis, position.getEndMillis())
             .subtractRanges(lateSlices.findReadTimes(position))
@@ -301,10 +368,9 @@ final class RevisionOperator {
               0,
               onTimeOperator.getPaneLayout().getPaneStart(unread.startMillis()) - latenessMillis);
       long endMillis = window.getSliceStart(unread.endMillis() - 1);
-      if (startMillis < endMillis) {
-        panes = panes.subtractRanges(TimeRanges.of(startMillis, endMillis));
-      }
+      incompletePanes.add(TimeRanges.of(startMillis, endMillis));
     }
+    panes = panes.subtractRanges(TimeRanges.computeUnion(incompletePanes.stream()));
     return ends.intersectRanges(WindowEnds.findCoveredEnds(window, panes));
   }
 

@@ -253,9 +253,11 @@ public final class WindowOperator {
 
   /** Returns the complete windows whose best partial has not been emitted. */
   TimeRanges findDueEnds() {
-    return WindowEnds.findCoveredEnds(window, knownPanes)
+    // Replay for revisions leaves many ranges of panes whose windows are done.
+    TimeRanges donePanes = TimeRanges.of(0, window.getFirstPaneStart(getFirstPendingEnd()));
+    return WindowEnds.findCoveredEnds(window, knownPanes.subtractRanges(donePanes))
         .subtractRanges(approximatedEnds)
-        .addRanges(WindowEnds.findCoveredEnds(window, exactPanes))
+        .addRanges(WindowEnds.findCoveredEnds(window, exactPanes.subtractRanges(donePanes)))
         .subtractRanges(doneEnds);
   }
 

@@ -1,0 +1,176 @@
+package dev.ridethrough.worker.merge;
+
+import dev.ridethrough.core.control.MergerId;
+import dev.ridethrough.core.merge.PartialBatch;
+import dev.ridethrough.core.node.NodeIdentity;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One batch of a {@link PartialOutbox}, and the state of its delivery to a merger and an alternate.
+ */
+final class OutboxEntry {
+  private static final long FIRST_RETRY_MILLIS = 1_000;
+
+  /** The wait before a relay is tried for a silent merger, whose direct link may be broken. */
+  private static final long SILENT_RETRY_MILLIS = 400;
+
+  private static final long MIN_REFUSAL_DELAY_MILLIS = 100;
+  private static final long MAX_RETRY_MILLIS = 4_000;
+  private static final int OVERHEAD_BYTES = 256;
+
+  private record Combination(List<OutboxEntry> members, PartialBatch batch) {}
+
+  final long sequence;
+  final MergerId target;
+  final PartialBatch batch;
+
+  /** The lowest time in the batch's set of window ends. */
+  final long startMillis;
+
+  int byteCount;
+  boolean exceedsRevisionLimit;
+
+  /** Maintained by {@link OutboxIndex}. */
+  BatchPriority priority = BatchPriority.BACKLOG;
+
+  boolean acknowledged;
+  long firstSentAtMillis;
+  long retryAtMillis;
+
+  /** The attempts in {@link #sentEpoch} since the merger's last response. */
+  int unansweredCount;
+
+  private OptionalLong sentEpoch = OptionalLong.empty();
+  private long retryIntervalMillis = FIRST_RETRY_MILLIS;
+  private boolean refused;
+
+  /** The wait after the latest refusal, or 0 if there was none since a window finished. */
+  private long refusalDelayMillis;
+
+  /** Set if the first attempt carried later entries too. The first hedge then does the same. */
+  private @Nullable Combination combination;
+
+  /** The entries of the latest attempt, if it carried several. */
+  private List<OutboxEntry> combinedEntries = List.of();
+
+  /** The entries of the latest hedge, if it carried several. */
+  private List<OutboxEntry> combinedHedges = List.of();
+
+  /** The alternate that has been sent a copy in {@link #sentEpoch}. */
+  private @Nullable NodeIdentity alternate;
+
+  /** When the copy is sent again; Long.MAX_VALUE once the alternate has responded. */
+  private long hedgeRetryAtMillis;
+
+  OutboxEntry(long sequence, MergerId target, PartialBatch batch) {
+    this.sequence = sequence;
+    this.target = target;
+    this.batch = batch;
+    startMillis = batch.ends().ranges().getFirst().startMillis();
+    byteCount = batch.countBytes() + OVERHEAD_BYTES;
+  }
+
+  /** A refused batch fills its lane, because the merger would refuse the later ones too. */
+  long countLaneBytes(long laneLimitBytes) {
+    return byteCount + (refused ? laneLimitBytes : 0);
+  }
+
+  boolean isSent() {
+    return sentEpoch.isPresent();
+  }
+
+  boolean isSentInEpoch(long epoch) {
+    return isSent() && sentEpoch.getAsLong() == epoch;
+  }
+
+  void startAttempt(long epoch, boolean isSilent, long nowMillis) {
+    combinedEntries = List.of();
+    if (isSentInEpoch(epoch)) {
+      unansweredCount++;
+      retryIntervalMillis = Math.min(MAX_RETRY_MILLIS, 2 * retryIntervalMillis);
+      retryAtMillis = nowMillis + retryIntervalMillis;
+      return;
+    }
+    firstSentAtMillis = nowMillis;
+    sentEpoch = OptionalLong.of(epoch);
+    alternate = null;
+    unansweredCount = 1;
+    retryIntervalMillis = FIRST_RETRY_MILLIS;
+    retryAtMillis = nowMillis + (isSilent ? SILENT_RETRY_MILLIS : FIRST_RETRY_MILLIS);
+  }
+
+  void recordResponse(boolean accepted, long nowMillis) {
+    acknowledged |= accepted;
+    unansweredCount = 0;
+    retryIntervalMillis = FIRST_RETRY_MILLIS / 2;
+    refused = !acknowledged;
+    refusalDelayMillis =
+        Math.clamp(2 * refusalDelayMillis, MIN_REFUSAL_DELAY_MILLIS, MAX_RETRY_MILLIS);
+    retryAtMillis = nowMillis + refusalDelayMillis;
+  }
+
+  /** Makes a refused batch due, unless an attempt is in flight. */
+  void resetRefusalDelay() {
+    refusalDelayMillis = 0;
+    retryAtMillis = unansweredCount == 0 ? Long.MIN_VALUE : retryAtMillis;
+  }
+
+  /**
+   * Records that the current attempt carries all of {@code members}, of which this is the first.
+   */
+  void setCombinedEntries(List<OutboxEntry> members) {
+    combinedEntries = members;
+  }
+
+  /** Keeps the batch of the combined entries for the first hedge. */
+  void retainCombination(PartialBatch combinedBatch) {
+    combination = new Combination(combinedEntries, combinedBatch);
+    byteCount += combinedBatch.countBytes();
+  }
+
+  boolean carriesCombination() {
+    return !combinedEntries.isEmpty();
+  }
+
+  /** After a refusal, which another worker's copy of one batch causes, each is sent by itself. */
+  void recordCombinedResponse(boolean accepted) {
+    for (OutboxEntry member : combinedEntries) {
+      if (member.sentEpoch.equals(sentEpoch)) {
+        member.acknowledged |= accepted;
+        member.unansweredCount = 0;
+        member.retryAtMillis = Long.MIN_VALUE;
+      }
+    }
+    combinedEntries = List.of();
+  }
+
+  boolean isHedged() {
+    return alternate != null;
+  }
+
+  boolean isHedgeDue(NodeIdentity currentAlternate, long nowMillis) {
+    return !currentAlternate.equals(alternate) || nowMillis >= hedgeRetryAtMillis;
+  }
+
+  /** Returns the batch to send. */
+  PartialBatch startHedge(NodeIdentity currentAlternate, long nowMillis) {
+    Combination carried = isHedged() ? null : combination;
+    combinedHedges = carried == null ? List.of() : carried.members;
+    for (OutboxEntry member : carried == null ? List.of(this) : carried.members) {
+      member.alternate = currentAlternate;
+      member.hedgeRetryAtMillis =
+          nowMillis + Math.max(FIRST_RETRY_MILLIS, nowMillis - member.firstSentAtMillis);
+    }
+    return carried == null ? batch : carried.batch;
+  }
+
+  void recordHedgeResponse(boolean accepted) {
+    hedgeRetryAtMillis = Long.MAX_VALUE;
+    for (OutboxEntry member : combinedHedges) {
+      member.hedgeRetryAtMillis = accepted ? Long.MAX_VALUE : Long.MIN_VALUE;
+    }
+    combinedHedges = List.of();
+  }
+}
