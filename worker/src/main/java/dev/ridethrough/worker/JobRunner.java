@@ -251,7 +251,8 @@ final class JobRunner {
             || standbyStore.dropDecodedKeys()
             || dropHedges()
             || standbyStore.dropCopies()
-            || mergeService.dropHints();
+            || mergeService.dropHints()
+            || mergeService.dropBacklog();
     measureMemory();
     return hasDropped;
   }

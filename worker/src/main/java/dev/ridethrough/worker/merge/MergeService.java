@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,8 @@ public final class MergeService {
     }
   }
 
+  private record OldestWork(long endMillis, Optional<RevisionRound> round) {}
+
   private record QueuedDelivery(MergeRelay.Route returnRoute, MergeMessage.Delivery delivery) {}
 
   private final NodeEnvironment environment;
@@ -138,6 +141,13 @@ public final class MergeService {
   private final Deque<QueuedDelivery> deliveries = new ArrayDeque<>();
   private long incarnation;
   private long queuedBytes;
+  private boolean hasAdmittedBacklog;
+
+  /**
+   * The oldest work at the latest {@link #dropBacklog}. No backlog is admitted until it changes.
+   */
+  private @Nullable OldestWork workAtShortage;
+
   private JobState job;
   private JobPlan plan;
   private List<OperatorPlan> operators;
@@ -217,6 +227,21 @@ public final class MergeService {
     return hintChannel.dropHints();
   }
 
+  /**
+   * Frees the mergers if they may hold windows of a backlog, or returns false. Senders repeat their
+   * batches for the new incarnation, and the oldest window then has the memory to itself.
+   */
+  public boolean dropBacklog() {
+    if (!hasAdmittedBacklog || getPendingBytes() == 0) {
+      return false;
+    }
+    hasAdmittedBacklog = false;
+    workAtShortage = findOldestWork();
+    mergers.clear();
+    incarnation++;
+    return true;
+  }
+
   /** Returns the bytes of scale hints sent since the previous call. */
   public long takeHintBytes() {
     return hintChannel.takeSentBytes();
@@ -232,6 +257,9 @@ public final class MergeService {
     }
     outbox.handleJobChange(job, finishedWindows, !finishedWindows.equals(finished));
     finished = finishedWindows;
+    if (workAtShortage != null && !workAtShortage.equals(findOldestWork())) {
+      workAtShortage = null;
+    }
     // Senders repeat their batches for each new epoch, so state of older epochs is not needed.
     mergers
         .entrySet()
@@ -333,6 +361,18 @@ public final class MergeService {
     acknowledgeDelivery(queued, accepted);
   }
 
+  private OldestWork findOldestWork() {
+    return new OldestWork(
+        finished.findFirstUnfinishedEndMillis(),
+        Optional.ofNullable(finished.firstUnblockedRound())
+            .or(
+                () ->
+                    job.getRevisions().listRounds().stream()
+                        .map(job.getOversizedWindows()::selectBuildableWindows)
+                        .filter(RevisionRound::hasPendingWindow)
+                        .findFirst()));
+  }
+
   private boolean isUnfinished(long round) {
     return round == 0 || job.getRevisions().findRound(round) != null;
   }
@@ -374,7 +414,12 @@ public final class MergeService {
             growingEnds.stream().allMatch(merger::isPending)
                 ? BufferLimit.PENDING_BACKLOG_WINDOWS
                 : BufferLimit.NEW_BACKLOG_WINDOWS;
-        yield (isWithinLimit(limit) || isWithinShare(id, limit)) && memory.hasRoom(requiredBytes);
+        boolean isAdmitted =
+            workAtShortage == null
+                && (isWithinLimit(limit) || isWithinShare(id, limit))
+                && memory.hasRoom(requiredBytes);
+        hasAdmittedBacklog |= isAdmitted;
+        yield isAdmitted;
       }
     };
   }
