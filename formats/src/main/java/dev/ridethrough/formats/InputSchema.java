@@ -81,7 +81,7 @@ public record InputSchema(
 
   private static List<Integer> listAggregatedColumns(JobPlan plan, List<Integer> queryIndexes) {
     return queryIndexes.stream()
-        .flatMap(index -> plan.queries().get(index).reductions().stream())
+        .flatMap(index -> plan.queries().get(index).listReductions().stream())
         .map(reduction -> plan.aggregations().get(reduction.aggregationIndex()))
         .flatMap(aggregation -> aggregation.measures().stream())
         .filter(measure -> measure.kind() != Measure.Kind.COUNT)

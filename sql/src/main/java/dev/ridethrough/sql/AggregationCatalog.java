@@ -181,13 +181,14 @@ final class AggregationCatalog {
     int addedCount = source.columns().size() - previousColumnCount;
     return new DerivedColumn(
         column.column(),
-        Expressions.replaceSubtrees(
-            column.expression(),
-            subtree ->
-                subtree instanceof ColumnReference(int index, ColumnType type)
-                        && index >= previousColumnCount
-                    ? new ColumnReference(index + addedCount, type)
-                    : null));
+        column
+            .expression()
+            .replaceSubtrees(
+                subtree ->
+                    subtree instanceof ColumnReference(int index, ColumnType type)
+                            && index >= previousColumnCount
+                        ? new ColumnReference(index + addedCount, type)
+                        : null));
   }
 
   /**

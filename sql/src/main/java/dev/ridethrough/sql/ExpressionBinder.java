@@ -6,7 +6,7 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Operator;
 import dev.ridethrough.core.plan.Measure;
-import dev.ridethrough.core.plan.OutputPlan.SortKey;
+import dev.ridethrough.core.plan.SortKey;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

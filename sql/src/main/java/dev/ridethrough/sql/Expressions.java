@@ -4,12 +4,9 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Call;
-import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.Expression.Literal;
 import dev.ridethrough.core.plan.Expression.Operator;
 import java.util.List;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Constants, traversal and rewriting of expression trees. */
@@ -48,29 +45,6 @@ final class Expressions {
       case 1 -> conditions.getFirst();
       default -> new Call(Operator.AND, List.copyOf(conditions), BOOLEAN);
     };
-  }
-
-  static Stream<ColumnReference> streamColumns(Expression expression) {
-    return switch (expression) {
-      case ColumnReference column -> Stream.of(column);
-      case Literal _ -> Stream.empty();
-      case Call call -> call.operands().stream().flatMap(Expressions::streamColumns);
-    };
-  }
-
-  /** Replaces, from the root down, each subtree for which {@code replacer} returns non-null. */
-  static Expression replaceSubtrees(
-      Expression expression, Function<Expression, @Nullable Expression> replacer) {
-    Expression replacement = replacer.apply(expression);
-    if (replacement != null) {
-      return replacement;
-    }
-    if (!(expression instanceof Call call)) {
-      return expression;
-    }
-    List<Expression> operands =
-        call.operands().stream().map(operand -> replaceSubtrees(operand, replacer)).toList();
-    return new Call(call.operator(), operands, call.type());
   }
 
   static int countNodes(Expression expression) {

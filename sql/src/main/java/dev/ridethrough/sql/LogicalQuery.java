@@ -1,7 +1,7 @@
 package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.Expression;
-import dev.ridethrough.core.plan.OutputPlan.SortKey;
+import dev.ridethrough.core.plan.SortKey;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,16 +2,19 @@ package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnLineage;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.Measure;
-import dev.ridethrough.core.plan.OutputPlan;
-import dev.ridethrough.core.plan.OutputPlan.SortKey;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.ResultSchema;
+import dev.ridethrough.core.plan.SortKey;
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.UnsupportedPlanException;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.util.List;
 import java.util.function.Function;
@@ -24,6 +27,43 @@ public final class PlanExplainer {
   private final JobPlan plan;
   private final List<Column> logColumns;
   private final StringBuilder text = new StringBuilder();
+
+  private final ColumnNames columnNames = new ColumnNames();
+
+  /** Names each column of a node by the SQL text that computes it. */
+  private final class ColumnNames implements ColumnLineage<String> {
+    @Override
+    public String describeKey(PlanNode.Exchange exchange, int keyIndex) {
+      AggregationPlan aggregation =
+          plan.aggregations().get(exchange.reduction().aggregationIndex());
+      return getColumnName(
+          Stream.concat(
+                  aggregation.groupColumnIndexes().stream(),
+                  aggregation.memberColumnIndexes().stream())
+              .toList()
+              .get(keyIndex));
+    }
+
+    @Override
+    public String describeValue(PlanNode.Exchange exchange, int valueIndex) {
+      return formatValue(exchange.reduction(), valueIndex);
+    }
+
+    @Override
+    public String describeGeneratedColumn(String name) {
+      return name;
+    }
+
+    @Override
+    public String describeRankedValue(String firstSortKey) {
+      return "ranked_value";
+    }
+
+    @Override
+    public String describeExpression(Expression expression, List<String> inputColumns) {
+      return ExpressionFormatter.formatExpression(expression, inputColumns::get);
+    }
+  }
 
   private PlanExplainer(JobPlan plan) {
     this.plan = plan;
@@ -93,30 +133,46 @@ public final class PlanExplainer {
   }
 
   private void explainQuery(QueryPlan query) {
-    OutputPlan output = query.output();
+
     addHeading(
         "Query %s <- %s"
             .formatted(
                 query.name(),
                 joinItems(
-                    query.reductions(),
+                    query.listReductions(),
                     reduction -> "aggregation " + reduction.aggregationIndex())));
     addProperty("window", formatWindow(query.window()));
-    query.reductions().forEach(reduction -> addProperty("merge", formatReduction(reduction)));
-    if (output.having() != null) {
-      addProperty("having", formatOutput(query, output.having()));
-    }
-    if (output.ranking() != null) {
-      addProperty(
-          "rank",
-          "first %d by %s"
-              .formatted(
-                  output.ranking().limit(),
-                  joinItems(output.ranking().sortKeys(), key -> formatSortKey(query, key))));
-    }
-    addProperty("key", formatColumns(query, output.keyColumns(), output.keyExpressions()));
-    addProperty("row", formatColumns(query, output.rowColumns(), output.rowExpressions()));
+    query.root().listNodes(PlanNode.class).forEach(this::explainNode);
+    ResultSchema schema = query.resultSchema();
+    List<String> outputs = columnNames.describeColumns(query.root());
+    addProperty("key", formatColumns(schema.keyColumns(), outputs));
+    addProperty(
+        "row",
+        formatColumns(
+            schema.rowColumns(), outputs.subList(schema.keyColumns().size(), outputs.size())));
     addProperty("budget", formatBudget(query.errorBudget()));
+  }
+
+  private void explainNode(PlanNode node) {
+    switch (node) {
+      case PlanNode.Exchange exchange ->
+          addProperty("merge", formatReduction(exchange.reduction()));
+      case PlanNode.Filter filter ->
+          addProperty("having", formatExpression(filter.predicate(), filter.input()));
+      case PlanNode.TopN topN ->
+          addProperty(
+              "rank",
+              "first %d by %s"
+                  .formatted(
+                      topN.limit(),
+                      joinItems(topN.sortKeys(), key -> formatSortKey(key, topN.input()))));
+      case PlanNode.AggregateScan _,
+          PlanNode.OneToOneJoin _,
+          PlanNode.WindowBounds _,
+          PlanNode.Project _ -> {}
+      case PlanNode.Aggregate _, PlanNode.Join _, PlanNode.Union _ ->
+          throw new UnsupportedPlanException(node);
+    }
   }
 
   private String formatReduction(Reduction reduction) {
@@ -136,12 +192,12 @@ public final class PlanExplainer {
     };
   }
 
-  private String formatColumns(QueryPlan query, List<Column> columns, List<Expression> values) {
+  private static String formatColumns(List<Column> columns, List<String> values) {
     return joinItems(
         IntStream.range(0, columns.size()).boxed().toList(),
         index -> {
           Column column = columns.get(index);
-          String value = formatOutput(query, values.get(index));
+          String value = values.get(index);
           return column.name()
               + " "
               + column.type()
@@ -149,30 +205,12 @@ public final class PlanExplainer {
         });
   }
 
-  private String formatSortKey(QueryPlan query, SortKey key) {
-    return formatOutput(query, key.expression()) + (key.descending() ? " DESC" : " ASC");
+  private String formatSortKey(SortKey key, PlanNode input) {
+    return formatExpression(key.expression(), input) + (key.descending() ? " DESC" : " ASC");
   }
 
-  private String formatOutput(QueryPlan query, Expression expression) {
-    return ExpressionFormatter.formatExpression(
-        expression, index -> formatInput(query, query.output().inputs().get(index)));
-  }
-
-  private String formatInput(QueryPlan query, OutputPlan.Input input) {
-    Reduction reduction = query.reductions().get(input.reductionIndex());
-    AggregationPlan aggregation = plan.aggregations().get(reduction.aggregationIndex());
-    return switch (input.kind()) {
-      case WINDOW_START, WINDOW_END, ROW_NUMBER, RANKED_VALUE ->
-          Settings.formatChoice(input.kind());
-      case VALUE -> formatValue(reduction, input.index());
-      case KEY ->
-          getColumnName(
-              Stream.concat(
-                      aggregation.groupColumnIndexes().stream(),
-                      aggregation.memberColumnIndexes().stream())
-                  .toList()
-                  .get(input.index()));
-    };
+  private String formatExpression(Expression expression, PlanNode input) {
+    return columnNames.describeExpression(expression, columnNames.describeColumns(input));
   }
 
   private String formatValue(Reduction reduction, int valueIndex) {

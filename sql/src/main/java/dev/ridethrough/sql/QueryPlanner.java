@@ -1,24 +1,30 @@
 package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.Measure;
-import dev.ridethrough.core.plan.OutputPlan;
-import dev.ridethrough.core.plan.OutputPlan.Input;
-import dev.ridethrough.core.plan.OutputPlan.InputKind;
-import dev.ridethrough.core.plan.OutputPlan.Ranking;
-import dev.ridethrough.core.plan.OutputPlan.SortKey;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.ResultSchema;
+import dev.ridethrough.core.plan.SortKey;
 import dev.ridethrough.sql.AggregationCatalog.AggregationKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the aggregations and reductions of one query; see journal/shared-aggregations.md. */
+/**
+ * Chooses the aggregations, reductions and plan nodes of one query; see
+ * journal/shared-aggregations.md.
+ */
 final class QueryPlanner {
   private final LogicalQuery query;
   private final AggregationCatalog catalog;
@@ -30,7 +36,17 @@ final class QueryPlanner {
   private final AggregationKey aggregationKey;
 
   private final List<Reduction> reductions = new ArrayList<>();
-  private final List<Input> inputs = new ArrayList<>();
+
+  /** The key elements and values that the query reads, in the order in which they are output. */
+  private final NavigableMap<ReducedColumn, ColumnType> columnTypes =
+      new TreeMap<>(
+          Comparator.comparingInt(ReducedColumn::reductionIndex)
+              .thenComparingInt(ReducedColumn::index));
+
+  /** The value {@code index} of a reduction, or an element of the key that they all have. */
+  private record ReducedColumn(int reductionIndex, int index) {
+    static final int KEY = -1;
+  }
 
   QueryPlanner(LogicalQuery query, AggregationCatalog catalog) {
     this.query = query;
@@ -53,28 +69,63 @@ final class QueryPlanner {
 
   QueryPlan planQuery(String name, ErrorBudget errorBudget) {
     Integer limit = query.rankingLimit();
-    Ranking ranking = limit == null ? null : planRanking(limit);
-    List<Expression> keyExpressions =
-        listExpressions(query.keyColumns()).map(this::resolveInputs).toList();
-    List<Expression> rowExpressions =
-        listExpressions(query.rowColumns()).map(this::resolveRowInputs).toList();
-    Expression having = query.having() == null ? null : resolveInputs(query.having());
-    if (reductions.isEmpty()) {
-      reductions.add(new Reduction.AllKeys(catalog.internAggregation(aggregationKey)));
+    if (limit != null) {
+      planRankingReduction(limit);
+    }
+    PlanNode node = new PlanNode.WindowBounds(planExchanges());
+    if (query.having() != null) {
+      node = new PlanNode.Filter(node, resolveColumns(query.having()));
+    }
+    List<Expression> outputs = new ArrayList<>();
+    listExpressions(query.keyColumns()).map(this::resolveColumns).forEach(outputs::add);
+    listExpressions(query.rowColumns()).map(this::resolveRowColumns).forEach(outputs::add);
+    if (limit != null) {
+      node = planTopN(node, limit);
+      // The ranked value must be within the error budget even if it is not selected.
+      outputs.add(referToRankedValue());
     }
     return new QueryPlan(
         name,
         query.window(),
         errorBudget,
-        List.copyOf(reductions),
-        new OutputPlan(
-            listColumns(query.keyColumns()),
-            listColumns(query.rowColumns()),
-            List.copyOf(inputs),
-            keyExpressions,
-            rowExpressions,
-            having,
-            ranking));
+        new PlanNode.Project(node, List.copyOf(outputs)),
+        new ResultSchema(listColumns(query.keyColumns()), listColumns(query.rowColumns())));
+  }
+
+  /** Returns the node that outputs every key and aggregate that the query refers to. */
+  private PlanNode planExchanges() {
+    Stream.of(
+            sortKeys.stream().map(SortKey::expression),
+            listExpressions(query.keyColumns()),
+            listExpressions(query.rowColumns()),
+            Stream.ofNullable(query.having()))
+        .flatMap(Function.identity())
+        .flatMap(Expression::streamColumns)
+        .filter(column -> !(findVariable(column) instanceof Variable.Builtin))
+        .forEach(column -> columnTypes.putIfAbsent(planColumn(column), column.type()));
+    if (reductions.isEmpty()) {
+      reductions.add(new Reduction.AllKeys(catalog.internAggregation(aggregationKey)));
+    }
+    List<ColumnReference> keys = listReferences(ReducedColumn.KEY);
+    List<PlanNode> exchanges = new ArrayList<>();
+    for (Reduction reduction : reductions) {
+      exchanges.add(
+          new PlanNode.Exchange(
+              new PlanNode.AggregateScan(reduction.aggregationIndex()),
+              reduction,
+              keys,
+              listReferences(exchanges.size())));
+    }
+    return exchanges.size() == 1
+        ? exchanges.getFirst()
+        : new PlanNode.OneToOneJoin(List.copyOf(exchanges), keys.size());
+  }
+
+  private List<ColumnReference> listReferences(int reductionIndex) {
+    return columnTypes.entrySet().stream()
+        .filter(entry -> entry.getKey().reductionIndex == reductionIndex)
+        .map(entry -> new ColumnReference(entry.getKey().index, entry.getValue()))
+        .toList();
   }
 
   /** Appends the member keys that ORDER BY lacks, so that ties go to the smaller key. */
@@ -114,7 +165,7 @@ final class QueryPlanner {
     return internKey(groupKey) == catalog.getPartitionKeyIndex();
   }
 
-  private Ranking planRanking(int limit) {
+  private void planRankingReduction(int limit) {
     SortKey firstKey = sortKeys.getFirst();
     if (ranksMembers
         && findVariable(firstKey.expression()) instanceof Variable.Aggregate aggregate) {
@@ -127,67 +178,85 @@ final class QueryPlanner {
               ? new Reduction.TopMembers(aggregationIndex, measureIndex, descending, limit)
               : new Reduction.MergedTopMembers(aggregationIndex, measureIndex, descending, limit));
     }
-    return new Ranking(
+  }
+
+  private PlanNode planTopN(PlanNode input, int limit) {
+    return new PlanNode.TopN(
+        input,
+        listExpressions(query.keyColumns())
+            .flatMap(Expression::streamColumns)
+            .map(this::findColumnIndex)
+            .toList(),
         sortKeys.stream()
             .map(
                 key ->
                     new SortKey(
-                        resolveInputs(key.expression()), key.descending(), key.nullsFirst()))
+                        resolveColumns(key.expression()), key.descending(), key.nullsFirst()))
             .toList(),
+        PlanNode.TopN.RankFunction.ROW_NUMBER,
         limit);
   }
 
   /** An output that is computed from the ranked value gets the bounds of the row's position. */
-  private Expression resolveRowInputs(Expression expression) {
-    return Expressions.replaceSubtrees(
-        expression,
+  private Expression resolveRowColumns(Expression expression) {
+    return expression.replaceSubtrees(
         subtree -> {
           if (!sortKeys.isEmpty()
               && subtree.equals(sortKeys.getFirst().expression())
               && !query.groupKeys().contains(subtree)) {
-            return referToInput(new Input(InputKind.RANKED_VALUE, 0, 0), subtree);
+            return referToRankedValue();
           }
-          return subtree instanceof ColumnReference ? resolveInputs(subtree) : null;
+          return subtree instanceof ColumnReference ? resolveColumns(subtree) : null;
         });
   }
 
-  private Expression resolveInputs(Expression expression) {
-    return Expressions.replaceSubtrees(
-        expression,
+  private Expression resolveColumns(Expression expression) {
+    return expression.replaceSubtrees(
         subtree ->
             subtree instanceof ColumnReference column
-                ? referToInput(planInput(column), column)
+                ? new ColumnReference(findColumnIndex(column), column.type())
                 : null);
   }
 
-  private Expression referToInput(Input input, Expression replaced) {
-    return new ColumnReference(Expressions.internElement(inputs, input), replaced.type());
+  private Expression referToRankedValue() {
+    return new ColumnReference(columnTypes.size() + 2, sortKeys.getFirst().expression().type());
   }
 
-  private Input planInput(ColumnReference column) {
+  /** WindowBounds and then TopN each append two columns to those of the exchanges. */
+  private int findColumnIndex(ColumnReference column) {
     return switch (query.variables().get(column.index())) {
-      case Variable.Builtin(InputKind kind) -> new Input(kind, 0, 0);
+      case Variable.Builtin.WINDOW_START -> columnTypes.size();
+      case Variable.Builtin.WINDOW_END -> columnTypes.size() + 1;
+      case Variable.Builtin.ROW_NUMBER -> columnTypes.size() + 3;
+      default -> columnTypes.headMap(planColumn(column)).size();
+    };
+  }
+
+  private ReducedColumn planColumn(ColumnReference column) {
+    return switch (query.variables().get(column.index())) {
+      case Variable.Builtin builtin ->
+          throw new IllegalArgumentException("column=" + builtin + " is in no reduction");
       case Variable.GroupKey _ -> {
         List<Integer> keyIndexes = new ArrayList<>(aggregationKey.groupIndexes());
         keyIndexes.addAll(aggregationKey.memberIndexes());
-        yield new Input(InputKind.KEY, 0, keyIndexes.indexOf(internKey(column)));
+        yield new ReducedColumn(ReducedColumn.KEY, keyIndexes.indexOf(internKey(column)));
       }
       case Variable.Aggregate aggregate -> {
         Reduction reduction =
             ranksMembers
                 ? reductions.getFirst()
                 : new Reduction.AllKeys(catalog.internAggregation(aggregationKey));
-        yield createValueInput(reduction, internMeasure(aggregate));
+        yield internValue(reduction, internMeasure(aggregate));
       }
       case Variable.DistinctCount(Expression argument) ->
-          createValueInput(planDistinctCount(argument), 0);
+          internValue(planDistinctCount(argument), 0);
       case Variable.SourceColumn(String name) ->
           throw new IllegalStateException("column=" + name + " is neither grouped nor aggregated");
     };
   }
 
-  private Input createValueInput(Reduction reduction, int valueIndex) {
-    return new Input(InputKind.VALUE, Expressions.internElement(reductions, reduction), valueIndex);
+  private ReducedColumn internValue(Reduction reduction, int valueIndex) {
+    return new ReducedColumn(Expressions.internElement(reductions, reduction), valueIndex);
   }
 
   /** Counts add across partitions if no (group, member) pair can occur in two of them. */

@@ -6,8 +6,7 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
-import dev.ridethrough.core.plan.OutputPlan.InputKind;
-import dev.ridethrough.core.plan.OutputPlan.SortKey;
+import dev.ridethrough.core.plan.SortKey;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.ZoneSnapshot;
@@ -49,8 +48,8 @@ final class QueryState {
       Expression reference = referTo(new Variable.SourceColumn(column.name()), column.type());
       sourceColumns.add(new NamedExpression(column.name(), reference));
     }
-    Expression start = referTo(new Variable.Builtin(InputKind.WINDOW_START), Expressions.TIMESTAMP);
-    Expression end = referTo(new Variable.Builtin(InputKind.WINDOW_END), Expressions.TIMESTAMP);
+    Expression start = referTo(Variable.Builtin.WINDOW_START, Expressions.TIMESTAMP);
+    Expression end = referTo(Variable.Builtin.WINDOW_END, Expressions.TIMESTAMP);
     Expression lastMillisecond =
         new Expression.Call(
             Expression.Operator.SUBTRACT,
@@ -103,7 +102,7 @@ final class QueryState {
   }
 
   void addHaving(SqlNode node, Expression condition) {
-    if (usesVariable(condition, new Variable.Builtin(InputKind.ROW_NUMBER)::equals)) {
+    if (usesVariable(condition, Variable.Builtin.ROW_NUMBER::equals)) {
       throw refuseConstruct(node, "ROW_NUMBER in HAVING", "use QUALIFY");
     }
     havingConditions.add(condition);
@@ -134,14 +133,13 @@ final class QueryState {
     return isWindowColumn(expression)
         || variables.stream()
             .filter(Variable.GroupKey.class::isInstance)
-            .flatMap(key -> Expressions.streamColumns(((Variable.GroupKey) key).expression()))
-            .anyMatch(column -> Expressions.streamColumns(expression).anyMatch(column::equals));
+            .flatMap(key -> ((Variable.GroupKey) key).expression().streamColumns())
+            .anyMatch(column -> expression.streamColumns().anyMatch(column::equals));
   }
 
   /** Rewrites an expression of a grouped SELECT so that it refers to no source column. */
   Expression substituteGroupKeys(SqlNode node, Expression expression) {
-    return Expressions.replaceSubtrees(
-        expression,
+    return expression.replaceSubtrees(
         subtree -> {
           if (variables.contains(new Variable.GroupKey(subtree))) {
             return referTo(new Variable.GroupKey(subtree), subtree.type());
@@ -247,7 +245,7 @@ final class QueryState {
   }
 
   private Expression referToRowNumber() {
-    return referTo(new Variable.Builtin(InputKind.ROW_NUMBER), Expressions.BIGINT);
+    return referTo(Variable.Builtin.ROW_NUMBER, Expressions.BIGINT);
   }
 
   private void checkIncludesWindow(SqlNode node, List<Expression> items, String clause) {
@@ -261,7 +259,8 @@ final class QueryState {
   }
 
   private boolean usesVariable(Expression expression, Predicate<Variable> predicate) {
-    return Expressions.streamColumns(expression)
+    return expression
+        .streamColumns()
         .anyMatch(column -> predicate.test(variables.get(column.index())));
   }
 }

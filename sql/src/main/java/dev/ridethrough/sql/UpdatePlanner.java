@@ -206,7 +206,7 @@ public final class UpdatePlanner {
             .map(column -> column - plan.getSubmittedColumnCount())
             .filter(index -> index >= 0)
             .map(index -> plan.derivedColumns().get(index).expression());
-    return Stream.concat(derivedExpressions, query.output().streamExpressions())
+    return Stream.concat(derivedExpressions, query.streamExpressions())
         .flatMap(UpdatePlanner::streamLiteralTexts)
         .filter(text -> text.contains("\n"))
         .toList();

@@ -2,7 +2,6 @@ package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Measure;
-import dev.ridethrough.core.plan.OutputPlan.InputKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +12,12 @@ sealed interface Variable {
   /** The source columns are the first variables, so their indexes are those of the source. */
   record SourceColumn(String name) implements Variable {}
 
-  /** A window bound, the row number or the ranked value. */
-  record Builtin(InputKind kind) implements Variable {}
+  /** A window bound or the row number. */
+  enum Builtin implements Variable {
+    WINDOW_START,
+    WINDOW_END,
+    ROW_NUMBER
+  }
 
   /** An item of GROUP BY. */
   record GroupKey(Expression expression) implements Variable {}

@@ -7,9 +7,9 @@ import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Measure;
-import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.ResultSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +37,8 @@ class ExamplesTest {
             new Reduction.TopMembers(1, 0, true, 20),
             new Reduction.DistinctCount(1, true));
     for (int index = 0; index < 6; index++) {
-      assertThat(plan.queries().get(index).reductions()).containsExactly(reductions.get(index % 3));
+      assertThat(plan.queries().get(index).listReductions())
+          .containsExactly(reductions.get(index % 3));
     }
     assertThat(plan.derivedColumns()).isEmpty();
     assertThat(plan.paneMillis()).isEqualTo(10_000);
@@ -46,10 +47,10 @@ class ExamplesTest {
 
   @Test
   void keysGridwellRankingByDistrict() throws IOException {
-    OutputPlan output = planExample("gridwell").queries().get(1).output();
+    ResultSchema schema = planExample("gridwell").queries().get(1).resultSchema();
 
-    assertThat(output.keyColumns()).map(Column::name).containsExactly("district_id");
-    assertThat(output.rowColumns()).map(Column::name).containsExactly("meter_id", "energy_wh");
+    assertThat(schema.keyColumns()).map(Column::name).containsExactly("district_id");
+    assertThat(schema.rowColumns()).map(Column::name).containsExactly("meter_id", "energy_wh");
   }
 
   @Test

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.plan.WindowSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +58,7 @@ class QueryPlannerTest {
                     + " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY %s) <= 3")
                 .formatted(keys, keys, having == null ? "" : having, order));
 
-    Reduction reduction = plan.queries().getFirst().reductions().getFirst();
+    Reduction reduction = plan.queries().getFirst().listReductions().getFirst();
     assertThat(reduction instanceof Reduction.TopMembers).isEqualTo(valid);
   }
 
@@ -84,7 +84,7 @@ class QueryPlannerTest {
             "SELECT COUNT(DISTINCT id), COUNT(DISTINCT id) FILTER (WHERE amount > 0),"
                 + " COUNT(DISTINCT MOD(id, 2)) FROM $WINDOW GROUP BY window_end");
 
-    assertThat(plan.queries().getFirst().reductions())
+    assertThat(plan.queries().getFirst().listReductions())
         .map(reduction -> ((Reduction.DistinctCount) reduction).partitionLocal())
         .containsExactly(true, true, false);
   }
@@ -99,17 +99,17 @@ class QueryPlannerTest {
 
   @Test
   void acceptsReservedWordsAsNames() {
-    OutputPlan output =
+    ResultSchema schema =
         planQueries(
                 "SELECT value AS user, `order`, COUNT(*) AS count, MAX(ts) AS timestamp,"
                     + " SUM(value) AS sum, MIN(value) FROM $WINDOW"
                     + " GROUP BY window_end, value, `order`, tag HAVING count > 1")
             .queries()
             .getFirst()
-            .output();
+            .resultSchema();
 
-    assertThat(output.keyColumns()).map(Column::name).containsExactly("user", "order", "tag");
-    assertThat(output.rowColumns())
+    assertThat(schema.keyColumns()).map(Column::name).containsExactly("user", "order", "tag");
+    assertThat(schema.rowColumns())
         .map(Column::name)
         .containsExactly("count", "timestamp", "sum", "EXPR$5");
   }

@@ -47,7 +47,8 @@ class UpdatePlannerTest {
     assertThat(plan.aggregations())
         .startsWith(submitted.aggregations().toArray(AggregationPlan[]::new));
     assertThat(
-            plan.queries().stream().map(query -> query.reductions().getFirst().aggregationIndex()))
+            plan.queries().stream()
+                .map(query -> query.listReductions().getFirst().aggregationIndex()))
         .containsExactly(0, 1, 0, 2);
   }
 

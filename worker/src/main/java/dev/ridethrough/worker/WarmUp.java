@@ -11,10 +11,10 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.ReducedTable;
-import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
+import dev.ridethrough.worker.execution.IntervalTable;
+import dev.ridethrough.worker.execution.ResultBuilder;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.partial.PartialMerger;
@@ -56,8 +56,10 @@ public final class WarmUp {
     QueryPlan query = plan.queries().get(queryIndex);
     double relativeError = exact ? 0 : query.errorBudget().relative().doubleValue() / 2;
 
-    List<ReducedTable> tables =
-        query.reductions().stream().map(reduction -> reduceRows(reduction, relativeError)).toList();
+    List<IntervalTable> tables =
+        query.listExchanges().stream()
+            .map(exchange -> reduceRows(exchange.reduction(), relativeError).buildTable(exchange))
+            .toList();
     WindowResult result =
         new ResultBuilder(plan, queryIndex)
             .buildResult(query.window().getLastEnd(0), 0, exact, tables);
@@ -66,7 +68,7 @@ public final class WarmUp {
   }
 
   /** Aggregates the rows, restores them from a backup, and merges the partials of both copies. */
-  private ReducedTable reduceRows(Reduction reduction, double relativeError) {
+  private PartialMerger reduceRows(Reduction reduction, double relativeError) {
     Completeness completeness =
         new Completeness(List.of(reduction), relativeError, 0, 1, 99, 100, null, null);
     AggregationState primary = new AggregationState(plan, reduction.aggregationIndex(), 0);
@@ -86,7 +88,7 @@ public final class WarmUp {
     leaf.addPartial(standby.encodePartial(reduction, List.of(restored)));
     PartialMerger root = new PartialMerger(plan, reduction);
     root.addPartial(leaf.encodePartial());
-    return root.buildTable();
+    return root;
   }
 
   private RowBatch createRows() {

@@ -15,7 +15,6 @@ import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.node.Transport.Channel;
-import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.BatchRequest;
@@ -28,6 +27,8 @@ import dev.ridethrough.worker.backup.BackupMessage;
 import dev.ridethrough.worker.backup.BackupScheduler;
 import dev.ridethrough.worker.backup.StandbyStore;
 import dev.ridethrough.worker.backup.WorkerSpeed;
+import dev.ridethrough.worker.execution.IntervalTable;
+import dev.ridethrough.worker.execution.ResultBuilder;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.merge.FinishedWindows;
 import dev.ridethrough.worker.merge.MergeService;
@@ -240,8 +241,10 @@ class PartitionHostTest {
     PartialMerger merger =
         new PartialMerger(job.getPlan(), operators.getFirst().reductions().getFirst());
     merger.addPartial(partial.reductions().getFirst());
+    IntervalTable table =
+        merger.buildTable(job.getPlan().queries().getFirst().listExchanges().getFirst());
     return new ResultBuilder(job.getPlan(), 0)
-        .buildResult(WINDOW_MILLIS, 0, true, List.of(merger.buildTable())).groups().stream()
+        .buildResult(WINDOW_MILLIS, 0, true, List.of(table)).groups().stream()
             .collect(
                 Collectors.groupingBy(
                     group -> String.valueOf(group.rows().getFirst().values().getFirst()),

@@ -4,8 +4,9 @@ import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.EncodedBlock;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.ReducedTable;
+import dev.ridethrough.worker.execution.IntervalTable;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.approximation.ScaleHints;
 import dev.ridethrough.worker.state.operator.AggregationState;
@@ -92,7 +93,7 @@ final class OperatorBenchmark implements Callable<Integer> {
     List<Segment[]> panes =
         aggregations.stream().map(PartitionedAggregation::createSegments).toList();
     Map<Reduction, List<byte[]>> partials = new LinkedHashMap<>();
-    Map<Reduction, ReducedTable> tables = new LinkedHashMap<>();
+    Map<Reduction, IntervalTable> tables = new LinkedHashMap<>();
     recordTime(
         "total_ns_per_reading",
         readingCount,
@@ -135,7 +136,7 @@ final class OperatorBenchmark implements Callable<Integer> {
                         aggregations
                             .get(reduction.aggregationIndex())
                             .mergePartials(reduction, bytes)
-                            .buildTable())));
+                            .buildTable(findExchange(plan, reduction)))));
     recordSample(
         "partials_mb",
         partials.values().stream().mapToDouble(OperatorBenchmark::countMegabytes).sum());
@@ -232,6 +233,14 @@ final class OperatorBenchmark implements Callable<Integer> {
             restored.getPresentKeyCount();
           }
         });
+  }
+
+  private static PlanNode.Exchange findExchange(JobPlan plan, Reduction reduction) {
+    return plan.queries().stream()
+        .flatMap(query -> query.listExchanges().stream())
+        .filter(exchange -> exchange.reduction().equals(reduction))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static double countMegabytes(List<byte[]> messages) {

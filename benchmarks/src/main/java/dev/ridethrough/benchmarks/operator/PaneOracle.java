@@ -1,9 +1,11 @@
 package dev.ridethrough.benchmarks.operator;
 
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.ReducedTable;
 import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.worker.execution.IntervalColumn;
+import dev.ridethrough.worker.execution.IntervalTable;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,11 +23,13 @@ final class PaneOracle {
         .forEach(this::addBatch);
   }
 
-  long countViolations(Reduction reduction, ReducedTable table) {
+  long countViolations(Reduction reduction, IntervalTable table) {
     Map<Object, List<Long>> actual = new HashMap<>();
-    for (ReducedTable.Row row : table.rows()) {
-      long value = Objects.requireNonNull(row.values().getFirst()).lowerBound().longValueExact();
-      actual.computeIfAbsent(row.key().getFirst(), _ -> new ArrayList<>()).add(value);
+    for (int row = 0; row < table.rowCount(); row++) {
+      long value = readLong(table.columns().getLast(), row);
+      actual
+          .computeIfAbsent(readLong(table.columns().getFirst(), row), _ -> new ArrayList<>())
+          .add(value);
     }
     Map<Long, List<Long>> expected = new HashMap<>();
     switch (reduction) {
@@ -54,6 +58,10 @@ final class PaneOracle {
         + expected.entrySet().stream()
             .filter(entry -> !entry.getValue().equals(actual.get(entry.getKey())))
             .count();
+  }
+
+  private static long readLong(IntervalColumn column, int row) {
+    return ((BigDecimal) Objects.requireNonNull(column.getValue(row))).longValueExact();
   }
 
   private void addBatch(ReadingBatch batch) {

@@ -3,9 +3,9 @@ package dev.ridethrough.benchmarks.operator;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.ReducedTable;
-import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.worker.execution.IntervalTable;
+import dev.ridethrough.worker.execution.ResultBuilder;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.approximation.ScaleHints;
 import dev.ridethrough.worker.state.operator.AggregationState;
@@ -63,7 +63,7 @@ final class PartitionedAggregation {
   /** Returns the reductions of this aggregation, which the windows of both sizes share. */
   List<Reduction> listReductions() {
     return plan.queries().stream()
-        .flatMap(query -> query.reductions().stream())
+        .flatMap(query -> query.listReductions().stream())
         .filter(reduction -> reduction.aggregationIndex() == aggregationIndex)
         .distinct()
         .toList();
@@ -105,11 +105,12 @@ final class PartitionedAggregation {
     Map<String, WindowResult> results = new LinkedHashMap<>();
     for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
       QueryPlan query = plan.queries().get(queryIndex);
-      Reduction reduction = query.reductions().getFirst();
+      Reduction reduction = query.listReductions().getFirst();
       if (query.window().sizeMillis() == windowMillis
           && reduction.aggregationIndex() == getIndex()) {
-        ReducedTable table =
-            mergePartials(reduction, encodePartials(reduction, parts)).buildTable();
+        IntervalTable table =
+            mergePartials(reduction, encodePartials(reduction, parts))
+                .buildTable(query.listExchanges().getFirst());
         results.put(
             query.name(),
             new ResultBuilder(plan, queryIndex)

@@ -2,18 +2,17 @@ package dev.ridethrough.benchmarks.sql;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
+import dev.ridethrough.core.expression.Uncertain;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.result.Interval;
-import dev.ridethrough.core.result.ReducedTable;
-import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
-import java.math.BigInteger;
-import java.util.ArrayList;
+import dev.ridethrough.worker.execution.IntervalColumn;
+import dev.ridethrough.worker.execution.IntervalTable;
+import dev.ridethrough.worker.execution.ResultBuilder;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -58,13 +57,17 @@ public final class SqlBenchmark {
 
   private static void measureResult(String name, String clauses, int keyCount, boolean exact) {
     SplittableRandom random = new SplittableRandom(1);
-    List<ReducedTable.Row> rows = new ArrayList<>();
-    for (int index = 0; index < keyCount; index++) {
-      BigInteger lower = BigInteger.valueOf(random.nextLong(10_000, 10_000_000));
-      Interval sum = new Interval(lower, exact ? lower : lower.add(BigInteger.TEN));
-      rows.add(new ReducedTable.Row(List.of(random.nextLong()), List.of(sum)));
-    }
-    List<ReducedTable> tables = List.of(new ReducedTable(rows, Map.of()));
+    long[] keys = random.longs(keyCount).toArray();
+    long[] sums = random.longs(keyCount, 10_000, 10_000_000).toArray();
+    IntervalColumn sumColumn =
+        row ->
+            exact
+                ? BigDecimal.valueOf(sums[row])
+                : new Uncertain.Range(
+                    BigDecimal.valueOf(sums[row]), BigDecimal.valueOf(sums[row] + 10));
+    List<IntervalTable> tables =
+        List.of(
+            new IntervalTable(keyCount, List.of(row -> BigDecimal.valueOf(keys[row]), sumColumn)));
     ResultBuilder builder = new ResultBuilder(planJob("amount", "", clauses), 0);
     reportTimes(
         name + ", keys=" + keyCount,

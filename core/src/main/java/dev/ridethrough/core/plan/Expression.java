@@ -3,6 +3,8 @@ package dev.ridethrough.core.plan;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A type-checked scalar expression over the columns of one row. */
@@ -14,6 +16,29 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface Expression {
   ColumnType type();
+
+  /** Returns the column references, from left to right. */
+  default Stream<ColumnReference> streamColumns() {
+    return switch (this) {
+      case ColumnReference column -> Stream.of(column);
+      case Literal _ -> Stream.empty();
+      case Call call -> call.operands().stream().flatMap(Expression::streamColumns);
+    };
+  }
+
+  /** Replaces, from the root down, each subtree for which {@code replacer} returns non-null. */
+  default Expression replaceSubtrees(Function<Expression, @Nullable Expression> replacer) {
+    Expression replacement = replacer.apply(this);
+    if (replacement != null) {
+      return replacement;
+    }
+    if (!(this instanceof Call call)) {
+      return this;
+    }
+    List<Expression> operands =
+        call.operands().stream().map(operand -> operand.replaceSubtrees(replacer)).toList();
+    return new Call(call.operator(), operands, call.type());
+  }
 
   /** The value of the input column at {@code index}. */
   record ColumnReference(int index, ColumnType type) implements Expression {}

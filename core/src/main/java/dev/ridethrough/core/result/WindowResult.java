@@ -1,12 +1,13 @@
 package dev.ridethrough.core.result;
 
+import dev.ridethrough.core.plan.ResultSchema;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A candidate result of one query for one window. Values are BigDecimal (every number), String,
- * Boolean, Instant or null, in the order of the query's {@link OutputPlan} columns.
+ * Boolean, Instant or null, in the order of the query's {@link ResultSchema}.
  *
  * @param reason why the window is unavailable; null otherwise
  */

@@ -121,7 +121,7 @@ class WindowSpecTest {
   }
 
   private static QueryPlan createQuery(WindowSpec window) {
-    return new QueryPlan("query", window, ErrorBudget.ZERO, List.of(), null);
+    return new QueryPlan("query", window, ErrorBudget.ZERO, null, null);
   }
 
   private static WindowSpec createTumbling(long sizeMillis, long offsetMillis, String zoneId) {

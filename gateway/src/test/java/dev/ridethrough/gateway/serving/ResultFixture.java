@@ -8,8 +8,9 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.OutputPlan;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
 import dev.ridethrough.core.plan.WindowSpec;
@@ -44,8 +45,8 @@ final class ResultFixture {
             "totals",
             new WindowSpec(WINDOW_MILLIS, WINDOW_MILLIS),
             ErrorBudget.ZERO,
-            List.of(),
-            new OutputPlan(List.of(), List.of()));
+            new PlanNode.Union(List.of()),
+            new ResultSchema(List.of(), List.of()));
     JobPlan plan =
         new JobPlan(
             "job",

@@ -11,8 +11,9 @@ import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
-import dev.ridethrough.core.plan.OutputPlan;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
 import dev.ridethrough.core.plan.WindowSpec;
@@ -44,8 +45,8 @@ class ResultIndexTest {
           "totals",
           new WindowSpec(10_000, 10_000),
           ErrorBudget.ZERO,
-          List.of(),
-          new OutputPlan(List.of(), List.of()));
+          new PlanNode.Union(List.of()),
+          new ResultSchema(List.of(), List.of()));
   private static final JobPlan PLAN = createPlan(null);
   private static final JobPlan LATE_PLAN = createPlan(new LatenessPlan(600_000, 60_000));
 

@@ -25,7 +25,7 @@ final class KeyFilter {
   private final List<Condition> conditions = new ArrayList<>();
 
   KeyFilter(QueryPlan query, QueryParameters parameters) {
-    List<Column> columns = query.output().keyColumns();
+    List<Column> columns = query.resultSchema().keyColumns();
     List<String> names = columns.stream().map(Column::name).toList();
     for (Map.Entry<String, List<String>> parameter : parameters.values().entrySet()) {
       if (parameter.getKey().startsWith(PREFIX)) {

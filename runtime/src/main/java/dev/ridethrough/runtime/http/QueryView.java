@@ -3,9 +3,9 @@ package dev.ridethrough.runtime.http;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ErrorBudget;
-import dev.ridethrough.core.plan.Expression;
-import dev.ridethrough.core.plan.OutputPlan;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.ResultStatus;
@@ -17,7 +17,6 @@ import dev.ridethrough.gateway.serving.ResultService.QuerySummary;
 import dev.ridethrough.gateway.serving.ResultVersion;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,8 +88,7 @@ record QueryView(
       TimeRanges outdatedEnds,
       @Nullable LatePanes latePanes) {
     QueryPlan query = handle.getQuery();
-    OutputPlan output = query.output();
-    OutputPlan.Ranking ranking = output.ranking();
+    ResultSchema schema = query.resultSchema();
     ResultVersion latest = summary.latest();
     WindowSpec window = query.window();
     ZoneSnapshot timeZone = window.getTimeZone();
@@ -102,13 +100,12 @@ record QueryView(
         window.getOffsetMillis(),
         timeZone == null ? null : timeZone.id(),
         query.errorBudget(),
-        describeColumns(output.keyColumns()),
-        describeColumns(output.rowColumns()),
-        IntStream.range(0, output.rowColumns().size())
-            .filter(index -> isAggregated(output, output.rowExpressions().get(index)))
-            .mapToObj(index -> output.rowColumns().get(index).name())
+        describeColumns(schema.keyColumns()),
+        describeColumns(schema.rowColumns()),
+        query.listAggregatedRowColumns().stream()
+            .map(index -> schema.rowColumns().get(index).name())
             .toList(),
-        ranking == null ? null : ranking.limit(),
+        query.findRanking().map(PlanNode.TopN::limit).orElse(null),
         summary.windowCount(),
         summary.inexactWindowCount(),
         WindowEnds.countWindows(window, outdatedEnds),
@@ -123,17 +120,5 @@ record QueryView(
                 latest.status(),
                 Instant.ofEpochMilli(latest.publishedAtMillis())),
         latePanes == null ? null : latePanes.findNewestWindow(window));
-  }
-
-  private static boolean isAggregated(OutputPlan output, Expression expression) {
-    return switch (expression) {
-      case Expression.ColumnReference reference -> {
-        OutputPlan.InputKind kind = output.inputs().get(reference.index()).kind();
-        yield kind == OutputPlan.InputKind.VALUE || kind == OutputPlan.InputKind.RANKED_VALUE;
-      }
-      case Expression.Call call ->
-          call.operands().stream().anyMatch(operand -> isAggregated(output, operand));
-      case Expression.Literal _ -> false;
-    };
   }
 }

@@ -1,7 +1,7 @@
 package dev.ridethrough.runtime.http;
 
 import dev.ridethrough.core.plan.Column;
-import dev.ridethrough.core.plan.OutputPlan;
+import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.codec.GroupHeader;
@@ -38,13 +38,13 @@ public final class ResultJsonWriter implements AutoCloseable {
                   status -> ",\"status\":" + WRITER.writeValueAsString(status) + ",\"rows\":["));
 
   private final ServedResult result;
-  private final OutputPlan output;
+  private final ResultSchema schema;
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final JsonGenerator generator = WRITER.createGenerator(buffer);
 
   public ResultJsonWriter(ServedResult result) {
     this.result = result;
-    this.output = result.query().getQuery().output();
+    this.schema = result.query().getQuery().resultSchema();
   }
 
   /** Writes the text before the first group. */
@@ -73,16 +73,16 @@ public final class ResultJsonWriter implements AutoCloseable {
   /** Writes the text before a group's first row. */
   public ResultJsonWriter writeGroupStart(GroupHeader group) {
     generator.writeRaw("{\"key\":").writeStartObject();
-    writeValues(output.keyColumns(), group.key());
+    writeValues(schema.keyColumns(), group.key());
     generator.writeEndObject().writeRaw(GROUP_INFIXES.get(group.status()));
     return this;
   }
 
   public ResultJsonWriter writeRow(WindowResult.Row row) {
     generator.writeStartObject();
-    writeValues(output.rowColumns(), row.values());
+    writeValues(schema.rowColumns(), row.values());
     if (!row.bounds().isEmpty()) {
-      writeBounds(output.rowColumns(), row.bounds());
+      writeBounds(schema.rowColumns(), row.bounds());
     }
     generator.writeEndObject();
     return this;

@@ -2,12 +2,13 @@ package dev.ridethrough.worker.backup;
 
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.ReducedTable;
-import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
+import dev.ridethrough.worker.execution.IntervalTable;
+import dev.ridethrough.worker.execution.ResultBuilder;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.partition.PartitionState;
@@ -101,7 +102,7 @@ public final class TakeoverWarmUp {
       List<Reduction> reductions = operator.getPlan().reductions();
       List<byte[]> partials = state.listAggregations().get(index).encodePartials(reductions, parts);
       for (int queryIndex : operator.getPlan().queryIndexes()) {
-        List<Reduction> queryReductions = plan.queries().get(queryIndex).reductions();
+        List<Reduction> queryReductions = plan.queries().get(queryIndex).listReductions();
         if (buildsResults
             && reductions.containsAll(queryReductions)
             && partials.stream().allMatch(partial -> partial.length <= MAX_PARTIAL_BYTES)) {
@@ -116,11 +117,12 @@ public final class TakeoverWarmUp {
   private static void buildResult(
       JobPlan plan, int queryIndex, Function<Reduction, byte[]> partials) {
     QueryPlan query = plan.queries().get(queryIndex);
-    List<ReducedTable> tables = new ArrayList<>();
-    for (Reduction reduction : query.reductions()) {
+    List<IntervalTable> tables = new ArrayList<>();
+    for (PlanNode.Exchange exchange : query.listExchanges()) {
+      Reduction reduction = exchange.reduction();
       PartialMerger merger = new PartialMerger(plan, reduction);
       merger.addPartial(partials.apply(reduction));
-      tables.add(merger.buildTable());
+      tables.add(merger.buildTable(exchange));
     }
     WindowResult result =
         new ResultBuilder(plan, queryIndex)

@@ -1,21 +1,21 @@
 package dev.ridethrough.worker.merge;
 
+import dev.ridethrough.core.plan.ColumnLineage;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
-import dev.ridethrough.core.plan.OutputPlan;
-import dev.ridethrough.core.plan.OutputPlan.InputKind;
+import dev.ridethrough.core.plan.PlanNode;
+import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the peak memory of building and encoding one window's result. */
 final class BuildEstimator {
-  /** The objects that hold one row, with its first reduction. */
-  private static final long ROW_BYTES = 400;
+  /** The objects that hold one row while it is joined, sorted and served. */
+  private static final long ROW_BYTES = 300;
 
   /** The part of {@link #ROW_BYTES} that only a row of the result takes. */
   private static final long OUTPUT_ROW_BYTES = 200;
@@ -23,16 +23,14 @@ final class BuildEstimator {
   /** One output value, with one key or measure that it is computed from. */
   private static final long VALUE_BYTES = 200;
 
-  /** Each further key or measure. */
+  /** Each key that is not served, and each sort key. Other inputs are never materialized. */
   private static final long INPUT_BYTES = 100;
 
-  /** The upper bound of an approximate measure. An output value has two bounds. */
+  /** One of the two bounds of an approximate output value. */
   private static final long BOUND_BYTES = 70;
 
-  /** A row of each further reduction, with its entry in the join's hash table. */
-  private static final long JOINED_ROW_BYTES = 160;
-
-  private static final long REFERENCE_BYTES = 4;
+  /** The join index and the distinct count of a row in each reduction. */
+  private static final long JOINED_ROW_BYTES = 2 * Integer.BYTES;
 
   /** A string with any character beyond Latin-1 takes two bytes for each ASCII character too. */
   private static final long STRING_FACTOR = 2;
@@ -40,37 +38,40 @@ final class BuildEstimator {
   /** The payload's buffer has up to twice its length, and is then copied. */
   private static final long PAYLOAD_FACTOR = 3;
 
-  private final OutputPlan output;
+  private final QueryPlan query;
+  private final TextBytes textBytes = new TextBytes();
   private final long rowCount;
   private final long[] textBytesByKey;
 
-  private BuildEstimator(OutputPlan output, PartialMerger merger) {
-    this.output = output;
+  private BuildEstimator(QueryPlan query, PartialMerger merger) {
+    this.query = query;
     rowCount = merger.countTableRows();
     textBytesByKey = merger.countTextBytesByKey();
   }
 
   /** {@code mergers} has the query's reductions, which all have the same keys. */
-  static long estimateBytes(OutputPlan output, List<PartialMerger> mergers, boolean isExact) {
+  static long estimateBytes(QueryPlan query, List<PartialMerger> mergers, boolean isExact) {
     if (mergers.isEmpty()) {
       return 0;
     }
-    BuildEstimator estimator = new BuildEstimator(output, mergers.getFirst());
+    BuildEstimator estimator = new BuildEstimator(query, mergers.getFirst());
     return estimator.rowCount * estimator.estimateRowBytes(mergers, isExact)
-        + estimator.estimateTextBytes(mergers.size());
+        + estimator.estimateTextBytes();
   }
 
   /** Returns the part of {@link #estimateBytes} that is saved if the query drops all rows. */
-  static long estimateDroppableBytes(OutputPlan output, List<PartialMerger> mergers) {
-    if (mergers.isEmpty() || (output.having() == null && output.ranking() == null)) {
+  static long estimateDroppableBytes(QueryPlan query, List<PartialMerger> mergers) {
+    if (mergers.isEmpty()
+        || (query.root().listNodes(PlanNode.Filter.class).isEmpty()
+            && query.findRanking().isEmpty())) {
       return 0;
     }
-    BuildEstimator estimator = new BuildEstimator(output, mergers.getFirst());
-    return estimator.estimateMaxPayloadBytes() + estimator.rowCount * getDroppableRowBytes(output);
+    BuildEstimator estimator = new BuildEstimator(query, mergers.getFirst());
+    return estimator.estimateMaxPayloadBytes() + estimator.rowCount * getDroppableRowBytes(query);
   }
 
   /** Returns the part of {@link #estimateDroppableBytes} that the rows of {@code result} take. */
-  static long estimateKeptBytes(OutputPlan output, WindowResult result) {
+  static long estimateKeptBytes(QueryPlan query, WindowResult result) {
     long textBytes = 0;
     for (WindowResult.Group group : result.groups()) {
       textBytes += countValueBytes(group.key());
@@ -78,12 +79,12 @@ final class BuildEstimator {
         textBytes += countValueBytes(row.values());
       }
     }
-    return PAYLOAD_FACTOR * textBytes + result.groups().size() * getDroppableRowBytes(output);
+    return PAYLOAD_FACTOR * textBytes + result.groups().size() * getDroppableRowBytes(query);
   }
 
   /** A ranking has objects for each of its groups before it drops any row. */
-  static long getDroppableRowBytes(OutputPlan output) {
-    return output.ranking() == null ? OUTPUT_ROW_BYTES : 0;
+  static long getDroppableRowBytes(QueryPlan query) {
+    return query.findRanking().isEmpty() ? OUTPUT_ROW_BYTES : 0;
   }
 
   private static long countValueBytes(List<@Nullable Object> values) {
@@ -95,59 +96,83 @@ final class BuildEstimator {
   }
 
   private long estimateMaxPayloadBytes() {
-    return PAYLOAD_FACTOR * streamColumns().mapToLong(this::countTextBytes).sum();
+    return PAYLOAD_FACTOR
+        * textBytes.describeColumns(query.root()).stream()
+            .limit(countColumns())
+            .mapToLong(Long::longValue)
+            .sum();
   }
 
-  private Stream<Expression> streamColumns() {
-    return Stream.concat(output.keyExpressions().stream(), output.rowExpressions().stream());
+  private int countColumns() {
+    return query.resultSchema().keyColumns().size() + query.resultSchema().rowColumns().size();
   }
 
   private long estimateRowBytes(List<PartialMerger> mergers, boolean isExact) {
-    int columnCount = output.keyColumns().size() + output.rowColumns().size();
-    long measureCount =
-        output.inputs().stream().filter(input -> input.kind() == InputKind.VALUE).count();
-    long inputCount = measureCount + (long) mergers.size() * textBytesByKey.length;
+    int columnCount = countColumns();
+    int inputCount =
+        Math.max(0, textBytesByKey.length - columnCount)
+            + query.findRanking().map(ranking -> ranking.sortKeys().size()).orElse(0);
     return ROW_BYTES
         + VALUE_BYTES * columnCount
-        + INPUT_BYTES * Math.max(0, inputCount - columnCount)
-        + JOINED_ROW_BYTES * (mergers.size() - 1)
-        + REFERENCE_BYTES
-            * Math.max(
-                0, mergers.stream().mapToInt(PartialMerger::getMeasureCount).sum() - measureCount)
-        + (isExact ? 0 : BOUND_BYTES * (measureCount + 2L * output.rowColumns().size()));
+        + INPUT_BYTES * inputCount
+        + JOINED_ROW_BYTES * mergers.size()
+        + (isExact ? 0 : 2 * BOUND_BYTES * query.resultSchema().rowColumns().size());
   }
 
-  private long estimateTextBytes(int reductionCount) {
-    Stream<Expression> sortKeys =
-        Stream.ofNullable(output.ranking())
-            .flatMap(ranking -> ranking.sortKeys().stream())
-            .map(OutputPlan.SortKey::expression);
-    long computedBytes =
-        Stream.concat(streamColumns(), sortKeys)
-            .filter(Expression.Call.class::isInstance)
-            .mapToLong(this::countTextBytes)
-            .sum();
-    return STRING_FACTOR * (reductionCount * Arrays.stream(textBytesByKey).sum() + computedBytes)
+  private long estimateTextBytes() {
+    long computedBytes = 0;
+    for (PlanNode node : query.root().listNodes(PlanNode.class)) {
+      List<Expression> calls =
+          node.listExpressions().stream().filter(Expression.Call.class::isInstance).toList();
+      if (!calls.isEmpty()) {
+        List<Long> inputBytes = textBytes.describeColumns(node.listInputs().getFirst());
+        computedBytes +=
+            calls.stream().mapToLong(call -> textBytes.describeExpression(call, inputBytes)).sum();
+      }
+    }
+    return STRING_FACTOR * (Arrays.stream(textBytesByKey).sum() + computedBytes)
         + estimateMaxPayloadBytes();
   }
 
-  /** Returns the UTF-8 length over all rows. A call counts as the concatenation of its operands. */
-  private long countTextBytes(Expression expression) {
-    if (expression.type().kind() != ColumnType.Kind.VARCHAR) {
-      return 0;
+  /** Computes the UTF-8 length of a column over all rows. */
+  private final class TextBytes implements ColumnLineage<Long> {
+    @Override
+    public Long describeKey(PlanNode.Exchange exchange, int keyIndex) {
+      return textBytesByKey[keyIndex];
     }
-    return switch (expression) {
-      case Expression.Literal literal ->
-          literal.text() == null
-              ? 0
-              : rowCount * literal.text().getBytes(StandardCharsets.UTF_8).length;
-      case Expression.Call call -> call.operands().stream().mapToLong(this::countTextBytes).sum();
-      case Expression.ColumnReference column -> {
-        OutputPlan.Input input = output.inputs().get(column.index());
-        yield input.kind() == InputKind.KEY
-            ? textBytesByKey[input.index()]
-            : Arrays.stream(textBytesByKey).sum();
+
+    @Override
+    public Long describeValue(PlanNode.Exchange exchange, int valueIndex) {
+      return 0L;
+    }
+
+    @Override
+    public Long describeGeneratedColumn(String name) {
+      return 0L;
+    }
+
+    @Override
+    public Long describeRankedValue(Long firstSortKey) {
+      return firstSortKey;
+    }
+
+    /** A call counts as the concatenation of its operands. */
+    @Override
+    public Long describeExpression(Expression expression, List<Long> inputColumns) {
+      if (expression.type().kind() != ColumnType.Kind.VARCHAR) {
+        return 0L;
       }
-    };
+      return switch (expression) {
+        case Expression.Literal literal ->
+            literal.text() == null
+                ? 0
+                : rowCount * literal.text().getBytes(StandardCharsets.UTF_8).length;
+        case Expression.Call call ->
+            call.operands().stream()
+                .mapToLong(operand -> describeExpression(operand, inputColumns))
+                .sum();
+        case Expression.ColumnReference column -> inputColumns.get(column.index());
+      };
+    }
   }
 }

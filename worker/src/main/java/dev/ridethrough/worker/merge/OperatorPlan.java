@@ -39,7 +39,7 @@ public record OperatorPlan(
     Map<Key, Set<Integer>> queriesByKey = new LinkedHashMap<>();
     for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
       QueryPlan query = plan.queries().get(queryIndex);
-      for (Reduction reduction : query.reductions()) {
+      for (Reduction reduction : query.listReductions()) {
         int planVersion = plan.history().lifetimes().get(queryIndex).planVersion();
         Key key = new Key(reduction.aggregationIndex(), query.window(), planVersion);
         queriesByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(queryIndex);
@@ -57,7 +57,7 @@ public record OperatorPlan(
     List<QueryPlan> queries = queryIndexes.stream().map(plan.queries()::get).toList();
     List<Reduction> reductions =
         queries.stream()
-            .flatMap(query -> query.reductions().stream())
+            .flatMap(query -> query.listReductions().stream())
             .filter(reduction -> reduction.aggregationIndex() == key.aggregationIndex())
             .distinct()
             .toList();

@@ -4,15 +4,16 @@ import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.WindowEnds;
-import dev.ridethrough.core.result.ReducedTable;
-import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.execution.IntervalTable;
+import dev.ridethrough.worker.execution.ResultBuilder;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import java.util.ArrayList;
@@ -25,12 +26,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** At the root, joins the merged operators of one query into candidate results. */
 final class QueryAssembler {
-  private static final ReducedTable EMPTY_TABLE = new ReducedTable(List.of(), Map.of());
 
   /** A larger result is built off the event loop, where it would delay heartbeats. */
   private static final int MAX_INLINE_ROW_COUNT = 20_000;
@@ -274,7 +273,7 @@ final class QueryAssembler {
   private WindowInput collectWindow(long endMillis, boolean isExact) {
     long closedAtMillis = Long.MAX_VALUE;
     List<@Nullable PartialMerger> mergers = new ArrayList<>();
-    for (Reduction reduction : query.reductions()) {
+    for (Reduction reduction : query.listReductions()) {
       Input input = getInput(reduction.aggregationIndex());
       MergedBatch.Window window = input.windows.get(endMillis);
       if (window == null) {
@@ -290,11 +289,11 @@ final class QueryAssembler {
     }
     List<PartialMerger> tables =
         mergers.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
-    long buildBytes = BuildEstimator.estimateBytes(query.output(), tables, isExact);
+    long buildBytes = BuildEstimator.estimateBytes(query, tables, isExact);
     WindowInput window =
         new WindowInput(query, builder, endMillis, closedAtMillis, mergers, buildBytes, 0);
     long uncertainBytes =
-        fitsHeap(window) ? 0 : BuildEstimator.estimateDroppableBytes(query.output(), tables);
+        fitsHeap(window) ? 0 : BuildEstimator.estimateDroppableBytes(query, tables);
     WindowInput reduced =
         new WindowInput(
             query,
@@ -313,10 +312,10 @@ final class QueryAssembler {
   /** Returns null if an approximation is unavailable. */
   private @Nullable WindowResult buildResult(
       WindowInput window, ResultStatus expectedStatus, long outputBytes) {
-    List<ReducedTable> tables = buildTables(window.query, window.mergers);
+    List<IntervalTable> tables = buildTables(window.query, window.mergers);
     boolean exact = expectedStatus == ResultStatus.EXACT;
     boolean isLimited = outputBytes < window.uncertainBytes;
-    long rowBytes = isLimited ? BuildEstimator.getDroppableRowBytes(window.query.output()) : 0;
+    long rowBytes = isLimited ? BuildEstimator.getDroppableRowBytes(window.query) : 0;
     WindowResult result =
         window.builder.buildResult(
             window.endMillis,
@@ -326,23 +325,20 @@ final class QueryAssembler {
             rowBytes == 0 ? Long.MAX_VALUE : outputBytes / rowBytes);
     if (isLimited
         && (result.status() == ResultStatus.UNAVAILABLE
-            || BuildEstimator.estimateKeptBytes(window.query.output(), result) > outputBytes)) {
+            || BuildEstimator.estimateKeptBytes(window.query, result) > outputBytes)) {
       return exact ? createOversizedResult(window) : null;
     }
     return !exact && result.status() == ResultStatus.UNAVAILABLE ? null : result;
   }
 
-  /** Omits the measures that only other queries of a shared aggregation read. */
-  static List<ReducedTable> buildTables(QueryPlan query, List<@Nullable PartialMerger> mergers) {
-    return IntStream.range(0, mergers.size())
-        .mapToObj(
-            index -> {
-              PartialMerger merger = mergers.get(index);
-              return merger == null
-                  ? EMPTY_TABLE
-                  : merger.buildTable(measure -> query.readsMeasure(index, measure));
-            })
-        .toList();
+  static List<IntervalTable> buildTables(QueryPlan query, List<@Nullable PartialMerger> mergers) {
+    List<IntervalTable> tables = new ArrayList<>();
+    for (PlanNode.Exchange exchange : query.listExchanges()) {
+      PartialMerger merger = mergers.get(tables.size());
+      tables.add(
+          merger == null ? IntervalTable.createEmpty(exchange) : merger.buildTable(exchange));
+    }
+    return tables;
   }
 
   /** A root that ran out of memory would move to the next worker, and end that one too. */

@@ -10,13 +10,13 @@ import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.ReducedTable;
-import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.simulator.HeapMeter;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import dev.ridethrough.worker.execution.IntervalTable;
+import dev.ridethrough.worker.execution.ResultBuilder;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.segment.Segment;
@@ -73,7 +73,7 @@ class BuildEstimatorTest {
     var build =
         HeapMeter.measureValue(
             () -> {
-              List<ReducedTable> tables = QueryAssembler.buildTables(query, mergers);
+              List<IntervalTable> tables = QueryAssembler.buildTables(query, mergers);
               WindowResult result =
                   new ResultBuilder(plan, 0).buildResult(60_000, 0, isExact, tables);
               assertThat(result.groups()).hasSize(ROW_COUNT);
@@ -87,7 +87,7 @@ class BuildEstimatorTest {
                       .toList());
             });
 
-    assertThat(BuildEstimator.estimateBytes(query.output(), mergers, isExact))
+    assertThat(BuildEstimator.estimateBytes(query, mergers, isExact))
         .isBetween(build.byteCount(), 3 * build.byteCount());
   }
 
@@ -100,14 +100,14 @@ class BuildEstimatorTest {
             new ClusterSize(1, 1));
     QueryPlan query = plan.queries().getFirst();
     List<PartialMerger> mergers = mergeRows(plan, "€" + "x".repeat(textLength));
-    // An InputRow with its list, and a PendingGroup with its key.
+    // A SortableRow with its key, or an entry of a join.
     long temporaryBytes = 160L * ROW_COUNT;
 
     var tables = HeapMeter.measureValue(() -> QueryAssembler.buildTables(query, mergers));
 
     assertThat(
-            BuildEstimator.estimateBytes(query.output(), mergers, true)
-                - BuildEstimator.estimateDroppableBytes(query.output(), mergers))
+            BuildEstimator.estimateBytes(query, mergers, true)
+                - BuildEstimator.estimateDroppableBytes(query, mergers))
         .isGreaterThan(tables.byteCount() + temporaryBytes);
   }
 
@@ -122,7 +122,7 @@ class BuildEstimatorTest {
     var blocks = new BlockEncoder(plan).encodeBlocks(rows, 1, Long.MAX_VALUE);
     InputRecordCodec codec = new InputRecordCodec(plan);
     List<PartialMerger> mergers = new ArrayList<>();
-    for (Reduction reduction : plan.queries().getFirst().reductions()) {
+    for (Reduction reduction : plan.queries().getFirst().listReductions()) {
       AggregationState state = new AggregationState(plan, reduction.aggregationIndex(), 0);
       Segment segment = state.createSegment();
       blocks.forEach(block -> segment.addRows((Block) codec.decodeRecord(block.bytes())));

@@ -11,9 +11,10 @@ import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
-import dev.ridethrough.core.result.Interval;
 import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.operator.Interval;
 import dev.ridethrough.worker.state.operator.OperatorFixtures;
+import dev.ridethrough.worker.state.operator.ReducedTable;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
@@ -136,14 +137,8 @@ class OperatorMergerTest {
         .isEqualTo(WindowEnds.createEnds(WINDOW, endMillis, endMillis));
     BigInteger expectedSum = BigInteger.valueOf(INPUT_COUNT);
     assertThat(
-            batches
-                .getFirst()
-                .windows()
-                .firstEntry()
-                .getValue()
-                .reductions()
-                .getFirst()
-                .buildTable()
+            ReducedTable.fromMerger(
+                    batches.getFirst().windows().firstEntry().getValue().reductions().getFirst())
                 .rows())
         .hasSize(GROUP_COUNT)
         .allSatisfy(

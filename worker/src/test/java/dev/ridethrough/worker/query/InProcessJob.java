@@ -10,15 +10,16 @@ import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.OutputPlan;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.ReducedTable;
-import dev.ridethrough.core.result.ResultBuilder;
+import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.Settings;
+import dev.ridethrough.worker.execution.IntervalTable;
+import dev.ridethrough.worker.execution.ResultBuilder;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.approximation.ScaleHints;
 import dev.ridethrough.worker.state.operator.AggregationState;
@@ -58,9 +59,12 @@ final class InProcessJob {
   WindowResult computeExactResult(int queryIndex, long startMillis) {
     QueryPlan query = plan.queries().get(queryIndex);
     long endMillis = query.window().getLastEnd(startMillis);
-    List<ReducedTable> tables =
-        query.reductions().stream()
-            .map(reduction -> mergeExactPartials(reduction, startMillis, endMillis).buildTable())
+    List<IntervalTable> tables =
+        query.listExchanges().stream()
+            .map(
+                exchange ->
+                    mergeExactPartials(exchange.reduction(), startMillis, endMillis)
+                        .buildTable(exchange))
             .toList();
     return new ResultBuilder(plan, queryIndex).buildResult(endMillis, endMillis, true, tables);
   }
@@ -70,8 +74,9 @@ final class InProcessJob {
     QueryPlan query = plan.queries().get(queryIndex);
     long sizeMillis = query.window().sizeMillis();
     long endMillis = startMillis + sizeMillis;
-    List<ReducedTable> tables = new ArrayList<>();
-    for (Reduction reduction : query.reductions()) {
+    List<IntervalTable> tables = new ArrayList<>();
+    for (PlanNode.Exchange exchange : query.listExchanges()) {
+      Reduction reduction = exchange.reduction();
       List<PartialMerger> exactMergers =
           List.of(mergeExactPartials(reduction, startMillis, endMillis));
       ScaleHints hints =
@@ -95,29 +100,29 @@ final class InProcessJob {
         leaf.addPartial(recoverPartial(partition, startMillis, completeness));
         root.addPartial(leaf.encodePartial());
       }
-      tables.add(root.buildTable());
+      tables.add(root.buildTable(exchange));
     }
     return new ResultBuilder(plan, queryIndex).buildResult(endMillis, endMillis, false, tables);
   }
 
   /** Returns the result in the form of the HTTP API. */
   JsonNode convertToJson(WindowResult result) {
-    OutputPlan output = plan.queries().get(result.queryIndex()).output();
+    ResultSchema schema = plan.queries().get(result.queryIndex()).resultSchema();
     List<Object> groups = new ArrayList<>();
     for (WindowResult.Group group : result.groups()) {
       List<Object> rows = new ArrayList<>();
       for (WindowResult.Row row : group.rows()) {
-        Map<String, Object> values = nameValues(output.rowColumns(), row.values());
+        Map<String, Object> values = nameValues(schema.rowColumns(), row.values());
         List<?> bounds =
             row.bounds().stream()
                 .map(bound -> bound == null ? null : List.of(bound.lower(), bound.upper()))
                 .toList();
-        values.put("bounds", nameValues(output.rowColumns(), bounds));
+        values.put("bounds", nameValues(schema.rowColumns(), bounds));
         rows.add(values);
       }
       groups.add(
           Map.of(
-              "key", nameValues(output.keyColumns(), group.key()),
+              "key", nameValues(schema.keyColumns(), group.key()),
               "status", Settings.formatChoice(group.status()),
               "rows", rows));
     }

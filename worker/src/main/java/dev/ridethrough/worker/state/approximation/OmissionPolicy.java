@@ -6,6 +6,7 @@ import dev.ridethrough.worker.state.measure.MeasureColumn;
 import dev.ridethrough.worker.state.measure.MemberTable;
 import dev.ridethrough.worker.state.measure.SlotFilters;
 import dev.ridethrough.worker.state.partial.PartialBuilder;
+import dev.ridethrough.worker.state.partial.ReductionOperator;
 import dev.ridethrough.worker.state.segment.BackupTracker;
 import dev.ridethrough.worker.state.segment.OmittedKeyStatistics;
 import dev.ridethrough.worker.state.segment.Snapshot;
@@ -70,7 +71,8 @@ public final class OmissionPolicy {
             && snapshot.schema().hasMembers()
             && table.keyIds() == null
             && completeness.reductions().stream()
-                .noneMatch(Reduction.MergedTopMembers.class::isInstance)
+                .map(ReductionOperator::createOperator)
+                .allMatch(ReductionOperator::allowsOmission)
             && hasOnlyPlainSums();
   }
 

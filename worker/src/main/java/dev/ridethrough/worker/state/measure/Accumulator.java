@@ -12,6 +12,7 @@ import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.array.IntegerCodec;
 import dev.ridethrough.worker.state.vector.LongVector;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -115,15 +116,16 @@ public final class Accumulator {
     return carries != null;
   }
 
-  boolean isNull(int slot) {
+  public boolean isNull(int slot) {
     return !getNonNullSlots().isSet(slot);
   }
 
-  public BigInteger getValue(int slot) {
-    BigInteger low = BigInteger.valueOf(lows[slot]);
-    return getCarry(slot) == 0
-        ? low
-        : BigInteger.valueOf(getCarry(slot)).shiftLeft(Long.SIZE).add(low);
+  public BigDecimal getDecimal(int slot, int scale) {
+    if (getCarry(slot) == 0) {
+      return BigDecimal.valueOf(lows[slot], scale);
+    }
+    BigInteger high = BigInteger.valueOf(getCarry(slot)).shiftLeft(Long.SIZE);
+    return new BigDecimal(high.add(BigInteger.valueOf(lows[slot])), scale);
   }
 
   /** Returns the nearest double, or 0 for NULL. */

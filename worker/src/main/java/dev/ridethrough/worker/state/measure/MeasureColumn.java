@@ -3,12 +3,13 @@ package dev.ridethrough.worker.state.measure;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.expression.Uncertain;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Measure;
-import dev.ridethrough.core.result.Interval;
 import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.vector.LongVector;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -110,12 +111,19 @@ public final class MeasureColumn {
     return descending ? upper : lower;
   }
 
-  public @Nullable Interval getInterval(int slot) {
+  /** Returns the slot as the operand of an expression: NULL, an exact value or an interval. */
+  public @Nullable Object decodeValue(int slot, ColumnType type) {
     if (lower.isNull(slot)) {
       return null;
     }
-    BigInteger lowerBound = lower.getValue(slot);
-    return new Interval(lowerBound, isExact() ? lowerBound : upper.getValue(slot));
+    boolean exact = isExact() || lower.compareSlots(slot, upper, slot) == 0;
+    BigDecimal lowerBound = lower.getDecimal(slot, type.scale());
+    if (type.kind() == ColumnType.Kind.BOOLEAN) {
+      return exact ? Boolean.valueOf(lowerBound.signum() != 0) : Uncertain.UNKNOWN;
+    }
+    return exact
+        ? lowerBound
+        : new Uncertain.Range(lowerBound, upper.getDecimal(slot, type.scale()));
   }
 
   public void ensureCapacity(int slotCount) {

@@ -14,7 +14,7 @@ import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.partial.Partial;
-import dev.ridethrough.worker.state.partial.PartialBuilder;
+import dev.ridethrough.worker.state.partial.ReductionOperator;
 import dev.ridethrough.worker.state.partial.SummaryReducer;
 import dev.ridethrough.worker.state.segment.KeyDictionary;
 import dev.ridethrough.worker.state.segment.KeySlots;
@@ -205,7 +205,9 @@ public final class AggregationState implements SegmentOwner {
   /** Encodes several reductions, and adds the parts only once. */
   public List<byte[]> encodePartials(List<Reduction> reductions, List<Segment> parts) {
     Optional<Summary> summary =
-        reductions.stream().allMatch(SummaryReducer::supportsReduction)
+        reductions.stream()
+                .map(ReductionOperator::createOperator)
+                .allMatch(ReductionOperator::allowsOmission)
             ? Snapshot.summarizeSegments(this, parts)
             : Optional.empty();
     Function<Reduction, Partial> reducer;
@@ -213,7 +215,7 @@ public final class AggregationState implements SegmentOwner {
       reducer = new SummaryReducer(this, summary.get())::buildPartial;
     } else {
       Snapshot snapshot = Snapshot.fromSegments(this, parts);
-      reducer = reduction -> PartialBuilder.buildPartial(snapshot, reduction);
+      reducer = reduction -> ReductionOperator.createOperator(reduction).createPartial(snapshot);
     }
     return reductions.stream().map(reducer).map(Partial::encodePartial).toList();
   }

@@ -1,18 +1,22 @@
 package dev.ridethrough.worker.state.partial;
 
+import dev.ridethrough.core.expression.Values;
+import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.ReducedTable;
+import dev.ridethrough.worker.execution.IntervalColumn;
+import dev.ridethrough.worker.execution.IntervalTable;
 import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.measure.MeasureColumn;
-import dev.ridethrough.worker.state.measure.MemberTable;
-import dev.ridethrough.worker.state.measure.TopSelection;
 import dev.ridethrough.worker.state.vector.KeyTable;
 import dev.ridethrough.worker.state.vector.RowSet;
+import dev.ridethrough.worker.state.vector.ValueVector;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartialMerger {
   private final AggregationSchema schema;
   private final Reduction reduction;
+  private final ReductionOperator operator;
   private final double[] scales;
   private final KeyTable groups;
   private final MeasureColumn[] groupValues;
@@ -36,17 +41,18 @@ public final class PartialMerger {
 
   public PartialMerger(JobPlan plan, Reduction reduction) {
     this.reduction = reduction;
+    operator = ReductionOperator.createOperator(reduction);
     schema = AggregationSchema.fromPlan(plan, reduction.aggregationIndex());
     scales = new double[schema.getMeasureCount()];
     groups = new KeyTable(schema.createGroupRows());
-    groupValues = MeasureColumn.createColumns(Partial.listGroupKinds(schema, reduction), 0);
+    groupValues = MeasureColumn.createColumns(operator.listGroupKinds(schema), 0);
     members = new KeyTable(schema.createMemberRows());
-    memberValues = MeasureColumn.createColumns(Partial.listMemberKinds(schema, reduction), 0);
+    memberValues = MeasureColumn.createColumns(operator.listMemberKinds(schema), 0);
   }
 
   /** Throws FormatException, and changes nothing, if {@code bytes} is malformed. */
   public void addPartial(byte[] bytes) {
-    Partial partial = Partial.decodePartial(schema, reduction, bytes);
+    Partial partial = Partial.decodePartial(schema, operator, bytes);
     merged = null;
     textBytesByKey = null;
     Arrays.setAll(scales, index -> scales[index] + partial.scales()[index]);
@@ -54,8 +60,7 @@ public final class PartialMerger {
     addValues(groupValues, groups.getKeys().getRowCount(), groupIds, partial.groupValues());
     partial.members().translateGroupIds(groupIds);
     RowSet memberKeys = members.getKeys();
-    if (reduction instanceof Reduction.TopMembers) {
-      // A ranked member lives in one partition, so it needs no lookup.
+    if (operator.hasDisjointMembers()) {
       int firstRow = memberKeys.getRowCount();
       memberKeys.appendRows(partial.members());
       int[] rows = IntMapping.createRange(firstRow, memberKeys.getRowCount());
@@ -68,18 +73,43 @@ public final class PartialMerger {
 
   /** Returns the merged partial, for the next merger. */
   public byte[] encodePartial() {
-    return (reduction instanceof Reduction.MergedTopMembers ? listAllRows() : getMergedPartial())
-        .encodePartial();
+    return (operator.allowsEarlyCompletion() ? getMergedPartial() : listAllRows()).encodePartial();
   }
 
-  /** Returns the merged table. The rows of a ranking are in order of group, then rank. */
-  public ReducedTable buildTable() {
-    return buildTable(_ -> true);
+  /**
+   * Returns the output of {@code exchange} as a view, which is valid until the next partial is
+   * added. The rows of a ranking are in order of group, then rank.
+   */
+  public IntervalTable buildTable(PlanNode.Exchange exchange) {
+    Partial partial = getMergedPartial();
+    List<IntervalColumn> columns = new ArrayList<>();
+    exchange.keys().forEach(key -> columns.add(createKeyColumn(partial, key)));
+    exchange.values().forEach(value -> columns.add(operator.createValueColumn(partial, value)));
+    return new IntervalTable(
+        countTableRows(),
+        columns,
+        new BitVector(),
+        operator.createUnlistedBounds(partial, exchange.values()));
   }
 
-  /** As {@link #buildTable()}, with null for each measure whose index is not selected. */
-  public ReducedTable buildTable(IntPredicate measureSelector) {
-    return TableBuilder.buildTable(schema, reduction, getMergedPartial(), measureSelector);
+  private IntervalColumn createKeyColumn(Partial partial, Expression.ColumnReference key) {
+    int memberIndex = key.index() - schema.groupTypes().size();
+    ValueVector vector =
+        memberIndex < 0
+            ? partial.groups().getColumn(key.index())
+            : partial.members().getColumn(memberIndex);
+    IntervalColumn column =
+        row -> {
+          Object value = vector.getValue(row);
+          return value instanceof Long stored ? Values.decodeLong(stored, key.type()) : value;
+        };
+    return memberIndex < 0 && operator.outputsMembers()
+        ? column.selectRows(partial.members().getGroupIds())
+        : column;
+  }
+
+  public AggregationSchema getSchema() {
+    return schema;
   }
 
   public int getMeasureCount() {
@@ -97,7 +127,7 @@ public final class PartialMerger {
   private long[] sumTextLengths() {
     Partial partial = getMergedPartial();
     int[] rows = IntMapping.createIdentity(countTableRows());
-    if (!Partial.isRanking(reduction)) {
+    if (!operator.outputsMembers()) {
       return partial.groups().countTextBytes(rows).toArray();
     }
     int[] groupIds = Arrays.copyOf(partial.members().getGroupIds(), rows.length);
@@ -112,7 +142,7 @@ public final class PartialMerger {
    */
   public int countTableRows() {
     Partial partial = getMergedPartial();
-    return (Partial.isRanking(reduction) ? partial.members() : partial.groups()).getRowCount();
+    return (operator.outputsMembers() ? partial.members() : partial.groups()).getRowCount();
   }
 
   /** Returns the memory of the partials added so far. */
@@ -129,48 +159,13 @@ public final class PartialMerger {
 
   public Partial getMergedPartial() {
     if (merged == null) {
-      merged =
-          switch (reduction) {
-            // A member that is unlisted now stays unlisted after more partials, so its bound is
-            // kept.
-            case Reduction.TopMembers ranking -> selectTopMembers(ranking, groupValues);
-            case Reduction.MergedTopMembers ranking ->
-                selectTopMembers(
-                    ranking.createRanking(),
-                    MeasureColumn.createColumns(
-                        Partial.listGroupKinds(schema, reduction), groups.getKeys().getRowCount()));
-            default -> listAllRows();
-          };
+      merged = operator.completePartial(listAllRows());
     }
     return merged;
   }
 
   private Partial listAllRows() {
     return new Partial(scales, groups.getKeys(), groupValues, members.getKeys(), memberValues);
-  }
-
-  private Partial selectTopMembers(Reduction.TopMembers ranking, MeasureColumn[] bounds) {
-    RowSet memberKeys = members.getKeys();
-    int memberCount = memberKeys.getRowCount();
-    int groupCount = groups.getKeys().getRowCount();
-    MemberTable table =
-        new MemberTable(
-            BitVector.createFull(memberCount),
-            memberCount,
-            memberKeys.getGroupIds(),
-            groupCount,
-            memberValues,
-            memberKeys,
-            null);
-    int[] slots = new TopSelection(table, ranking).sortSlots();
-    PartialBuilder.addUnlistedBounds(
-        table, ranking, slots, bounds[Partial.UNLISTED_BOUND].getLower());
-    return new Partial(
-        scales,
-        groups.getKeys(),
-        bounds,
-        memberKeys.selectRows(slots),
-        MeasureColumn.selectSlots(memberValues, slots));
   }
 
   private static void addValues(

@@ -15,17 +15,17 @@ import java.util.Arrays;
 
 /** Reduces a {@link Summary} to a {@link Partial}, without an interval for each omitted key. */
 public record SummaryReducer(SegmentOwner state, Summary summary) {
-  public static boolean supportsReduction(Reduction reduction) {
-    return reduction instanceof Reduction.TopMembers
-        || reduction instanceof Reduction.DistinctCount;
-  }
 
+  /** Requires {@link ReductionOperator#allowsOmission}. */
   public Partial buildPartial(Reduction reduction) {
-    return PartialBuilder.buildPartial(
-        reduction instanceof Reduction.TopMembers ranking
-            ? createRankingSnapshot(ranking.limit())
-            : createKeySnapshot(summary.keys()),
-        reduction);
+    Snapshot snapshot =
+        switch (reduction) {
+          case Reduction.TopMembers ranking -> createRankingSnapshot(ranking.limit());
+          case Reduction.DistinctCount _ -> createKeySnapshot(summary.keys());
+          case Reduction.AllKeys _, Reduction.MergedTopMembers _ ->
+              throw new IllegalArgumentException("reduction=" + reduction + " needs every value");
+        };
+    return ReductionOperator.createOperator(reduction).createPartial(snapshot);
   }
 
   /**

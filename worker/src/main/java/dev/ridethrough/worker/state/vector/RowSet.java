@@ -11,7 +11,6 @@ import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.array.IntegerCodec;
 import dev.ridethrough.worker.state.array.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -160,14 +159,6 @@ public final class RowSet {
       order = columns[index].compareRows(row, other.columns[index], otherRow);
     }
     return order;
-  }
-
-  public List<@Nullable Object> listValues(int row) {
-    List<@Nullable Object> values = new ArrayList<>();
-    for (ValueVector column : columns) {
-      values.add(column.getValue(row));
-    }
-    return values;
   }
 
   /** The rows must be distinct. */

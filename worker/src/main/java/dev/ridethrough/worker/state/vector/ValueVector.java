@@ -120,7 +120,7 @@ public abstract sealed class ValueVector permits LongVector, TextVector {
   }
 
   /** Returns null, a Long or a String. */
-  final @Nullable Object getValue(int row) {
+  public final @Nullable Object getValue(int row) {
     return isNull(row) ? null : getStoredValue(row);
   }
 

@@ -17,10 +17,10 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.Interval;
-import dev.ridethrough.core.result.ReducedTable;
 import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.operator.Interval;
 import dev.ridethrough.worker.state.operator.OperatorFixtures;
+import dev.ridethrough.worker.state.operator.ReducedTable;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.math.BigInteger;
@@ -69,8 +69,9 @@ class BackupPolicyTest {
             plan, 0, WINDOW_MILLIS, List.of(restorePartitions(plan, blocks, Completeness.EXACT)));
 
     for (ReducedTable.Row row :
-        restorePartitions(plan, blocks, createCompleteness(ALL_KEYS, partitionCount, hints))
-            .buildTable()
+        ReducedTable.fromMerger(
+                restorePartitions(
+                    plan, blocks, createCompleteness(ALL_KEYS, partitionCount, hints)))
             .rows()) {
       Interval sum = row.values().getFirst();
       if (row.key().getFirst().equals(0L)) {
@@ -134,7 +135,8 @@ class BackupPolicyTest {
             .toList();
     return getWidth(
         getFirstValue(
-            restorePartitions(plan, encodeBlocks(plan, rows), completeness).buildTable()));
+            ReducedTable.fromMerger(
+                restorePartitions(plan, encodeBlocks(plan, rows), completeness))));
   }
 
   private static PartialMerger restorePartitions(

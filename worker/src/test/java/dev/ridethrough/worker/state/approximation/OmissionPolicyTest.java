@@ -11,8 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.Interval;
 import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.operator.Interval;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.segment.OmittedKeyStatistics;
 import dev.ridethrough.worker.state.segment.Segment;

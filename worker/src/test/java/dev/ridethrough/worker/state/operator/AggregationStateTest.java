@@ -16,8 +16,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.Interval;
-import dev.ridethrough.core.result.ReducedTable;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.math.BigInteger;

@@ -54,7 +54,7 @@ class CertificatePropertyTest {
         if (step % 4 == 0) {
           for (Reduction reduction : job.reductions) {
             job.model.checkTable(
-                reduction, job.mergePartitions(reduction).buildTable(), job.isExact());
+                reduction, ReducedTable.fromMerger(job.mergePartitions(reduction)), job.isExact());
           }
         }
       }

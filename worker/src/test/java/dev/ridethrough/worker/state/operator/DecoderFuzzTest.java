@@ -44,7 +44,7 @@ class DecoderFuzzTest {
             bytes -> {
               PartialMerger merger = new PartialMerger(job.plan, reduction);
               merger.addPartial(bytes);
-              merger.buildTable();
+              ReducedTable.fromMerger(merger);
             });
       }
     }

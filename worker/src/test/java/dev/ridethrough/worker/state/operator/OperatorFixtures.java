@@ -14,7 +14,6 @@ import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
-import dev.ridethrough.core.result.ReducedTable;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.Arrays;
@@ -106,6 +105,6 @@ public final class OperatorFixtures {
       JobPlan plan, AggregationState state, Reduction reduction, Segment... parts) {
     PartialMerger merger = new PartialMerger(plan, reduction);
     merger.addPartial(state.encodePartial(reduction, List.of(parts)));
-    return merger.buildTable();
+    return ReducedTable.fromMerger(merger);
   }
 }

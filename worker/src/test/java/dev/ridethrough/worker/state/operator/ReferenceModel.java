@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.Interval;
-import dev.ridethrough.core.result.ReducedTable;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

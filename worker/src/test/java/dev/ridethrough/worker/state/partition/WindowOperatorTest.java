@@ -21,6 +21,7 @@ import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.operator.ReducedTable;
 import dev.ridethrough.worker.state.operator.ReferenceModel;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.segment.Segment;
@@ -306,7 +307,7 @@ class WindowOperatorTest {
             merger.addPartial(partial.reductions().get(index));
           }
         }
-        model.checkTable(REDUCTIONS.get(index), merger.buildTable(), batch.exact());
+        model.checkTable(REDUCTIONS.get(index), ReducedTable.fromMerger(merger), batch.exact());
       }
     }
   }

@@ -1,11 +1,9 @@
-package dev.ridethrough.core.result;
+package dev.ridethrough.worker.execution;
 
-import dev.ridethrough.core.expression.CompiledExpression;
 import dev.ridethrough.core.expression.Uncertain;
 import dev.ridethrough.core.expression.Uncertain.Range;
 import dev.ridethrough.core.expression.Values;
-import dev.ridethrough.core.plan.OutputPlan.Ranking;
-import dev.ridethrough.core.plan.OutputPlan.SortKey;
+import dev.ridethrough.core.plan.SortKey;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,10 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupRanking {
   /** {@code sortValues} has the pessimistic bound in place of an uncertain first sort key. */
-  private record Member(InputRow row, @Nullable Object[] sortValues, @Nullable Range score) {}
+  private record Member(int row, @Nullable Object[] sortValues, @Nullable Range score) {}
 
-  private final Ranking ranking;
-  private final List<CompiledExpression<InputRow>> sortExpressions;
+  /** {@code rankedValue} is the first sort key, with the bounds of {@code rank}. */
+  record RankedRow(int inputRow, @Nullable Object rankedValue, int rank) {}
+
+  private final List<SortKey> sortKeys;
+  private final int limit;
+  private final List<IntervalColumn> sortColumns;
   private final PriorityQueue<Member> listedMembers;
   private final PriorityQueue<BigDecimal> largestUpperBounds = new PriorityQueue<>();
 
@@ -37,18 +39,19 @@ final class GroupRanking {
   private boolean hasUnlistableMember;
   private boolean unbounded;
 
-  GroupRanking(Ranking ranking, List<CompiledExpression<InputRow>> sortExpressions) {
-    this.ranking = ranking;
-    this.sortExpressions = sortExpressions;
+  GroupRanking(List<SortKey> sortKeys, int limit, List<IntervalColumn> sortColumns) {
+    this.sortKeys = sortKeys;
+    this.limit = limit;
+    this.sortColumns = sortColumns;
     this.listedMembers = new PriorityQueue<>((left, right) -> compareMembers(right, left));
   }
 
   /**
    * Adds a member.
    *
-   * @param certain false if it is uncertain whether the member passes HAVING
+   * @param certain false if the member may be absent from the exact table
    */
-  void addMember(InputRow row, boolean certain) {
+  void addMember(int row, boolean certain) {
     hasCertainMember |= certain;
     Member member = createMember(row);
     if (member == null || (!certain && member.score == null)) {
@@ -61,7 +64,7 @@ final class GroupRanking {
     if (!certain) {
       hasUnlistableMember = true;
       coverUnlistedScore(member.score);
-    } else if (listedMembers.size() < ranking.limit()) {
+    } else if (listedMembers.size() < limit) {
       listedMembers.add(member);
     } else if (compareMembers(member, listedMembers.element()) < 0) {
       coverUnlistedScore(listedMembers.remove().score);
@@ -76,7 +79,7 @@ final class GroupRanking {
     Range score = convertScore(Range.fromValue(mostFavorableValue));
     hasUnlistableMember = true;
     coverUnlistedScore(score);
-    for (int count = 0; count < ranking.limit(); count++) {
+    for (int count = 0; count < limit; count++) {
       addUpperBound(score.upper());
     }
   }
@@ -87,15 +90,14 @@ final class GroupRanking {
   }
 
   /** Returns the ranked rows, or none if their number or their bounds are uncertain. */
-  List<InputRow> listRankedRows() {
+  List<RankedRow> listRankedRows() {
     List<Member> members = listedMembers.stream().sorted(this::compareMembers).toList();
     if (unbounded
-        || (hasUnlistableMember
-            && (members.size() < ranking.limit() || members.getLast().score == null))) {
+        || (hasUnlistableMember && (members.size() < limit || members.getLast().score == null))) {
       return List.of();
     }
     var upperBounds = largestUpperBounds.stream().sorted(Comparator.reverseOrder()).iterator();
-    List<InputRow> rows = new ArrayList<>(members.size());
+    List<RankedRow> rows = new ArrayList<>(members.size());
     for (Member member : members) {
       int rowNumber = rows.size() + 1;
       Object rankedValue = member.sortValues[0];
@@ -106,18 +108,18 @@ final class GroupRanking {
         }
         rankedValue = convertScore(new Range(member.score.lower(), upper)).toValue();
       }
-      rows.add(member.row.withRank(rankedValue, rowNumber));
+      rows.add(new RankedRow(member.row, rankedValue, rowNumber));
     }
     return rows;
   }
 
   /** Returns null if a sort key is unknown, or if one after the first is not exact. */
-  private @Nullable Member createMember(InputRow row) {
+  private @Nullable Member createMember(int row) {
 
-    @Nullable Object[] sortValues = new Object[sortExpressions.size()];
+    @Nullable Object[] sortValues = new Object[sortColumns.size()];
     Range score = null;
     for (int index = 0; index < sortValues.length; index++) {
-      Object value = sortExpressions.get(index).evaluateRow(row);
+      Object value = sortColumns.get(index).getValue(row);
       if (index == 0 && (value instanceof BigDecimal || value instanceof Range)) {
         Range range = Range.fromValue(value);
         score = convertScore(range);
@@ -131,7 +133,7 @@ final class GroupRanking {
   }
 
   private boolean isDescending() {
-    return ranking.sortKeys().getFirst().descending();
+    return sortKeys.getFirst().descending();
   }
 
   /** Converts the first sort key to a score, or back. */
@@ -140,7 +142,7 @@ final class GroupRanking {
   }
 
   private void addUpperBound(BigDecimal upperBound) {
-    if (largestUpperBounds.size() < ranking.limit()) {
+    if (largestUpperBounds.size() < limit) {
       largestUpperBounds.add(upperBound);
     } else if (upperBound.compareTo(largestUpperBounds.element()) > 0) {
       largestUpperBounds.remove();
@@ -162,7 +164,7 @@ final class GroupRanking {
       Object rightValue = right.sortValues[index];
       int order = Values.compareValues(leftValue, rightValue);
       if (order != 0) {
-        SortKey sortKey = ranking.sortKeys().get(index);
+        SortKey sortKey = sortKeys.get(index);
         boolean reversed =
             leftValue == null || rightValue == null ? !sortKey.nullsFirst() : sortKey.descending();
         return reversed ? -order : order;

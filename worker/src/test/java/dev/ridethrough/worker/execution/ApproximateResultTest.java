@@ -1,16 +1,15 @@
-package dev.ridethrough.sql;
+package dev.ridethrough.worker.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.result.Interval;
-import dev.ridethrough.core.result.ReducedTable;
-import dev.ridethrough.core.result.ResultBuilder;
+import dev.ridethrough.core.expression.Uncertain;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sqloracle.JobFileTemplate;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Gives the result builder tables with chosen bounds. Rows are shown as {@code value[bounds]}. */
@@ -20,22 +19,25 @@ class ApproximateResultTest {
   private static final String TOP_TWO =
       " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY s DESC) <= 2";
 
-  private static ReducedTable.Row createRow(long id, long lower, long upper) {
-    return new ReducedTable.Row(
-        List.of(id), List.of(new Interval(BigInteger.valueOf(lower), BigInteger.valueOf(upper))));
+  private static List<Object> createRow(long id, long lower, long upper) {
+    return List.of(
+        BigDecimal.valueOf(id),
+        new Uncertain.Range(BigDecimal.valueOf(lower), BigDecimal.valueOf(upper)).toValue());
   }
 
-  private static ReducedTable createTable(ReducedTable.Row... rows) {
-    return new ReducedTable(List.of(rows), Map.of());
+  private static IntervalTable createTable(List<?>... rows) {
+    return new IntervalTable(
+        rows.length, List.of(row -> rows[row].get(0), row -> rows[row].get(1)));
   }
 
-  private static ReducedTable addUnlistedBound(ReducedTable table, long bound) {
-    return new ReducedTable(table.rows(), Map.of(List.of(), BigInteger.valueOf(bound)));
+  private static IntervalTable addUnlistedBound(IntervalTable table, long bound) {
+    return new IntervalTable(
+        table.rowCount(), table.columns(), table.uncertainRows(), _ -> BigDecimal.valueOf(bound));
   }
 
-  private static WindowResult buildResult(String budget, String sql, ReducedTable table) {
+  private static WindowResult buildResult(String budget, String sql, IntervalTable table) {
     String jobFile = JobFileTemplate.formatJobFile(sql) + "error_budget: " + budget;
-    return new ResultBuilder(JobFiles.planFile(jobFile), 0)
+    return new ResultBuilder(JobPlanner.planJob(jobFile, new ClusterSize(1, 1)), 0)
         .buildResult(10_000, 10_500, false, List.of(table));
   }
 
@@ -52,7 +54,7 @@ class ApproximateResultTest {
 
   @Test
   void withholdsOnlyGroupsOutsideBudget() {
-    ReducedTable table =
+    IntervalTable table =
         createTable(
             createRow(4, -1, 1),
             createRow(3, 1000, 1021),
@@ -87,7 +89,7 @@ class ApproximateResultTest {
 
   @Test
   void withholdsWindowIfHavingIsUndecided() {
-    ReducedTable table = createTable(createRow(1, 2000, 2001), createRow(2, 1000, 1001));
+    IntervalTable table = createTable(createRow(1, 2000, 2001), createRow(2, 1000, 1001));
 
     assertThat(buildResult("1%", SUMS + " HAVING s > 1000", table).status())
         .isEqualTo(ResultStatus.UNAVAILABLE);
@@ -99,7 +101,7 @@ class ApproximateResultTest {
 
   @Test
   void widensRankedRowsToTrueValueAtTheirPosition() {
-    ReducedTable table = createTable(createRow(1, 1004, 1004), createRow(2, 1000, 1010));
+    IntervalTable table = createTable(createRow(1, 1004, 1004), createRow(2, 1000, 1010));
 
     assertThat(formatGroups(buildResult("1%", SUMS + TOP_TWO, addUnlistedBound(table, 1012))))
         .containsExactly("[] [[1, 1008][1004,1012], [2, 1006][1000,1012]]");
@@ -109,7 +111,7 @@ class ApproximateResultTest {
 
   @Test
   void mirrorsBoundsOfAscendingRanking() {
-    ReducedTable table = createTable(createRow(1, 1000, 1004), createRow(2, 2000, 2002));
+    IntervalTable table = createTable(createRow(1, 1000, 1004), createRow(2, 2000, 2002));
 
     WindowResult result =
         buildResult("1%", SUMS + TOP_TWO.replace("DESC", "ASC"), addUnlistedBound(table, 1990));
@@ -120,8 +122,8 @@ class ApproximateResultTest {
 
   @Test
   void withholdsRankingIfUnlistedMemberCouldChangeIt() {
-    ReducedTable full = createTable(createRow(1, 2000, 2000), createRow(2, 1000, 1000));
-    ReducedTable incomplete = createTable(createRow(1, 2000, 2000));
+    IntervalTable full = createTable(createRow(1, 2000, 2000), createRow(2, 1000, 1000));
+    IntervalTable incomplete = createTable(createRow(1, 2000, 2000));
 
     assertThat(buildResult("1%", SUMS + TOP_TWO, addUnlistedBound(full, 1100)).groups()).isEmpty();
     assertThat(buildResult("1%", SUMS + TOP_TWO, addUnlistedBound(incomplete, 0)).groups())
@@ -130,7 +132,7 @@ class ApproximateResultTest {
 
   @Test
   void servesRankingIfUndecidedMemberCannotReachIt() {
-    ReducedTable table =
+    IntervalTable table =
         createTable(createRow(1, 2000, 2000), createRow(2, 1000, 1000), createRow(3, 0, 20));
 
     assertThat(formatGroups(buildResult("1%", SUMS + " HAVING s > 10" + TOP_TWO, table)))

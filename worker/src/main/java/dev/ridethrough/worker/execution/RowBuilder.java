@@ -1,51 +1,64 @@
-package dev.ridethrough.core.result;
+package dev.ridethrough.worker.execution;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.ridethrough.core.expression.CompiledExpression;
-import dev.ridethrough.core.expression.ExpressionCompiler;
 import dev.ridethrough.core.expression.Uncertain;
 import dev.ridethrough.core.expression.Uncertain.Range;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Expression;
-import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.ResultSchema;
+import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.WindowResult.Bounds;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the served values and bounds of a row, and checks them against the error budget. */
-final class RowProjector {
-  private final OutputPlan output;
+final class RowBuilder {
+  private final ResultSchema schema;
   private final ErrorBudget budget;
-  private final List<CompiledExpression<InputRow>> expressions;
+
+  /** The types of the root node's columns, including those that are not served. */
+  private final List<ColumnType> columnTypes;
 
   /** For each row column, whether an approximate row reports its bounds. */
   private final List<Boolean> boundedColumns;
 
-  RowProjector(QueryPlan query, ExpressionCompiler<InputRow> compiler) {
-    this.output = query.output();
-    this.budget = query.errorBudget();
-    this.expressions = compiler.compileExpressions(output.rowExpressions());
-    this.boundedColumns = output.rowExpressions().stream().map(this::allowsApproximation).toList();
+  RowBuilder(QueryPlan query) {
+    schema = query.resultSchema();
+    budget = query.errorBudget();
+    columnTypes = query.root().listExpressions().stream().map(Expression::type).toList();
+    List<Integer> aggregatedColumns = query.listAggregatedRowColumns();
+    // A relative error has no meaning for a timestamp or a key.
+    boundedColumns =
+        IntStream.range(0, schema.rowColumns().size())
+            .mapToObj(
+                index ->
+                    aggregatedColumns.contains(index)
+                        && schema.rowColumns().get(index).type().holdsNumbers())
+            .toList();
   }
 
-  /** Returns null if a value, or the value that the row is ranked by, is outside the budget. */
-  WindowResult.@Nullable Row projectRow(InputRow row, boolean exact) {
-    if (row.rankedValue() instanceof Range range && !fitsRankingBudget(range)) {
-      return null;
+  /** Returns null if a value is outside the budget, even one that is not served. */
+  WindowResult.@Nullable Row buildRow(IntervalTable table, int row, boolean exact) {
+    int keyCount = schema.keyColumns().size();
+    @Nullable Object[] values = new Object[schema.rowColumns().size()];
+    for (int index = keyCount + values.length; index < columnTypes.size(); index++) {
+      ColumnType type = columnTypes.get(index);
+      if (table.getValue(index, row) instanceof Uncertain value
+          && !(type.holdsNumbers() && fitsBudget(value, type))) {
+        return null;
+      }
     }
-    @Nullable Object[] values = new Object[expressions.size()];
     @Nullable Bounds[] bounds = new Bounds[exact ? 0 : values.length];
     for (int index = 0; index < values.length; index++) {
-      Object value = expressions.get(index).evaluateRow(row);
-      ColumnType type = output.rowColumns().get(index).type();
+      Object value = table.getValue(keyCount + index, row);
+      ColumnType type = schema.rowColumns().get(index).type();
       if (value instanceof Uncertain
           && (exact || !boundedColumns.get(index) || !fitsBudget(value, type))) {
         return null;
@@ -61,21 +74,11 @@ final class RowProjector {
     return new WindowResult.Row(Arrays.asList(values), exact ? List.of() : Arrays.asList(bounds));
   }
 
-  List<@Nullable Object> projectKey(List<@Nullable Object> key) {
-    List<Column> columns = output.keyColumns();
+  List<@Nullable Object> convertKey(List<@Nullable Object> key) {
+    List<Column> columns = schema.keyColumns();
     @Nullable Object[] values = new Object[columns.size()];
     Arrays.setAll(values, index -> convertValue(key.get(index), columns.get(index).type()));
     return Arrays.asList(values);
-  }
-
-  /** A relative error has no meaning for a timestamp or a key. */
-  private boolean allowsApproximation(Expression expression) {
-    return expression.type().holdsNumbers() && output.dependsOnAggregate(expression);
-  }
-
-  private boolean fitsRankingBudget(Range rankedValue) {
-    Expression expression = requireNonNull(output.ranking()).sortKeys().getFirst().expression();
-    return allowsApproximation(expression) && fitsBudget(rankedValue, expression.type());
   }
 
   private boolean fitsBudget(Object value, ColumnType type) {

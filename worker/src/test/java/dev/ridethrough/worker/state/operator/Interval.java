@@ -1,4 +1,4 @@
-package dev.ridethrough.core.result;
+package dev.ridethrough.worker.state.operator;
 
 import java.math.BigInteger;
 

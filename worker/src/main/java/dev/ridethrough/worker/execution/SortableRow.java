@@ -1,4 +1,4 @@
-package dev.ridethrough.core.result;
+package dev.ridethrough.worker.execution;
 
 import dev.ridethrough.core.expression.Values;
 import java.math.BigDecimal;
@@ -6,24 +6,24 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders groups by their key.
+ * Orders the rows of a table by their key.
  *
  * @param keyPrefix the first key element rounded to a double, which keeps its order, or negative
  *     infinity if it is not a number; it saves three dependent loads in most comparisons
  */
-record SortableGroup(double keyPrefix, List<@Nullable Object> key, WindowResult.Group group)
-    implements Comparable<SortableGroup> {
-  SortableGroup(List<@Nullable Object> key, WindowResult.Group group) {
+record SortableRow(double keyPrefix, List<@Nullable Object> key, int row)
+    implements Comparable<SortableRow> {
+  SortableRow(List<@Nullable Object> key, int row) {
     this(
         !key.isEmpty() && key.getFirst() instanceof BigDecimal number
             ? number.doubleValue()
             : Double.NEGATIVE_INFINITY,
         key,
-        group);
+        row);
   }
 
   @Override
-  public int compareTo(SortableGroup other) {
+  public int compareTo(SortableRow other) {
     int order = Double.compare(keyPrefix, other.keyPrefix);
     for (int index = 0; order == 0 && index < key.size(); index++) {
       order = Values.compareValues(key.get(index), other.key.get(index));

@@ -1,0 +1,61 @@
+package dev.ridethrough.core.plan;
+
+/** Refuses the parts of the plan format that this version cannot execute. */
+public final class PlanValidator {
+  private PlanValidator() {}
+
+  /** Throws {@link UnsupportedPlanException} unless the operators compute certain bounds for it. */
+  public static void checkQuery(QueryPlan query) {
+    if (!(query.root() instanceof PlanNode.Project project)) {
+      throw new UnsupportedPlanException("a root node other than Project");
+    }
+    if (!(project.input() instanceof PlanNode.TopN topN)) {
+      checkInput(project.input(), false);
+      return;
+    }
+    if (topN.function() != PlanNode.TopN.RankFunction.ROW_NUMBER) {
+      throw new UnsupportedPlanException("the function " + topN.function());
+    }
+    checkInput(topN.input(), true);
+  }
+
+  /** {@code allowsUnlistedRows} is true if the node's rows reach a TopN unchanged. */
+  private static void checkInput(PlanNode node, boolean allowsUnlistedRows) {
+    switch (node) {
+      case PlanNode.Exchange exchange -> checkExchange(exchange, allowsUnlistedRows);
+      case PlanNode.WindowBounds bounds -> checkInput(bounds.input(), allowsUnlistedRows);
+      case PlanNode.Filter filter -> checkInput(filter.input(), false);
+      case PlanNode.Project project -> checkInput(project.input(), false);
+      case PlanNode.OneToOneJoin join -> {
+        for (PlanNode input : join.inputs()) {
+          if (!(input instanceof PlanNode.Exchange exchange)) {
+            throw new UnsupportedPlanException("a OneToOneJoin of other nodes than Exchange");
+          }
+          checkExchange(exchange, false);
+        }
+      }
+      case PlanNode.TopN _ ->
+          throw new UnsupportedPlanException("a TopN that is not the input of the root");
+      case PlanNode.AggregateScan _ ->
+          throw new UnsupportedPlanException("an AggregateScan without an Exchange");
+      case PlanNode.Aggregate _, PlanNode.Join _, PlanNode.Union _ ->
+          throw new UnsupportedPlanException(node);
+    }
+  }
+
+  private static void checkExchange(PlanNode.Exchange exchange, boolean allowsUnlistedRows) {
+    if (!exchange
+        .input()
+        .equals(new PlanNode.AggregateScan(exchange.reduction().aggregationIndex()))) {
+      throw new UnsupportedPlanException("a node between an Exchange and its AggregateScan");
+    }
+    boolean listsAllRows =
+        switch (exchange.reduction()) {
+          case Reduction.AllKeys _, Reduction.DistinctCount _ -> true;
+          case Reduction.TopMembers _, Reduction.MergedTopMembers _ -> false;
+        };
+    if (!listsAllRows && !allowsUnlistedRows) {
+      throw new UnsupportedPlanException("a ranking reduction that is not the input of a TopN");
+    }
+  }
+}
