@@ -23,7 +23,12 @@ public record BatchReply(
   public record Rejection(int index, String reason, String message) {}
 
   /** The records from {@code index} on; one if {@code count} is null. */
-  private record RejectedRange(int index, @Nullable Integer count, String reason, String message) {}
+  private record RejectedRange(
+      int index,
+      @Nullable Integer count,
+      String reason,
+      String message,
+      @Nullable Boolean unconfirmed) {}
 
   private record Body(@Nullable Long accepted, @Nullable List<RejectedRange> rejected) {}
 
@@ -38,10 +43,12 @@ public record BatchReply(
       throw new ClientException(
           "the response has no field 'accepted'; check that the URL names a gateway", null, null);
     }
+    List<RejectedRange> ranges = Objects.requireNonNullElse(body.rejected(), List.of());
     return new BatchReply(
         body.accepted(),
-        body.rejected() == null ? List.of() : expandRanges(body.rejected()),
-        response.followsUnknownAttempt());
+        expandRanges(ranges),
+        response.followsUnknownAttempt()
+            || ranges.stream().anyMatch(range -> Objects.equals(range.unconfirmed, true)));
   }
 
   private static List<Rejection> expandRanges(List<RejectedRange> ranges) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockEncoder {
   private static final Hasher64 BLOCK_ID_HASHER = Hashing.xxh3_64();
-
-  /** A packed value or text offset, and a null flag. */
-  private static final int MAX_CELL_BYTES = Long.BYTES + 1;
 
   // These bound the buffers of the parts that are written together.
   private static final int MAX_PENDING_ROW_COUNT = 128 << 10;
@@ -37,6 +33,24 @@ public final class BlockEncoder {
   public BlockEncoder(JobPlan plan) {
     this.plan = plan;
     layout = plan.layout();
+  }
+
+  /**
+   * Rejects the rows that are too large for any block. {@link #encodeBlocks} does so too; this call
+   * makes the rejections known before a batch has an ID.
+   */
+  public void rejectOversizedRows(RowBatch batch) {
+    List<InputEpoch> epochs = plan.history().epochs();
+    for (int index = 0; index < epochs.size(); index++) {
+      new RowSizes(plan, epochs.get(index), batch).rejectOversizedRows(getEpochTimes(index));
+    }
+  }
+
+  private ValueRange getEpochTimes(int epochIndex) {
+    List<InputEpoch> epochs = plan.history().epochs();
+    long endMillis =
+        epochIndex + 1 < epochs.size() ? epochs.get(epochIndex + 1).fromMillis() : Long.MAX_VALUE;
+    return new ValueRange(epochs.get(epochIndex).fromMillis(), endMillis - 1);
   }
 
   /** Encodes every pane. */
@@ -69,10 +83,8 @@ public final class BlockEncoder {
     List<EncodedBlock> blocks = new ArrayList<>();
     for (int index = 0; index < epochs.size(); index++) {
       InputEpoch epoch = epochs.get(index);
-      long endMillis =
-          index + 1 < epochs.size() ? epochs.get(index + 1).fromMillis() : Long.MAX_VALUE;
-      if (epoch.fromMillis() <= times.maximum() && times.minimum() < endMillis) {
-        ValueRange epochTimes = new ValueRange(epoch.fromMillis(), endMillis - 1);
+      ValueRange epochTimes = getEpochTimes(index);
+      if (epochTimes.minimum() <= times.maximum() && times.minimum() <= epochTimes.maximum()) {
         blocks.addAll(
             new Encoding(
                     batch,
@@ -92,12 +104,10 @@ public final class BlockEncoder {
     private final RowBatch batch;
     private final long batchId;
     private final long admittedUntilMillis;
-    private final int columnCount;
-    private final int maxPayloadBytes;
+
     private final @Nullable LateRange late;
 
-    private final ColumnVector[] textColumns;
-    private final long maxRowBytes;
+    private final RowSizes sizes;
     private final boolean admitsAllRows;
     private final RowOrder order;
     private final BlockWriter writer;
@@ -113,24 +123,13 @@ public final class BlockEncoder {
         ValueRange times,
         @Nullable LateRange late) {
       this.late = late;
-      columnCount = plan.getSubmittedColumnCount() + epoch.derivedColumnCount();
-      maxPayloadBytes =
-          Log.MAX_RECORD_BYTES
-              - BlockWriter.computeMaxHeaderBytes(columnCount, layout.partitionCount());
 
       this.batch = batch;
       this.batchId = batchId;
       this.admittedUntilMillis = admittedUntilMillis;
-      List<ColumnVector> columns =
-          IntStream.range(0, columnCount)
-              .map(plan::getBatchColumnIndex)
-              .mapToObj(batch::getColumn)
-              .toList();
-      textColumns = columns.stream().filter(ColumnVector::isText).toArray(ColumnVector[]::new);
-      maxRowBytes =
-          (long) columnCount * MAX_CELL_BYTES
-              + Arrays.stream(textColumns).mapToLong(ColumnVector::getMaxTextLength).sum();
-      rejectOversizedRows(times);
+      sizes = new RowSizes(plan, epoch, batch);
+      sizes.rejectOversizedRows(times);
+      List<ColumnVector> columns = sizes.listColumns();
       admitsAllRows = batch.computeEventTimeRange().maximum() <= admittedUntilMillis;
       order = RowOrder.sortRows(plan, batch, late);
       if (fitsInCache()) {
@@ -171,27 +170,11 @@ public final class BlockEncoder {
       int index = startIndex;
       for (int part = 0; index < endIndex; part++) {
         int partStart = index;
-        index = findPartEnd(partStart, endIndex);
+        index = sizes.findPartEnd(rows, partStart, endIndex);
         long blockId = BLOCK_ID_HASHER.hashLongLongLongToLong(batchId, idSeed, part);
         addPart(blockId, paneStartMillis, partStart, index);
       }
       return index;
-    }
-
-    /** Returns the index after the last row from {@code startIndex} on that fits in one block. */
-    private int findPartEnd(int startIndex, int endIndex) {
-      int fittingCount = (int) (maxPayloadBytes / maxRowBytes);
-      if (textColumns.length == 0 || endIndex - startIndex <= fittingCount) {
-        return Math.min(endIndex, startIndex + fittingCount);
-      }
-      long payloadBytes = 0;
-      for (int index = startIndex; index < endIndex; index++) {
-        payloadBytes += computeMaxRowBytes(order.rows()[index]);
-        if (payloadBytes > maxPayloadBytes) {
-          return index;
-        }
-      }
-      return endIndex;
     }
 
     private void addPart(long blockId, long paneStartMillis, int startIndex, int endIndex) {
@@ -216,7 +199,7 @@ public final class BlockEncoder {
     }
 
     private boolean fitsInCache() {
-      return batch.getRowCount() * maxRowBytes <= CACHED_BATCH_BYTES;
+      return batch.getRowCount() * sizes.getMaxRowBytes() <= CACHED_BATCH_BYTES;
     }
 
     private void writeParts() {
@@ -234,26 +217,6 @@ public final class BlockEncoder {
       }
       parts.clear();
       pendingRowCount = 0;
-    }
-
-    private void rejectOversizedRows(ValueRange times) {
-      if (maxRowBytes <= maxPayloadBytes) {
-        return;
-      }
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        if (computeMaxRowBytes(row) > maxPayloadBytes
-            && times.containsValue(batch.getEventTimeMillis(row))) {
-          batch.rejectRow(row, "the record's values exceed %d bytes".formatted(maxPayloadBytes));
-        }
-      }
-    }
-
-    private long computeMaxRowBytes(int row) {
-      long byteCount = (long) columnCount * MAX_CELL_BYTES;
-      for (ColumnVector column : textColumns) {
-        byteCount += column.getTextLength(row);
-      }
-      return byteCount;
     }
   }
 }

@@ -78,6 +78,10 @@ public final class SequenceRanges {
     return bounds.getLong(bounds.size() - 1) - 1;
   }
 
+  public int getRangeCount() {
+    return bounds.size() / 2;
+  }
+
   public long countSequences() {
     long count = 0;
     for (int index = 0; index < bounds.size(); index += 2) {

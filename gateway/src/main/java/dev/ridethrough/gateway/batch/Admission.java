@@ -2,6 +2,7 @@ package dev.ridethrough.gateway.batch;
 
 import dev.ridethrough.core.block.LateRange;
 import dev.ridethrough.core.plan.JobPlan;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param attemptId identifies the attempt within the job and gateway
  * @param late null if the attempt stores no row of a closing or closed pane
  * @param answer the ledger's answer to an earlier attempt; null if it has none
+ * @param firstPlan the plan of that attempt; null unless it parses differently from {@code plan}
+ * @param isUnconfirmed whether the batch has late rows, and may repeat one whose response has been
+ *     removed. That one may have acknowledged them.
  * @param rejectionLimit null if the rejected list takes all rejections of the batch
  */
 public record Admission(
@@ -25,7 +29,27 @@ public record Admission(
     AcceptedRange range,
     @Nullable LateRange late,
     @Nullable BatchResponse answer,
+    @Nullable JobPlan firstPlan,
+    boolean isUnconfirmed,
     @Nullable RejectionRateLimit rejectionLimit) {
+
+  /** Returns this admission of a repeat for its parse with {@code firstPlan}. */
+  Admission useFirstPlan(BatchExtent firstExtent) {
+    return new Admission(
+        jobId,
+        Objects.requireNonNull(firstPlan),
+        attemptId,
+        request,
+        batchId,
+        firstExtent,
+        range,
+        late,
+        answer,
+        null,
+        isUnconfirmed,
+        rejectionLimit);
+  }
+
   /**
    * Returns whether {@code answer}, that of another attempt, may reject a row of the late blocks.
    */
@@ -49,6 +73,6 @@ public record Admission(
 
   /** Returns whether this is a repeat whose answer is not known to have {@code validity}. */
   public boolean needsRestoredResponse(RowValidity validity) {
-    return answer != null && request.producer() != null && !validity.equals(answer.validity());
+    return answer != null && request.sourceAdvance() == null && !validity.equals(answer.validity());
   }
 }

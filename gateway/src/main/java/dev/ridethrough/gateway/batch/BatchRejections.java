@@ -16,21 +16,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * The counts of the records that one batch's answer rejects.
  *
- * @param recordCounts indexed by the ordinal of {@link Rejection.Reason}
+ * @param recordCounts indexed by {@link #getCounterIndex}; trailing zeros may be absent
  */
 public record BatchRejections(List<Long> recordCounts, LatePanes latePanes) {
+  public static final int COUNTER_COUNT = 2 * Rejection.Reason.values().length;
+
+  /** The rejections of an unconfirmed batch may have been counted, so they have own counters. */
+  public static int getCounterIndex(Rejection.Reason reason, boolean isUnconfirmed) {
+    return reason.ordinal() + (isUnconfirmed ? COUNTER_COUNT / 2 : 0);
+  }
+
   /** Returns null if {@code reply} rejects nothing. {@code rows} is required if a row is late. */
   static @Nullable BatchRejections fromReply(
       JobPlan plan, IngestReply reply, @Nullable RowBatch rows) {
     if (reply.rejections().isEmpty()) {
       return null;
     }
-    long[] recordCounts = new long[Rejection.Reason.values().length];
+    long[] recordCounts = new long[COUNTER_COUNT];
     LatePanes latePanes = new LatePanes();
     PaneLayout panes = plan.createPaneLayout();
     Long2LongMap countsByPaneStart = new Long2LongOpenHashMap();
     for (Rejection rejection : reply.rejections()) {
-      recordCounts[rejection.reason().ordinal()]++;
+      recordCounts[getCounterIndex(rejection.reason(), reply.isUnconfirmed())]++;
       if (rejection.reason() == Rejection.Reason.LATE) {
         long timeMillis = Objects.requireNonNull(rows).getEventTimeMillis(rejection.index());
         countsByPaneStart.mergeLong(panes.getPaneStart(timeMillis), 1, Long::sum);

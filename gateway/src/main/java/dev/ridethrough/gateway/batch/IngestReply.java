@@ -6,12 +6,19 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
-/** The definite answer to a batch: every row that is not in {@code rejections} is acknowledged. */
-public record IngestReply(int acceptedCount, List<Rejection> rejections) {
+/**
+ * The definite response to a batch: every row that is not in {@code rejections} is acknowledged.
+ *
+ * @param isUnconfirmed whether an earlier attempt, whose response the ledger no longer has, may
+ *     have acknowledged the late rows
+ */
+public record IngestReply(int acceptedCount, List<Rejection> rejections, boolean isUnconfirmed) {
   // The messages name no time, because concurrent attempts can differ in their ranges' bounds.
   // Those of late rows are short, because a producer that is behind gets one for every row.
   private static final String LATE_MESSAGE = "its window has closed";
   private static final String BEYOND_LATENESS_MESSAGE = "later than allowed_lateness";
+  private static final String UNCONFIRMED_MESSAGE =
+      "its window is final; an earlier attempt at this batch may have counted it";
   private static final String FUTURE_MESSAGE =
       "the record's event time is more than 1 minute ahead of the clock";
 
@@ -22,8 +29,10 @@ public record IngestReply(int acceptedCount, List<Rejection> rejections) {
     List<Rejection> rejections =
         admission.extent().isWithin(range)
             ? rows.listRejections()
-            : listRejections(rows, range, lateMessage);
-    return new IngestReply(rows.getRowCount() - rejections.size(), rejections);
+            : listRejections(
+                rows, range, admission.isUnconfirmed() ? UNCONFIRMED_MESSAGE : lateMessage);
+    return new IngestReply(
+        rows.getRowCount() - rejections.size(), rejections, admission.isUnconfirmed());
   }
 
   private static List<Rejection> listRejections(

@@ -5,6 +5,7 @@ import dev.ridethrough.core.block.EncodedBlock;
 import dev.ridethrough.core.block.LateRange;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.LateArrival;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
@@ -12,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,20 @@ public record PreparedBatch(
     @Nullable RowBatch rows) {
   /** With more ranges, a commit names only the span of its panes. */
   private static final int MAX_PANE_RANGE_COUNT = 16;
+
+  /**
+   * Encodes the body of a request. A repeat is parsed again, by {@code parser}, if an update has
+   * changed the plan since its first commit.
+   */
+  public static PreparedBatch encodeRequest(
+      Admission admission, RowBatch rows, Function<JobPlan, RowBatch> parser) {
+    JobPlan firstPlan = admission.firstPlan();
+    if (firstPlan == null) {
+      return encodeBatch(admission, rows, null);
+    }
+    RowBatch firstRows = parser.apply(firstPlan);
+    return encodeBatch(admission.useFirstPlan(BatchExtent.fromRows(firstRows)), firstRows, null);
+  }
 
   /** {@code rowOrigins} names each row in the rejected list, or is null if its index does. */
   public static PreparedBatch encodeBatch(

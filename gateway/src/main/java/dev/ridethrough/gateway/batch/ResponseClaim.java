@@ -9,15 +9,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param observedCount the {@code FirstCommitTable.getAddedCount} at which the gateway had no
  *     answer to the batch; null if it had one, which the commit repeats
+ * @param medianTimeMillis see {@link BatchExtent}; {@code Long.MAX_VALUE} before ledger version 6
+ * @param isUnconfirmed see {@link Admission}
  */
-public record ResponseClaim(RowValidity validity, @Nullable Long observedCount) {
-  public static ResponseClaim readFrom(ByteReader reader) {
+public record ResponseClaim(
+    RowValidity validity,
+    @Nullable Long observedCount,
+    long medianTimeMillis,
+    boolean isUnconfirmed) {
+  public static ResponseClaim readFrom(ByteReader reader, int ledgerVersion) {
     return new ResponseClaim(
-        RowValidity.readFrom(reader), reader.readOptional(reader::readVarLong));
+        RowValidity.readFrom(reader),
+        reader.readOptional(reader::readVarLong),
+        ledgerVersion >= 6 ? reader.readVarLong() : Long.MAX_VALUE,
+        ledgerVersion >= 6 && reader.readBoolean());
   }
 
   public void writeTo(ByteWriter writer) {
     validity.writeTo(writer);
-    writer.writeOptional(observedCount, writer::writeVarLong);
+    writer
+        .writeOptional(observedCount, writer::writeVarLong)
+        .writeVarLong(medianTimeMillis)
+        .writeBoolean(isUnconfirmed);
   }
 }

@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.Admission;
@@ -14,6 +15,7 @@ import dev.ridethrough.gateway.batch.BatchResponse;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.batch.RejectionRateLimit;
+import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.entry.ConditionQueue;
 import dev.ridethrough.gateway.ledger.LedgerReader;
 import dev.ridethrough.gateway.ledger.LedgerState;
@@ -96,7 +98,7 @@ public final class AdmissionTable {
                 && (!needsBarrier(extent) || writer.getAppliedSequence() >= barrierSequence),
         () -> {
           waitingCount--;
-          callback.handleSuccess(createAdmission(plan, request, extent));
+          startAttempt(plan, request, extent, callback);
         },
         cause -> {
           waitingCount--;
@@ -169,7 +171,7 @@ public final class AdmissionTable {
 
   @Nullable BatchResponse findAnswer(BatchRequest request) {
     Long batchId = request.batchId();
-    return batchId == null ? null : reader.getState().getBatchHistory().findAnswer(batchId);
+    return batchId == null ? null : reader.getState().getResponses().findResponse(batchId);
   }
 
   /**
@@ -187,56 +189,97 @@ public final class AdmissionTable {
         && reader.getState().getWriters().isAdmitting(writer.getWriterId());
   }
 
-  private Admission createAdmission(JobPlan plan, BatchRequest request, BatchExtent extent) {
+  private void startAttempt(
+      JobPlan plan, BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
+    long futureLimitMillis = reader.getState().getTime().getFutureLimitMillis();
+    long fromMillis = reader.getState().getAdmittedFromMillis();
+    AcceptedRange range =
+        new AcceptedRange(
+            extent.minTimeMillis() < fromMillis ? fromMillis : 0,
+            extent.maxTimeMillis() > futureLimitMillis ? futureLimitMillis : Long.MAX_VALUE);
+    ResponseTable responses = reader.getState().getResponses();
+    // The future rows of an earlier attempt may be acceptable by now.
+    boolean isPartial =
+        request.partialBatchId() != null
+            && (extent.isPartiallyAccepted(range)
+                || responses.findResponse(request.partialBatchId()) != null);
+    Admission admission =
+        createAdmission(plan, isPartial ? request.usePartialBatchId() : request, extent, range);
+    if (!admission.isRepeat()
+        && responses.mayConflictWithEvictedBatch(request, extent, plan, admission.late() != null)) {
+      callback.handleFailure(
+          new IngestRefusedException(
+              IngestRefusedException.Reason.ANSWER_UNAVAILABLE,
+              "a batch with this Producer-Id and Producer-Sequence, and with records as old as"
+                  + " these, was committed over 10 minutes ago, and its response is no longer"
+                  + " stored. If this is that batch, its first response stands. Otherwise send it"
+                  + " with an unused Producer-Id or Producer-Sequence"));
+      return;
+    }
+    attempts.put(
+        admission.attemptId(),
+        new Attempt(
+            admission.request(),
+            computeHoldPosition(admission, futureLimitMillis),
+            environment.clock().getMonotonicMillis()));
+    callback.handleSuccess(admission);
+  }
+
+  /** {@code newRange} applies unless the batch has been committed before. */
+  private Admission createAdmission(
+      JobPlan plan, BatchRequest request, BatchExtent extent, AcceptedRange newRange) {
     LedgerState state = reader.getState();
     Long batchId = request.batchId();
-    BatchResponse answer = findAnswer(request);
-    long futureLimitMillis = state.getTime().getFutureLimitMillis();
-    long fromMillis = state.getAdmittedFromMillis();
-    AcceptedRange range =
-        answer != null
-            ? answer.range()
-            : new AcceptedRange(
-                extent.minTimeMillis() < fromMillis ? fromMillis : 0,
-                extent.maxTimeMillis() > futureLimitMillis ? futureLimitMillis : Long.MAX_VALUE);
-    long firstMillis = Math.max(range.fromMillis(), extent.minTimeMillis());
-    LateRange late = null;
-    LatePosition holdPosition = LatePosition.MAX;
-    if (answer == null && firstMillis <= extent.maxTimeMillis()) {
-      if (firstMillis < state.getClosingMillis()) {
-        late =
-            new LateRange(
-                fromMillis,
-                state.getClosingMillis(),
-                state.getClosingMillis(),
-                state.getPosition());
-      }
-      // Rows of an open pane hold its close, but none of the positions in it.
-      holdPosition =
-          late != null
-              ? late.position()
-              : new LatePosition(
-                  state
-                          .getPlan()
-                          .createPaneLayout()
-                          .getPaneEnd(Math.min(firstMillis, futureLimitMillis))
-                      - 1,
-                  Integer.MAX_VALUE);
-    }
-    long attemptId = nextAttemptId++;
-    long nowMillis = environment.clock().getMonotonicMillis();
-    attempts.put(attemptId, new Attempt(request, holdPosition, nowMillis));
+    BatchResponse response = findAnswer(request);
     return new Admission(
         job.getId(),
         plan,
-        attemptId,
+        nextAttemptId++,
         request,
         batchId != null ? batchId : environment.random().nextLong(),
         extent,
-        range,
-        late,
-        answer,
-        // A Kafka producer gets no answer, so the list is the only record of its rejections.
+        response == null ? newRange : response.range(),
+        response == null ? findLateRange(extent, newRange) : null,
+        response,
+        response == null ? null : findFirstPlan(plan, response),
+        response == null
+            ? newRange.fromMillis() > 0 && state.getResponses().mayBeRepeat(request, extent, plan)
+            : response.isUnconfirmed(),
+        // A Kafka producer gets no response, so the list is the only record of its rejections.
         request.sourceAdvance() == null ? rejectionLimit : null);
+  }
+
+  /** Returns null if {@code plan} parses like the plan of {@code response}. */
+  private @Nullable JobPlan findFirstPlan(JobPlan plan, BatchResponse response) {
+    JobPlan firstPlan = reader.getState().getPlanState().selectParserPlan(response.planVersion());
+    return response.planVersion() <= plan.getVersion()
+            && plan.getVersion() <= firstPlan.getVersion()
+        ? null
+        : firstPlan;
+  }
+
+  /** Returns null unless {@code range} has a row of a closing or closed pane. */
+  private @Nullable LateRange findLateRange(BatchExtent extent, AcceptedRange range) {
+    LedgerState state = reader.getState();
+    long firstMillis = Math.max(range.fromMillis(), extent.minTimeMillis());
+    long closingMillis = state.getClosingMillis();
+    return firstMillis <= extent.maxTimeMillis() && firstMillis < closingMillis
+        ? new LateRange(
+            state.getAdmittedFromMillis(), closingMillis, closingMillis, state.getPosition())
+        : null;
+  }
+
+  private LatePosition computeHoldPosition(Admission admission, long futureLimitMillis) {
+    long firstMillis = Math.max(admission.range().fromMillis(), admission.extent().minTimeMillis());
+    if (admission.isRepeat() || firstMillis > admission.extent().maxTimeMillis()) {
+      return LatePosition.MAX;
+    }
+    if (admission.late() != null) {
+      return admission.late().position();
+    }
+    // Rows of an open pane hold its close, but none of the positions in it.
+    PaneLayout panes = reader.getState().getPlan().createPaneLayout();
+    return new LatePosition(
+        panes.getPaneEnd(Math.min(firstMillis, futureLimitMillis)) - 1, Integer.MAX_VALUE);
   }
 }

@@ -89,10 +89,7 @@ public final class BatchCommitter {
       appendGroup.markArrived();
     }
     if (admission.needsRestoredResponse(batch.validity())) {
-      new ResponseRestorer(
-              batch,
-              reader.getState().getBatchHistory().getUnclaimedFromMillis(),
-              reader.getState().getPlan().getVersion())
+      new ResponseRestorer(batch, reader.getState().getResponses().getUnclaimedFromMillis())
           .restoreAnswer(
               rejectedLog,
               environment.tasks(),
@@ -124,7 +121,7 @@ public final class BatchCommitter {
       callback.handleSuccess(() -> batch.buildReply(range));
       return;
     }
-    boolean isListed = reader.getState().getRejections().isCounted(admission.request().batchId());
+    boolean isListed = reader.getState().getResponses().isCounted(admission.request().batchId());
     Callback<AcceptedRange> countCallback =
         Callback.of(
             _ -> callback.handleSuccess(() -> batch.buildReply(range)), callback::handleFailure);

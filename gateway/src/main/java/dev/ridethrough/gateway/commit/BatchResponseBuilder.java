@@ -37,6 +37,11 @@ final class BatchResponseBuilder {
     BatchResponse answer = findAnswer(request.batchId());
     boolean isSuperseded = answer != null && batch.isSupersededBy(answer);
 
+    // A repeat stores no row, so no update can outdate it.
+    boolean isRepeat =
+        answer != null
+            && request.sourceAdvance() == null
+            && (isSuperseded || batch.admission().isRepeat());
     return new Commit(
         request.batchId(),
         isSuperseded ? Objects.requireNonNull(answer).range() : batch.admission().range(),
@@ -45,23 +50,33 @@ final class BatchResponseBuilder {
         request.producer(),
         reusesSequence(request),
         isSuperseded ? new BlockRanges() : blocks,
-        batch.admission().plan().getVersion(),
-        batch.admission().computeRowsEndMillis(),
+        isRepeat
+            ? Objects.requireNonNull(answer).planVersion()
+            : batch.admission().plan().getVersion(),
+        isRepeat ? 0 : batch.admission().computeRowsEndMillis(),
         isSuperseded ? null : batch.computeLateArrival(),
-        request.batchId() == null || request.producer() == null
+        request.batchId() == null || request.sourceAdvance() != null
             ? null
             : createClaim(batch, answer));
   }
 
   private ResponseClaim createClaim(PreparedBatch batch, @Nullable BatchResponse answer) {
+    long medianMillis = batch.admission().extent().medianTimeMillis();
     return answer == null
         ? new ResponseClaim(
-            batch.validity(), reader.getState().getBatchHistory().getFirstCommits().getAddedCount())
-        : new ResponseClaim(Objects.requireNonNullElse(answer.validity(), batch.validity()), null);
+            batch.validity(),
+            reader.getState().getFirstCommits().getAddedCount(),
+            medianMillis,
+            batch.admission().isUnconfirmed())
+        : new ResponseClaim(
+            Objects.requireNonNullElse(answer.validity(), batch.validity()),
+            null,
+            medianMillis,
+            answer.isUnconfirmed());
   }
 
   private @Nullable BatchResponse findAnswer(@Nullable Long batchId) {
-    return batchId == null ? null : reader.getState().getBatchHistory().findAnswer(batchId);
+    return batchId == null ? null : reader.getState().getResponses().findResponse(batchId);
   }
 
   /**
@@ -86,7 +101,11 @@ final class BatchResponseBuilder {
     AcceptedRange range = commit.computeAcceptedRange(closedMillis);
     Long batchId = commit.batchId();
     if (batchId == null) {
-      answerRange(batch, commit, new BatchResponse(range, null), callback);
+      answerRange(
+          batch,
+          commit,
+          new BatchResponse(range, null, commit.planVersion(), false, false),
+          callback);
       return;
     }
     BatchResponse committedResponse = findAnswer(batchId);

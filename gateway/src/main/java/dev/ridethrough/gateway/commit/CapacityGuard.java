@@ -1,26 +1,35 @@
 package dev.ridethrough.gateway.commit;
 
-import dev.ridethrough.core.log.Topics;
-import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
-import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.SourcePlan;
-import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.core.time.TimeRanges;
-import dev.ridethrough.gateway.deduplication.BatchTable;
+import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.ledger.ManifestTable;
+import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.watermark.ProducerState;
 import dev.ridethrough.gateway.watermark.WatermarkPolicy;
-import java.util.UUID;
-import java.util.function.LongConsumer;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether the log and the ledger have room for a request, before its body is read. */
+/**
+ * Decides whether the log and the ledger have room for a request, before its body is read.
+ *
+ * <p>A refusal helps only while a final window awaits its result, because that result releases
+ * input. Otherwise the oldest window needs more records, and refusing its producers is a deadlock.
+ * A live job then exceeds {@code max_log_size}, since its readings cannot wait. A backfill pauses
+ * until the limit is raised. {@link #findProblem} reports both.
+ */
 public final class CapacityGuard {
-  private static final long POLL_INTERVAL_MILLIS = 2_000;
+  /** The measured size includes released input until it has been trimmed, and polled again. */
+  private static final long TRIM_DELAY_MILLIS = 3 * LogUsage.POLL_INTERVAL_MILLIS;
+
+  private static final String CLOSE_REMEDY =
+      "close the window with POST /watermark, after which its remaining records are late";
 
   /** Above this share of the size limit, only the producer that holds the watermark is served. */
   private static final double SOFT_LIMIT_SHARE = 0.9;
@@ -31,20 +40,18 @@ public final class CapacityGuard {
   /** Producers that hold the oldest open window may use the rest, as only a close frees space. */
   private static final long HOLDER_DISK_RESERVE_BYTES = 64L << 20;
 
-  /** The reserve grows by this many polling intervals of appends, for the other gateways' too. */
-  private static final int RESERVED_INTERVAL_COUNT = 4;
-
-  private final NodeEnvironment environment;
+  private final Clock clock;
+  private final JobState job;
+  private final LogUsage usage;
   private final Supplier<WatermarkPolicy> policySupplier;
-  private final String inputTopic;
-  private final long maxLogBytes;
-  private long logBytes;
-  private long usableBytes = Long.MAX_VALUE;
-  private long quorumUsableBytes = Long.MAX_VALUE;
-  private long appendedBytes;
-  private long previousAppendedBytes;
-  private long nextPollTimeMillis = Long.MIN_VALUE;
-  private int unfinishedPollCount;
+
+  // The ledger's block count and released time, and the monotonic times of their latest changes.
+  private long blockCount;
+  private long blockCountChangeMillis = Long.MIN_VALUE;
+  private long releasedMillis;
+  private long releaseTimeMillis = Long.MIN_VALUE;
+
+  private RejectionTable.@Nullable Refusal observedRefusal;
   private @Nullable String resultRefusal;
   private ResultIndexLimit indexLimit = _ -> null;
 
@@ -58,19 +65,15 @@ public final class CapacityGuard {
   private long excessStartBytes;
 
   public CapacityGuard(
-      NodeEnvironment environment,
-      UUID jobId,
-      JobPlan plan,
-      Supplier<WatermarkPolicy> policySupplier) {
-    this.environment = environment;
+      NodeEnvironment environment, JobState job, Supplier<WatermarkPolicy> policySupplier) {
+    this.clock = environment.clock();
+    this.job = job;
     this.policySupplier = policySupplier;
-    this.inputTopic = Topics.getInput(jobId, 0).topic();
-    this.maxLogBytes = plan.source().maxLogBytes();
+    usage = new LogUsage(environment, job.getId());
   }
 
   void addAppendedBytes(long byteCount) {
-    logBytes += byteCount;
-    appendedBytes += byteCount;
+    usage.addAppendedBytes(byteCount);
   }
 
   public void setResultRefusal(@Nullable String message) {
@@ -85,9 +88,9 @@ public final class CapacityGuard {
 
   /** Returns whether a Kafka source should read only the partitions that hold the watermark. */
   public boolean isNearAnyLimit(LedgerState state) {
-    return isNearLimit()
-        || state.getManifests().getEntryCount() >= ManifestTable.MAX_ENTRY_COUNT * SOFT_LIMIT_SHARE
-        || usableBytes < DISK_RESERVE_BYTES + estimateInFlightBytes();
+    return isNearSizeLimit(state)
+        || isNearManifestLimit(state)
+        || usage.getUsableBytes() < DISK_RESERVE_BYTES + usage.estimateInFlightBytes();
   }
 
   /** Returns whether, at the latest check, at most the holder could add result windows. */
@@ -95,23 +98,126 @@ public final class CapacityGuard {
     return indexRefusal != null;
   }
 
-  private long estimateInFlightBytes() {
-    return RESERVED_INTERVAL_COUNT * Math.max(appendedBytes, previousAppendedBytes);
+  /**
+   * Keeps {@link #findProblem} current on a gateway without requests. An idle job within its limits
+   * costs the brokers nothing.
+   */
+  public void observeState(LedgerState state) {
+    long nowMillis = clock.getMonotonicMillis();
+    ManifestTable manifests = state.getManifests();
+    if (manifests.getReleasedMillis() != releasedMillis) {
+      releasedMillis = manifests.getReleasedMillis();
+      releaseTimeMillis = nowMillis;
+    }
+    if (manifests.getBlockCount() != blockCount) {
+      blockCount = manifests.getBlockCount();
+      blockCountChangeMillis = nowMillis;
+    }
+    RejectionTable.Refusal refusal = state.getRejections().findLastRefusal();
+    if (isNearAnyLimit(state) || !Objects.equals(refusal, observedRefusal)) {
+      observedRefusal = refusal;
+      usage.pollSizeAndDisksIfDue();
+    } else if (nowMillis < blockCountChangeMillis + TRIM_DELAY_MILLIS) {
+      usage.pollSizeIfDue();
+    }
   }
 
-  private boolean isNearLimit() {
-    return logBytes >= maxLogBytes * SOFT_LIMIT_SHARE;
+  /** Returns the limit that an unfinished window has reached, or null. */
+  public @Nullable JobProblem findProblem(LedgerState state, long clockMillis) {
+    boolean isLive = state.getWatermark().isLive();
+    if (!isNearAnyLimit(state)
+        || hasReleasableInput(state, job.findInputFloorMillis())
+        || (!isLive && clock.getMonotonicMillis() < releaseTimeMillis + TRIM_DELAY_MILLIS)) {
+      return null;
+    }
+    if (!hasDiskSpaceForHolder()) {
+      return new JobProblem(
+          JobProblem.Code.LOG_FULL,
+          "ingest is refused, because the brokers have %d bytes of free disk space"
+              .formatted(usage.getQuorumUsableBytes()),
+          "enlarge the brokers' disks, or their heaps if the disks have room, or cancel a job");
+    }
+    // Below a limit itself, the holding producer of a backfill can still finish the window.
+    boolean hasBackfillHolder =
+        !isLive && policySupplier.get().getWatermark().findHolderName(clockMillis) != null;
+    int entryCount = state.getManifests().getEntryCount();
+    if (hasBackfillHolder
+        ? entryCount >= ManifestTable.MAX_ENTRY_COUNT
+        : isNearManifestLimit(state)) {
+      return new JobProblem(
+          JobProblem.Code.LOG_FULL,
+          "ingest is refused, because windows that are not final have %d manifest entries of at most %d"
+              .formatted(entryCount, ManifestTable.MAX_ENTRY_COUNT),
+          CLOSE_REMEDY + ", or submit the job with fewer source.log_partitions");
+    }
+    boolean isFull =
+        hasBackfillHolder ? usage.getLogBytes() >= getMaxLogBytes(state) : isNearSizeLimit(state);
+    return isFull ? describeFullLog(state) : null;
+  }
+
+  private JobProblem describeFullLog(LedgerState state) {
+    return new JobProblem(
+        JobProblem.Code.LOG_FULL,
+        ("the input log holds %d bytes with source.max_log_size=%d, and its oldest window is not"
+                + " final; %s")
+            .formatted(
+                usage.getLogBytes(),
+                getMaxLogBytes(state),
+                mayLiveJobExceedLimit(state)
+                    ? "requests without Producer-Id are refused, and other input may take half of"
+                        + " the brokers' free disk space"
+                    : "ingest is refused"),
+        "raise source.max_log_size with `job update`, or " + CLOSE_REMEDY);
+  }
+
+  private static long getMaxLogBytes(LedgerState state) {
+    return state.getPlan().source().maxLogBytes();
+  }
+
+  private boolean isNearSizeLimit(LedgerState state) {
+    return usage.getLogBytes() >= getMaxLogBytes(state) * SOFT_LIMIT_SHARE;
+  }
+
+  private static boolean isNearManifestLimit(LedgerState state) {
+    return state.getManifests().getEntryCount() >= ManifestTable.MAX_ENTRY_COUNT * SOFT_LIMIT_SHARE;
+  }
+
+  private boolean hasDiskSpaceForHolder() {
+    return usage.getQuorumUsableBytes()
+        >= HOLDER_DISK_RESERVE_BYTES + usage.estimateInFlightBytes();
+  }
+
+  /** The excess stays below the remaining disk space, which leaves half of it to other jobs. */
+  private boolean mayLiveJobExceedLimit(LedgerState state) {
+    return state.getWatermark().isLive()
+        && usage.getLogBytes() - getMaxLogBytes(state) < usage.getQuorumUsableBytes()
+        && !hasReleasableInput(state, job.findInputFloorMillis());
+  }
+
+  /** Returns whether every window of the first rows from {@code fromMillis} on is final. */
+  private static boolean hasReleasableInput(LedgerState state, long fromMillis) {
+    TimeRanges retainedTimes =
+        state.getClosedInput().populatedTimes().subtractRanges(TimeRanges.of(0, fromMillis));
+    if (!retainedTimes.hasAny()) {
+      return false;
+    }
+    long oldestMillis = retainedTimes.ranges().getFirst().startMillis();
+    return state.getFinalMillis() >= state.getPlan().findLastActiveEnd(oldestMillis);
   }
 
   /** Returns why a request with records must be refused, or null if it may proceed. */
   public @Nullable String findRefusal(
       LedgerState state, @Nullable String producerId, long clockMillis) {
-    pollIfDue();
+    usage.pollSizeAndDisksIfDue();
     String diskRefusal = findDiskRefusal(state, producerId, clockMillis);
     if (diskRefusal != null) {
       return diskRefusal;
     }
-    if ((logBytes >= maxLogBytes || (isNearLimit() && !isHolder(state, producerId, clockMillis)))
+    long logBytes = usage.getLogBytes();
+    long maxLogBytes = getMaxLogBytes(state);
+    if ((logBytes >= maxLogBytes
+            || (isNearSizeLimit(state) && !isHolder(state, producerId, clockMillis)))
+        && !(producerId != null && mayLiveJobExceedLimit(state))
         && !mayHolderExceedLimit(state, producerId, clockMillis)) {
       return ("the input log holds %d bytes of at most %d; it shrinks once its oldest windows"
               + " have closed and have exact results")
@@ -124,10 +230,9 @@ public final class CapacityGuard {
               + " have closed and have exact results")
           .formatted(state.getManifests().getEntryCount(), ManifestTable.MAX_ENTRY_COUNT);
     }
-    if (producerId != null && state.getBatchHistory().getBatches().isFull()) {
-      return ("the job has reached %d deduplicated batches in 10 minutes, or within its allowed"
-              + " lateness; send larger batches")
-          .formatted(BatchTable.MAX_BATCH_COUNT);
+    if (producerId != null && state.getResponses().isFull()) {
+      return "the job has reached %d deduplicated batches in 10 minutes; send larger batches"
+          .formatted(ResponseTable.MAX_BATCH_COUNT);
     }
     return resultRefusal != null ? resultRefusal : findIndexRefusal(state, producerId, clockMillis);
   }
@@ -157,22 +262,15 @@ public final class CapacityGuard {
         || !mayTrailOtherInput(state, producerId)) {
       return false;
     }
-    long releasedMillis = state.getManifests().getReleasedMillis();
-    TimeRanges retainedTimes =
-        state.getClosedInput().populatedTimes().subtractRanges(TimeRanges.of(0, releasedMillis));
-    if (retainedTimes.hasAny()) {
-      long oldestMillis = retainedTimes.ranges().getFirst().startMillis();
-      WindowSpec window = state.getPlan().findLongestWindow();
-      if (state.getFinalMillis()
-          >= Math.max(oldestMillis + window.sizeMillis(), window.getLastEnd(oldestMillis))) {
-        return false;
-      }
+    long fromMillis = state.getManifests().getReleasedMillis();
+    if (hasReleasableInput(state, fromMillis)) {
+      return false;
     }
-    if (releasedMillis != excessReleasedMillis) {
-      excessReleasedMillis = releasedMillis;
-      excessStartBytes = logBytes;
+    if (fromMillis != excessReleasedMillis) {
+      excessReleasedMillis = fromMillis;
+      excessStartBytes = usage.getLogBytes();
     }
-    return logBytes - excessStartBytes < maxLogBytes;
+    return usage.getLogBytes() - excessStartBytes < getMaxLogBytes(state);
   }
 
   /** Returns whether the log may hold later windows of other producers or Kafka partitions. */
@@ -202,8 +300,8 @@ public final class CapacityGuard {
 
   private @Nullable String findDiskRefusal(
       LedgerState state, @Nullable String producerId, long clockMillis) {
-    long inFlightBytes = estimateInFlightBytes();
-    long reserveBytes = DISK_RESERVE_BYTES + inFlightBytes;
+    long usableBytes = usage.getUsableBytes();
+    long reserveBytes = DISK_RESERVE_BYTES + usage.estimateInFlightBytes();
     if (usableBytes >= reserveBytes) {
       return null;
     }
@@ -213,7 +311,7 @@ public final class CapacityGuard {
     if (!holdsOldestWindow(state, producerId, clockMillis)) {
       return refusal;
     }
-    return quorumUsableBytes >= HOLDER_DISK_RESERVE_BYTES + inFlightBytes
+    return hasDiskSpaceForHolder()
         ? null
         : refusal
             + "; no further window can close, so unless closed windows still await their exact"
@@ -240,30 +338,5 @@ public final class CapacityGuard {
   private boolean isHolder(LedgerState state, @Nullable String producerId, long clockMillis) {
     return producerId != null
         && producerId.equals(policySupplier.get().getWatermark().findHolderName(clockMillis));
-  }
-
-  /** Only requests trigger a poll, so an idle job costs the brokers nothing. */
-  private void pollIfDue() {
-    long nowMillis = environment.clock().getMonotonicMillis();
-    if (unfinishedPollCount > 0 || nowMillis < nextPollTimeMillis) {
-      return;
-    }
-    nextPollTimeMillis = nowMillis + POLL_INTERVAL_MILLIS;
-    previousAppendedBytes = appendedBytes;
-    appendedBytes = 0;
-    Log log = environment.log();
-    log.getTopicBytes(inputTopic, startPoll(byteCount -> logBytes = byteCount + appendedBytes));
-    log.getUsableBytes(startPoll(byteCount -> usableBytes = byteCount));
-    log.getQuorumUsableBytes(startPoll(byteCount -> quorumUsableBytes = byteCount));
-  }
-
-  private Callback<Long> startPoll(LongConsumer resultHandler) {
-    unfinishedPollCount++;
-    return Callback.of(
-        byteCount -> {
-          unfinishedPollCount--;
-          resultHandler.accept(byteCount);
-        },
-        _ -> unfinishedPollCount--);
   }
 }

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the first answer to a batch from the rejected list, for a repeat whose parse is not
- * known to have found the same rows invalid.
+ * known to have found the same rows invalid. The repeat has the plan of the first attempt, so the
+ * cause is another release or another content type.
  */
 final class ResponseRestorer {
   /** An attempt lists its rejections at most this long before its commit. */
@@ -36,7 +37,8 @@ final class ResponseRestorer {
 
   private final PreparedBatch batch;
   private final RowBatch rows;
-  private final ProducerHeaders producer;
+  private final @Nullable String producerId;
+  private final @Nullable Long sequence;
   private final @Nullable RowValidity expectedValidity;
   private final Instant earliestListingTime;
 
@@ -49,25 +51,19 @@ final class ResponseRestorer {
   /** The entries of the attempt that is being read, in ascending order of their indexes. */
   private final List<RejectedRecord> listing = new ArrayList<>();
 
-  /** The same for a batch with an {@code ResponseClaim}. */
-  private NavigableMap<Integer, Rejection> attemptEntries = new TreeMap<>();
-
-  /** The entries of the first earlier attempt that has {@code expectedValidity}, if any. */
-  private Map<Integer, Rejection> verifiedEntries = Map.of();
-
-  private final boolean isPlanOutdated;
   private boolean hasTruncatedListing;
   private boolean hasEarlierEntry;
 
   /**
    * {@code unclaimedFromMillis} is at most the time of any commit without an {@code ResponseClaim}.
-   * {@code planVersion} is the ledger's.
    */
-  ResponseRestorer(PreparedBatch batch, long unclaimedFromMillis, int planVersion) {
+  ResponseRestorer(PreparedBatch batch, long unclaimedFromMillis) {
     this.batch = batch;
-    isPlanOutdated = batch.admission().plan().getVersion() < planVersion;
+
     rows = Objects.requireNonNull(batch.rows());
-    producer = Objects.requireNonNull(batch.admission().request().producer());
+    ProducerHeaders producer = batch.admission().request().producer();
+    producerId = producer == null ? null : producer.id();
+    sequence = producer == null ? null : producer.sequence();
     expectedValidity = Objects.requireNonNull(batch.admission().answer()).validity();
     earliestListingTime =
         expectedValidity == null
@@ -75,10 +71,7 @@ final class ResponseRestorer {
             : Instant.MIN;
   }
 
-  /**
-   * Reports the batch with its first answer, or fails with {@code ANSWER_UNAVAILABLE}. It fails
-   * with {@code JOB_UPDATED} instead if a retry would be parsed with a newer plan.
-   */
+  /** Reports the batch with its first answer, or fails with {@code ANSWER_UNAVAILABLE}. */
   void restoreAnswer(RejectedLog rejectedLog, TaskRunner tasks, Callback<PreparedBatch> callback) {
     rejectedLog.scanRecords(
         this::addEntry,
@@ -96,8 +89,8 @@ final class ResponseRestorer {
   private void addEntry(RejectedRecord entry) {
     if (entry.rejectedAt().isBefore(earliestListingTime)) {
       hasEarlierEntry = true;
-    } else if (producer.id().equals(entry.producerId())
-        && Objects.equals(producer.sequence(), entry.producerSequence())
+    } else if (Objects.equals(producerId, entry.producerId())
+        && Objects.equals(sequence, entry.producerSequence())
         && entry.index() < rows.getRowCount()) {
       Rejection rejection = new Rejection(entry.index(), entry.reason(), entry.message());
       sequenceEntries.put(entry.index(), rejection);
@@ -106,26 +99,10 @@ final class ResponseRestorer {
           endListing();
         }
         listing.add(entry);
-      } else {
-        addAttemptEntry(rejection);
       }
       if (entry.record().equals(rows.getRowText(entry.index()))) {
         matchingEntries.put(entry.index(), rejection);
       }
-    }
-  }
-
-  /** An attempt that was not committed may have listed other rows than the committed one. */
-  private void addAttemptEntry(Rejection rejection) {
-    if (!attemptEntries.isEmpty() && rejection.index() <= attemptEntries.lastKey()) {
-      if (RowValidity.fromRejections(rows.getRowCount(), attemptEntries.values())
-          .equals(expectedValidity)) {
-        verifiedEntries = attemptEntries;
-      }
-      attemptEntries = new TreeMap<>();
-    }
-    if (verifiedEntries.isEmpty()) {
-      attemptEntries.put(rejection.index(), rejection);
     }
   }
 
@@ -134,8 +111,7 @@ final class ResponseRestorer {
       return isTrimmed && !hasEarlierEntry ? Optional.empty() : findUnclaimedReply();
     }
     // The text of an Arrow row is made of its parsed values, so it can differ between parses.
-    return Stream.<Map<Integer, Rejection>>of(
-            matchingEntries, sequenceEntries, Map.of(), verifiedEntries, attemptEntries)
+    return Stream.<Map<Integer, Rejection>>of(matchingEntries, sequenceEntries, Map.of())
         .flatMap(entries -> buildReply(entries).stream())
         .filter(reply -> RowValidity.fromReply(reply).equals(expectedValidity))
         .findFirst();
@@ -187,24 +163,20 @@ final class ResponseRestorer {
       }
     }
     rejections.sort(Comparator.comparingInt(Rejection::index));
-    return Optional.of(new IngestReply(rows.getRowCount() - rejections.size(), rejections));
+    return Optional.of(
+        new IngestReply(
+            rows.getRowCount() - rejections.size(), rejections, batch.reply().isUnconfirmed()));
   }
 
   private static boolean isInvalid(@Nullable Rejection rejection) {
     return rejection != null && rejection.reason() == Rejection.Reason.INVALID;
   }
 
-  private IngestRefusedException createUnavailableException() {
-    if (isPlanOutdated) {
-      return new IngestRefusedException(
-          IngestRefusedException.Reason.JOB_UPDATED,
-          "the job was updated while this repeat of a batch was in flight; send it again");
-    }
+  private static IngestRefusedException createUnavailableException() {
     return new IngestRefusedException(
         IngestRefusedException.Reason.ANSWER_UNAVAILABLE,
-        ("this body was already answered for Producer-Id=%s and Producer-Sequence=%d, with another"
-             + " Content-Type, job version or release. That answer stands, and cannot be repeated."
-             + " Send the records that it rejected with a new sequence")
-            .formatted(producer.id(), producer.sequence()));
+        "this body was already committed under these producer headers, with another Content-Type"
+            + " or by another release. The first response stands, and cannot be repeated. Send the"
+            + " records that it rejected with a new sequence");
   }
 }

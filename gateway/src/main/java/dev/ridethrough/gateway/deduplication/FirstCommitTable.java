@@ -14,13 +14,14 @@ import java.util.SequencedMap;
 /**
  * The first commits of the latest batches, which decide between concurrent attempts.
  *
- * <p>The state machine cannot depend on the {@link BatchTable}, which snapshots omit. So a gateway
- * checks that table when it creates a commit, and this one covers the commits since that check.
+ * <p>The state machine cannot depend on the {@link ResponseTable}, which differs between gateways.
+ * So a gateway checks that table when it creates a commit, and this one covers the commits since
+ * that check.
  */
 public final class FirstCommitTable {
   static final int MAX_BATCH_COUNT = 32_768;
 
-  /** In active time. A gateway has answered an older commit as unknown. */
+  /** In active time. A gateway has reported the outcome of an older commit as unknown. */
   private static final long RETENTION_MILLIS = 2 * ConditionQueue.TIMEOUT_MILLIS;
 
   private record FirstCommit(long answerHash, long activeMillis) {}

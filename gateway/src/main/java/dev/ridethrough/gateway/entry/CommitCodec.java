@@ -59,6 +59,6 @@ final class CommitCodec {
         planVersion,
         rowsEndMillis,
         tag == LATE_COMMIT_TAG ? LateArrival.readFrom(reader) : null,
-        version >= 5 ? reader.readOptional(() -> ResponseClaim.readFrom(reader)) : null);
+        version >= 5 ? reader.readOptional(() -> ResponseClaim.readFrom(reader, version)) : null);
   }
 }

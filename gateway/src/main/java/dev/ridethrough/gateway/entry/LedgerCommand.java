@@ -76,6 +76,11 @@ public sealed interface LedgerCommand {
           : range;
     }
 
+    /** Returns the end of the last stored pane, or 0. */
+    public long getPanesEndMillis() {
+      return storedPanes.hasAny() ? storedPanes.ranges().getLast().endMillis() : 0;
+    }
+
     public boolean storedBefore(long timeMillis) {
       return storedPanes.hasAny() && storedPanes.ranges().getFirst().startMillis() < timeMillis;
     }

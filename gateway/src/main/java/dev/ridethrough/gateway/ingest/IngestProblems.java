@@ -11,6 +11,9 @@ public final class IngestProblems {
 
   public static List<JobProblem> listProblems(IngestStatus status) {
     List<JobProblem> problems = new ArrayList<>();
+    if (status.capacityProblem() instanceof JobProblem problem) {
+      problems.add(problem);
+    }
     if (status.sourceError() instanceof String cause) {
       SourcePause pause = SourcePause.parseError(cause);
       problems.add(

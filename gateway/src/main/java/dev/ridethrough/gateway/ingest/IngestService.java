@@ -25,6 +25,7 @@ import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
 import dev.ridethrough.gateway.deduplication.RegisteredLoads;
+import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.deduplication.StoredLoad;
 import dev.ridethrough.gateway.entry.BoundaryLimit;
 import dev.ridethrough.gateway.entry.EndpointRole;
@@ -61,6 +62,9 @@ public final class IngestService implements Agent {
   private static final long REJOIN_GRACE_MILLIS = 1_000;
 
   private static final long MEASUREMENT_INTERVAL_MILLIS = 1_000;
+
+  /** The share of the memory pool for all jobs' responses that outlast their retention time. */
+  private static final double REQUIRED_RESPONSE_POOL_SHARE = 0.25;
 
   /** Readiness stops waiting for jobs that read nothing for this long, as with a deleted topic. */
   private static final long CATCH_UP_STALL_TIMEOUT_MILLIS = 30_000;
@@ -116,12 +120,19 @@ public final class IngestService implements Agent {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis >= nextMeasurementMillis) {
       nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
+      List<ResponseTable> tables =
+          jobs.values().stream()
+              .map(job -> job.getState().getResponses())
+              .filter(ResponseTable::hasRequiredResponses)
+              .toList();
+      double maxBytes = environment.memory().getCapacityBytes() * REQUIRED_RESPONSE_POOL_SHARE;
+      tables.forEach(table -> table.limitRequiredBytes((long) (maxBytes / tables.size())));
       ledgerMemory.forceResize(
           jobs.values().stream()
               .map(JobIngest::getState)
               .mapToLong(
                   state ->
-                      state.getBatchHistory().getBatches().estimateHeapBytes()
+                      state.getResponses().estimateHeapBytes()
                           + state.getManifests().estimateHeapBytes())
               .sum());
     }
@@ -217,6 +228,18 @@ public final class IngestService implements Agent {
     callJob(jobId, callback, job -> job.admitBatch(plan, request, extent, callback));
   }
 
+  /** Reports the plan with which the batch was committed before this call, if it was. */
+  public void readFirstPlan(
+      UUID jobId, BatchRequest request, Callback<Optional<JobPlan>> callback) {
+    Long batchId = request.batchId() != null ? request.batchId() : request.partialBatchId();
+    readLedger(
+        jobId,
+        state ->
+            Optional.ofNullable(state.getResponses().findResponse(batchId))
+                .map(response -> state.getPlanState().selectParserPlan(response.planVersion())),
+        callback);
+  }
+
   /**
    * Stores the batch. Once its commit is in the ledger, reports a function that builds the reply on
    * any thread.
@@ -231,6 +254,35 @@ public final class IngestService implements Agent {
    */
   public void ingestBatch(
       UUID jobId, BatchRequest request, RowBatch rows, Callback<IngestReply> callback) {
+    ingestRows(
+        jobId,
+        request,
+        rows,
+        admission -> PreparedBatch.encodeBatch(admission, rows, null),
+        callback);
+  }
+
+  /** The same for a body that {@code parser} can parse again, with the plan of its first commit. */
+  public void ingestBatch(
+      UUID jobId,
+      BatchRequest request,
+      RowBatch rows,
+      Function<JobPlan, RowBatch> parser,
+      Callback<IngestReply> callback) {
+    ingestRows(
+        jobId,
+        request,
+        rows,
+        admission -> PreparedBatch.encodeRequest(admission, rows, parser),
+        callback);
+  }
+
+  private void ingestRows(
+      UUID jobId,
+      BatchRequest request,
+      RowBatch rows,
+      Function<Admission, PreparedBatch> encoder,
+      Callback<IngestReply> callback) {
     Optional<String> refusal = registerRequest(jobId, request.producer(), rows.getRowCount() > 0);
     if (refusal.isPresent()) {
       callback.handleFailure(
@@ -239,7 +291,7 @@ public final class IngestService implements Agent {
     }
     Consumer<Admission> admissionHandler =
         admission -> {
-          PreparedBatch batch = PreparedBatch.encodeBatch(admission, rows, null);
+          PreparedBatch batch = encoder.apply(admission);
           commitBatch(
               batch,
               Callback.of(reply -> callback.handleSuccess(reply.get()), callback::handleFailure));

@@ -1,5 +1,7 @@
 package dev.ridethrough.gateway.ingest;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.gateway.entry.EndpointRole;
 import dev.ridethrough.gateway.entry.SourceStatus;
 import dev.ridethrough.gateway.ledger.LedgerState;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceError why the Kafka source cannot be read, if it cannot
  * @param sinkError why the Kafka sink cannot be written, if it cannot
  * @param kafkaSource null for a job without a Kafka source
+ * @param capacityProblem the limit that an unfinished window has reached, if any
  */
 public record IngestStatus(
     Mode mode,
@@ -30,6 +33,7 @@ public record IngestStatus(
     @Nullable String sourceError,
     @Nullable String sinkError,
     @Nullable SourceStatus kafkaSource,
+    @JsonIgnore @Nullable JobProblem capacityProblem,
     List<Producer> producers) {
   /** Whether windows close by event time alone, or by the clock. */
   public enum Mode {
@@ -48,7 +52,11 @@ public record IngestStatus(
   public record Producer(
       String id, @Nullable Instant watermark, long nextSequence, HoldState state) {}
 
-  static IngestStatus fromState(LedgerState state, WatermarkPolicy policy, long clockMillis) {
+  static IngestStatus fromState(
+      LedgerState state,
+      WatermarkPolicy policy,
+      @Nullable JobProblem capacityProblem,
+      long clockMillis) {
     JobWatermark watermark = policy.getWatermark();
     return new IngestStatus(
         watermark.isLive() ? Mode.LIVE : Mode.BACKFILL,
@@ -59,6 +67,7 @@ public record IngestStatus(
         state.findEndpointError(EndpointRole.SOURCE),
         state.findEndpointError(EndpointRole.SINK),
         watermark.findSourceStatus(policy.getClosingMillis(), clockMillis),
+        capacityProblem,
         policy.getProducers().listProducers().stream()
             .map(producer -> describeProducer(producer, policy.getClosingMillis()))
             .toList());

@@ -114,7 +114,7 @@ final class JobIngest implements LedgerReader.Listener {
     gatewayFailureDetector = new GatewayFailureDetector(environment.clock(), peers, job);
     notices = new NoticeWriter(environment, job.getId());
     maintenance = new InputMaintenance(environment, job, this::submitCommand);
-    capacity = new CapacityGuard(environment, job.getId(), job.getPlan(), reader::getPolicy);
+    capacity = new CapacityGuard(environment, job, reader::getPolicy);
     committer =
         new BatchCommitter(
             environment,
@@ -150,6 +150,7 @@ final class JobIngest implements LedgerReader.Listener {
       slowCheckTimeMillis = nowMillis + SLOW_CHECK_INTERVAL_MILLIS;
       admissions.checkSlowAttempts();
       rejectedLog.trimIfDue();
+      capacity.observeState(getState());
       isTimeoutCheckDue = true;
     }
     if (isCaughtUp()) {
@@ -378,7 +379,9 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   IngestStatus getStatus() {
-    return IngestStatus.fromState(getState(), reader.getPolicy(), estimateClockMillis());
+    long clockMillis = estimateClockMillis();
+    return IngestStatus.fromState(
+        getState(), reader.getPolicy(), capacity.findProblem(getState(), clockMillis), clockMillis);
   }
 
   void readRejectedPage(long startOffset, Callback<RejectedPage> callback) {

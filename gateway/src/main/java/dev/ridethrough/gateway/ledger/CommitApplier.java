@@ -22,7 +22,7 @@ final class CommitApplier {
         || state.getManifests().isTrimmed(commit.blocks())) {
       return CommandOutcome.IGNORED;
     }
-    FirstCommitTable firstCommits = state.getBatchHistory().getFirstCommits();
+    FirstCommitTable firstCommits = state.getFirstCommits();
     boolean isRepeat = firstCommits.isRepeat(commit);
     if (firstCommits.isSuperseded(commit)) {
       return isRepeat ? CommandOutcome.SUPERSEDED : CommandOutcome.IGNORED;
@@ -59,13 +59,10 @@ final class CommitApplier {
     if (lateInput != null && commit.lateArrival() != null) {
       lateInput.addArrival(commit.lateArrival(), state.getTime().getAppendTimeMillis());
     }
+    state.getFirstCommits().addCommit(commit);
     state
-        .getBatchHistory()
-        .addCommit(
-            commit,
-            state.getClosedMillis(),
-            state.getFinalMillis(),
-            state.computeDeduplicationEnd(commit.storedPanes()));
+        .getResponses()
+        .addCommit(commit, commit.computeAcceptedRange(state.getClosedMillis()), state.getPlan());
     state.setClosedInput(state.getClosedInput().addPanes(commit));
     // The releases without claims kept no loads, so the table would have only a part of one.
     if (commit.claim() != null) {

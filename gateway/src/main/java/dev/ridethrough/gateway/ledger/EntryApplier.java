@@ -107,8 +107,12 @@ final class EntryApplier {
 
   /** Removes what has expired, and closes the panes and positions that all writers have drained. */
   void finishEntry(LedgerRecord.Entry entry, LatePosition previousPosition) {
-    state.getBatchHistory().removeExpired(state.getFinalMillis());
-    state.getRejections().removeExpired();
+    state.getFirstCommits().removeExpired();
+    state.getResponses().removeExpired(state.getFinalMillis());
+    state
+        .getPlanState()
+        .getSupersededPlans()
+        .removeExpired(state.getFinalMillis(), state.getTime().getActiveMillis());
     LatePosition drainedPosition =
         state.getWriters().applyEntry(entry, previousPosition, state.getPosition());
     long closableMillis = state.getPlan().getLastWindowEnd(drainedPosition.timeMillis());

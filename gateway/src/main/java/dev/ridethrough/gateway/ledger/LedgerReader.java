@@ -9,9 +9,8 @@ import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.time.LatePosition;
-import dev.ridethrough.gateway.deduplication.BatchTable;
+import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.entry.LedgerCodec;
 import dev.ridethrough.gateway.entry.LedgerRecord.Entry;
 import dev.ridethrough.gateway.entry.LedgerRecord.Snapshot;
@@ -24,14 +23,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a job's ledger to a {@link LedgerReplica}, and decides when to snapshot it. The ledger is
- * trimmed to a snapshot that is older than the batch table's retention, so the entries from there
- * on rebuild every retained answer.
+ * trimmed to a snapshot that is older than {@link ResponseTable#RETENTION_MILLIS}, so the entries
+ * from there on rebuild the responses that the snapshot omits.
  */
 public final class LedgerReader implements StateMachine<LedgerReplica> {
   private static final int MAX_RECORDS_PER_STEP = 64;
   private static final long SNAPSHOT_INTERVAL_MILLIS = 60_000;
-  private static final int SNAPSHOTS_PER_LATENESS = 8;
-  private static final long TRIM_AGE_MILLIS = BatchTable.RETENTION_MILLIS + 60_000;
+
+  /** A large snapshot delays the next one, to keep their average rate at 100 kB/s. */
+  private static final long SNAPSHOT_BYTES_PER_MILLI = 100;
+
+  private static final long TRIM_AGE_MILLIS = ResponseTable.RETENTION_MILLIS + 60_000;
 
   /** Observes the changes of the state. */
   public interface Listener {
@@ -46,11 +48,8 @@ public final class LedgerReader implements StateMachine<LedgerReplica> {
     void handleGap();
   }
 
-  /**
-   * The base of a snapshot, the active time by which all its fragments were durable, and the final
-   * time until which the batch table needs earlier entries.
-   */
-  private record TrimPoint(long offset, long activeMillis, long requiredUntilMillis) {}
+  /** The base of a snapshot, and the active time by which all its fragments were durable. */
+  private record TrimPoint(long offset, long activeMillis) {}
 
   private final JobPlan plan;
   private final Listener listener;
@@ -60,6 +59,7 @@ public final class LedgerReader implements StateMachine<LedgerReplica> {
 
   private LedgerReplica replica;
   private long snapshotActiveMillis;
+  private long snapshotIntervalMillis = SNAPSHOT_INTERVAL_MILLIS;
   private long trimOffset;
 
   public LedgerReader(NodeEnvironment environment, UUID jobId, JobPlan plan, Listener listener) {
@@ -98,25 +98,16 @@ public final class LedgerReader implements StateMachine<LedgerReplica> {
   /** Called by the gateway that wrote the latest entry, so that normally only one snapshots. */
   public void writeSnapshotIfDue() {
     long activeMillis = getState().getTime().getActiveMillis();
-    if (activeMillis - snapshotActiveMillis < computeSnapshotIntervalMillis()
+    if (activeMillis - snapshotActiveMillis < snapshotIntervalMillis
         || follower.isWritingSnapshot()) {
       return;
     }
     snapshotActiveMillis = activeMillis;
     while (!trimPoints.isEmpty()
-        && activeMillis - trimPoints.getFirst().activeMillis >= TRIM_AGE_MILLIS
-        && trimPoints.getFirst().requiredUntilMillis <= getState().getFinalMillis()) {
+        && activeMillis - trimPoints.getFirst().activeMillis >= TRIM_AGE_MILLIS) {
       trimOffset = trimPoints.removeFirst().offset;
     }
     follower.writeSnapshot(trimOffset);
-  }
-
-  /** A long lateness makes each snapshot large, and the ledger keeps all of that period. */
-  private long computeSnapshotIntervalMillis() {
-    LatenessPlan lateness = plan.source().lateness();
-    return Math.max(
-        SNAPSHOT_INTERVAL_MILLIS,
-        lateness == null ? 0 : lateness.allowedMillis() / SNAPSHOTS_PER_LATENESS);
   }
 
   public void closeCursor() {
@@ -136,14 +127,15 @@ public final class LedgerReader implements StateMachine<LedgerReplica> {
         }
       }
       case Snapshot(SnapshotFragment fragment) -> {
-        if (assembler.addFragment(fragment) != null) {
+        if (assembler.addFragment(fragment) instanceof SnapshotAssembler.Snapshot snapshot) {
           snapshotActiveMillis = getState().getTime().getActiveMillis();
-          trimPoints.addLast(
-              new TrimPoint(
-                  fragment.baseOffset(),
-                  snapshotActiveMillis,
-                  getState()
-                      .computeDeduplicationEnd(getState().getClosedInput().populatedTimes())));
+          snapshotIntervalMillis =
+              Math.max(
+                  SNAPSHOT_INTERVAL_MILLIS, snapshot.bytes().length / SNAPSHOT_BYTES_PER_MILLI);
+          // A legacy snapshot lacks the responses that a job with lateness requires.
+          if (!LedgerCodec.isLegacyVersion(snapshot.bytes()[0])) {
+            trimPoints.addLast(new TrimPoint(snapshot.baseOffset(), snapshotActiveMillis));
+          }
         }
       }
     }
@@ -151,8 +143,7 @@ public final class LedgerReader implements StateMachine<LedgerReplica> {
 
   @Override
   public Supplier<byte[]> captureSnapshot() {
-    byte[] bytes = replica.encodeSnapshot();
-    return () -> bytes;
+    return replica.captureSnapshot();
   }
 
   @Override

@@ -6,6 +6,8 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.gateway.entry.LedgerCodec;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.watermark.WatermarkPolicy;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A job's {@link LedgerState} and {@link WatermarkPolicy} after a prefix of its ledger. No I/O. */
@@ -35,12 +37,20 @@ public final class LedgerReplica {
     } else {
       LedgerSnapshotCodec.readState(reader, version, replica.state);
       replica.policy.readFrom(reader);
+      replica.state.getResponses().readFrom(reader);
     }
     return replica;
   }
 
-  /** Requires that the prefix does not end in a legacy version. */
   public byte[] encodeSnapshot() {
+    return captureSnapshot().get();
+  }
+
+  /**
+   * Returns an encoder of the current state, which any thread may run. Requires that the prefix
+   * does not end in a legacy version.
+   */
+  Supplier<byte[]> captureSnapshot() {
     if (converter != null) {
       throw new IllegalStateException(
           "a snapshot requires an entry of version=" + LedgerCodec.VERSION);
@@ -48,7 +58,11 @@ public final class LedgerReplica {
     ByteWriter writer = new ByteWriter().writeByte(LedgerCodec.VERSION);
     LedgerSnapshotCodec.writeState(writer, state);
     policy.writeTo(writer);
-    return writer.toByteArray();
+    Consumer<ByteWriter> responseEncoder = state.getResponses().captureSnapshot();
+    return () -> {
+      responseEncoder.accept(writer);
+      return writer.toByteArray();
+    };
   }
 
   public LedgerState getState() {

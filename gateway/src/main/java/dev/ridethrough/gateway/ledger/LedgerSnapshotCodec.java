@@ -11,6 +11,7 @@ final class LedgerSnapshotCodec {
   static void writeState(ByteWriter writer, LedgerState state) {
     state.getTime().writeTo(writer);
     state.getPlanState().writeTo(writer);
+    state.getPlanState().getSupersededPlans().writeTo(writer);
     state.getWatermark().writeTo(writer);
     writer.writeVarLong(state.getClosingMillis()).writeBoolean(state.needsInputUpgrade());
     state.getClosedInput().writeTo(writer);
@@ -19,8 +20,8 @@ final class LedgerSnapshotCodec {
     if (state.findLateInput() instanceof LateInputTable lateInput) {
       lateInput.writeTo(writer);
     }
-    state.getBatchHistory().getFirstCommits().writeTo(writer);
-    state.getBatchHistory().getResponseCache().writeTo(writer);
+    state.getFirstCommits().writeTo(writer);
+
     state.getRejections().writeTo(writer);
     state.getListings().writeTo(writer);
     state.getLoads().writeTo(writer);
@@ -35,6 +36,7 @@ final class LedgerSnapshotCodec {
   static void readState(ByteReader reader, int version, LedgerState state) {
     state.getTime().readFrom(reader);
     state.getPlanState().readFrom(reader);
+    state.getPlanState().getSupersededPlans().readFrom(reader);
     state.getWatermark().readFrom(reader);
     state.advanceClosingTime(reader.readVarLong());
     state.setNeedsInputUpgrade(reader.readBoolean());
@@ -44,8 +46,8 @@ final class LedgerSnapshotCodec {
     if (state.findLateInput() instanceof LateInputTable lateInput) {
       lateInput.readFrom(reader);
     }
-    state.getBatchHistory().getFirstCommits().readFrom(reader);
-    state.getBatchHistory().getResponseCache().readFrom(reader);
+    state.getFirstCommits().readFrom(reader);
+
     state.getRejections().readFrom(reader);
     state.getListings().readFrom(reader);
     state.getLoads().readFrom(reader);

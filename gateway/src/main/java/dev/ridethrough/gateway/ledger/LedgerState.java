@@ -3,8 +3,9 @@ package dev.ridethrough.gateway.ledger;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.time.LatePosition;
-import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.deduplication.FirstCommitTable;
 import dev.ridethrough.gateway.deduplication.LoadTable;
+import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.entry.EndpointRole;
 import dev.ridethrough.gateway.entry.LedgerTime;
 import dev.ridethrough.gateway.source.SourceState;
@@ -24,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LedgerState {
   private final LedgerTime time = new LedgerTime();
-  private final BatchHistory batchHistory = new BatchHistory(time);
+  private final FirstCommitTable firstCommits = new FirstCommitTable(time);
+  private final ResponseTable responses = new ResponseTable(time);
   private final WriterTable writers = new WriterTable(time);
-  private final RejectionTable rejections = new RejectionTable(time);
+  private final RejectionTable rejections = new RejectionTable(time, responses);
   private final RejectionCommitTable listings = new RejectionCommitTable();
   private final LoadTable loads = new LoadTable(time);
   private final @Nullable String[] endpointErrors = new String[EndpointRole.values().length];
@@ -128,8 +130,12 @@ public final class LedgerState {
     return time;
   }
 
-  public BatchHistory getBatchHistory() {
-    return batchHistory;
+  public FirstCommitTable getFirstCommits() {
+    return firstCommits;
+  }
+
+  public ResponseTable getResponses() {
+    return responses;
   }
 
   public RejectionTable getRejections() {
@@ -154,10 +160,5 @@ public final class LedgerState {
 
   public SourceState getSource() {
     return source;
-  }
-
-  /** Returns the final time until which a repeat of rows in {@code panes} would be stored again. */
-  long computeDeduplicationEnd(TimeRanges panes) {
-    return lateInput == null || !panes.hasAny() ? 0 : panes.ranges().getLast().endMillis();
   }
 }

@@ -7,6 +7,7 @@ import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.deduplication.ResponseArchiveReader;
 import dev.ridethrough.gateway.entry.CommandOutcome;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
@@ -50,7 +51,7 @@ final class LegacyConverter {
       state.getRejections().readFrom(reader);
     }
     if (version == 5) {
-      state.getBatchHistory().getFirstCommits().readFrom(reader);
+      state.getFirstCommits().readFrom(reader);
       state.getLoads().readFrom(reader);
     }
     watermark.readFrom(reader, version);
@@ -68,8 +69,15 @@ final class LegacyConverter {
     if (reader.getRemainingBytes() > 0) {
       state.getPlanState().readFrom(reader);
     }
+    TimeRanges panes = state.getClosedInput().populatedTimes();
+    ResponseArchiveReader.readArchive(
+        reader,
+        version,
+        state.getPlan(),
+        panes.hasAny() ? panes.ranges().getLast().endMillis() : 0,
+        state.getTime().getFutureLimitMillis(),
+        state.getResponses());
     if (version == 5) {
-      state.getBatchHistory().getResponseCache().readFrom(reader);
       state.getListings().readFrom(reader);
     }
     state.getWatermark().replaceWatermark(0, watermark.isLive());

@@ -6,6 +6,7 @@ import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.gateway.deduplication.SupersededPlans;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public final class PlanState {
   /** In a live job, the batches in flight during an update normally end within this margin. */
   private static final long LIVE_MARGIN_MILLIS = 1_000;
 
+  private final SupersededPlans supersededPlans = new SupersededPlans();
   private JobPlan plan;
   private ControlRecord.@Nullable JobUpdated latestUpdate;
 
@@ -44,6 +46,15 @@ public final class PlanState {
 
   JobPlan getPlan() {
     return plan;
+  }
+
+  SupersededPlans getSupersededPlans() {
+    return supersededPlans;
+  }
+
+  /** Returns a plan that parses a body like the plan with {@code version}. */
+  public JobPlan selectParserPlan(int version) {
+    return supersededPlans.selectPlan(version, plan);
   }
 
   /** Returns the record that publishes the current version, or null for the submitted one. */
@@ -87,7 +98,9 @@ public final class PlanState {
             ledger.getManifests().getReleasedMillis(),
             ledger.getTime().getAppendTimeMillis());
     rowsEndMillis = position.boundaryMillis();
-    plan = update.createPlan(plan, position);
+    JobPlan previous = plan;
+    plan = update.createPlan(previous, position);
+    supersededPlans.addUpdate(previous, plan, rowsEndMillis, ledger.getTime().getActiveMillis());
     latestUpdate = new ControlRecord.JobUpdated(command.jobId(), update.sourceText(), plan);
   }
 

@@ -3,10 +3,9 @@ package dev.ridethrough.gateway.ledger;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.BatchRejections;
 import dev.ridethrough.gateway.batch.LatePanes;
-import dev.ridethrough.gateway.deduplication.BatchTable;
+import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.entry.LedgerTime;
 import java.time.Instant;
 import java.util.Arrays;
@@ -19,30 +18,39 @@ import org.jspecify.annotations.Nullable;
  * The part of the ledger's state that counts a job's rejected records, and holds the last refusal
  * of a whole request. Use it on the event loop only.
  *
- * <p>Two checks count a repeated batch once. A gateway submits no count for a batch in {@code
- * countedBatches}, which covers the deduplication period but is too large for a snapshot, so the
- * state machine cannot depend on it. The state machine ignores a count for a batch in {@code
- * recentBatchIds}, which is in the snapshot and covers concurrent attempts.
+ * <p>Two checks count a repeated batch once. A gateway submits no count for a batch that its {@link
+ * ResponseTable} marks as counted; the state machine cannot depend on that table. The state machine
+ * ignores a count for a batch in {@code recentBatchIds}, which is in the snapshot and covers
+ * concurrent attempts.
  */
 public final class RejectionTable {
   static final int MAX_RECENT_BATCH_COUNT = 4_096;
 
-  /** {@code lastRejectedAt} is by the ledger's clock, and null while {@code recordCount} is 0. */
+  /**
+   * The rejections for one reason.
+   *
+   * @param unconfirmedCount further records, of batches that may repeat one with a removed response
+   * @param lastRejectedAt by the ledger's clock; null while {@code recordCount} is 0
+   */
   public record Total(
-      Rejection.Reason reason, long recordCount, @Nullable Instant lastRejectedAt) {}
+      Rejection.Reason reason,
+      long recordCount,
+      long unconfirmedCount,
+      @Nullable Instant lastRejectedAt) {}
 
   /** A request that was answered with 429, or a paused Kafka source, due to a limit of the job. */
   public record Refusal(String message, Instant refusedAt) {}
 
   private final LedgerTime time;
-  private final long[] recordCounts = new long[Rejection.Reason.values().length];
+  private final long[] recordCounts = new long[BatchRejections.COUNTER_COUNT];
   private final long[] lastRejectionMillis = new long[recordCounts.length];
   private final LatePanes latePanes = new LatePanes();
   private final SequencedSet<Long> recentBatchIds = new LinkedHashSet<>();
-  private final BatchTable countedBatches = new BatchTable();
+  private final ResponseTable responses;
   private @Nullable Refusal lastRefusal;
 
-  RejectionTable(LedgerTime time) {
+  RejectionTable(LedgerTime time, ResponseTable responses) {
+    this.responses = responses;
     this.time = time;
   }
 
@@ -72,14 +80,10 @@ public final class RejectionTable {
             writer.writeString(refusal.message).writeVarLong(refusal.refusedAt.toEpochMilli()));
   }
 
-  public boolean isCounted(@Nullable Long batchId) {
-    return batchId != null && countedBatches.findAnswer(batchId) != null;
-  }
-
   /** {@code batchId} is null if the batch is not deduplicated. */
   void addBatch(@Nullable Long batchId, BatchRejections rejections) {
     if (batchId != null) {
-      countedBatches.addAttempt(batchId, AcceptedRange.ALL, time.getActiveMillis());
+      responses.markCounted(batchId);
       if (!recentBatchIds.add(batchId)) {
         return;
       }
@@ -101,10 +105,6 @@ public final class RejectionTable {
     lastRefusal = new Refusal(message, Instant.ofEpochMilli(time.getAppendTimeMillis()));
   }
 
-  void removeExpired() {
-    countedBatches.removeExpired(time.getActiveMillis(), 0);
-  }
-
   /** Returns a total for every reason, since the job's submission. */
   public List<Total> listTotals() {
     return Arrays.stream(Rejection.Reason.values()).map(this::getTotal).toList();
@@ -121,6 +121,10 @@ public final class RejectionTable {
   private Total getTotal(Rejection.Reason reason) {
     long recordCount = recordCounts[reason.ordinal()];
     Instant lastRejectedAt = Instant.ofEpochMilli(lastRejectionMillis[reason.ordinal()]);
-    return new Total(reason, recordCount, recordCount == 0 ? null : lastRejectedAt);
+    return new Total(
+        reason,
+        recordCount,
+        recordCounts[BatchRejections.getCounterIndex(reason, true)],
+        recordCount == 0 ? null : lastRejectedAt);
   }
 }

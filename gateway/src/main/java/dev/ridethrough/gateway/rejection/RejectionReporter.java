@@ -42,7 +42,7 @@ public final class RejectionReporter {
       PreparedBatch batch, AcceptedRange range, Callback<AcceptedRange> callback) {
     Long batchId = batch.admission().request().batchId();
     BatchRejections rejections = batch.countRejections(range);
-    if (rejections == null || reader.getState().getRejections().isCounted(batchId)) {
+    if (rejections == null || reader.getState().getResponses().isCounted(batchId)) {
       callback.handleSuccess(range);
     } else {
       submitter.submitCommand(

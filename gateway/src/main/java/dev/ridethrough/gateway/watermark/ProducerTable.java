@@ -3,7 +3,7 @@ package dev.ridethrough.gateway.watermark;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.SourcePlan;
-import dev.ridethrough.gateway.deduplication.BatchTable;
+import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.entry.LedgerTime;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -88,7 +88,7 @@ public final class ProducerTable {
   }
 
   void checkTimeouts(boolean mayDeferRunStart) {
-    long removalMillis = time.getActiveMillis() - BatchTable.RETENTION_MILLIS;
+    long removalMillis = time.getActiveMillis() - ResponseTable.RETENTION_MILLIS;
 
     for (ProducerState producer : producers.values()) {
       producer.checkTimeout(expiryActiveMillis, mayDeferRunStart);

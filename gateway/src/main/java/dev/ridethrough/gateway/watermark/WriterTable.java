@@ -3,7 +3,7 @@ package dev.ridethrough.gateway.watermark;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.time.LatePosition;
-import dev.ridethrough.gateway.deduplication.BatchTable;
+import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.entry.LedgerTime;
 import java.util.Map;
@@ -112,7 +112,8 @@ public final class WriterTable {
     author.entryActiveMillis = activeMillis;
     writers
         .values()
-        .removeIf(writer -> activeMillis - writer.entryActiveMillis > BatchTable.RETENTION_MILLIS);
+        .removeIf(
+            writer -> activeMillis - writer.entryActiveMillis > ResponseTable.RETENTION_MILLIS);
 
     LatePosition minDrainedPosition = position;
     hasNewSilentWriter = false;

@@ -53,6 +53,6 @@ class FirstCommitTableTest {
         0,
         0,
         null,
-        new ResponseClaim(new RowValidity(1, 0), observedCount));
+        new ResponseClaim(new RowValidity(1, 0), observedCount, 0, false));
   }
 }

@@ -4,20 +4,23 @@ import static dev.ridethrough.core.block.Rejection.Reason.LATE;
 import static dev.ridethrough.gateway.ingest.IngestFixture.HISTORY_MILLIS;
 import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.IngestReply;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches that are repeated after the 10 minutes for which every answer is kept. */
 class ExpiredResponseTest {
   private static final long OPEN_MILLIS = HISTORY_MILLIS + 3_601_000;
 
-  private final IngestFixture fixture = new IngestFixture();
+  private IngestFixture fixture = new IngestFixture();
 
   @Test
   void repeatsAnswerOfCountedBatchAfterItsWindowHasClosed() {
@@ -59,17 +62,64 @@ class ExpiredResponseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a forgotten batch is answered like a new body",
-      withExceptions = AssertionError.class)
-  void repeatsForgottenAnswerOfBatchInClosedWindow() {
+  void reportsCountedRowOfFinalWindowAsUnconfirmedOnceItsResponseHasExpired() {
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 5), HISTORY_MILLIS + 1_000);
+    fixture.postBatch(0, batch);
+    closeFirstHour();
+    evictArchivedAnswers();
+    expireAnswers();
+    startGatewayFromSnapshot();
+
+    for (int gatewayIndex : List.of(2, 0, 0)) {
+      IngestReply reply = fixture.postBatch(gatewayIndex, batch);
+      assertThat(reply.rejections()).extracting(Rejection::reason).containsExactly(LATE);
+      assertThat(reply.isUnconfirmed()).isTrue();
+    }
+    for (IngestFixture.Batch newBatch :
+        List.of(
+            fixture.createBatch(createHeaders("a", 6), HISTORY_MILLIS),
+            fixture.createBatch(createHeaders("b", 5), HISTORY_MILLIS),
+            fixture.createBatch(createHeaders("a", 5), HISTORY_MILLIS + 2_000))) {
+      assertThat(fixture.postBatch(2, newBatch).isUnconfirmed()).isFalse();
+    }
+    assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
+  }
+
+  @Test
+  void trimsLedgerWithinLatenessAndStillRecognizesRepeat() {
+    fixture = new IngestFixture(1, IngestFixture.planJob("allowed_lateness: 24h", 10));
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
     IngestReply firstReply = fixture.postBatch(0, batch);
     closeFirstHour();
     evictArchivedAnswers();
     expireAnswers();
+    startGatewayFromSnapshot();
 
-    assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
+    assertThat(fixture.postBatch(2, batch)).isEqualTo(firstReply);
+    assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
+  }
+
+  @Test
+  void refusesOnlyPossibleRepeatsOfEvictedBatch() {
+    fixture = new IngestFixture(1, IngestFixture.planJob("allowed_lateness: 24h", 10));
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    evictArchivedAnswers();
+    expireAnswers();
+    MemoryPool pool = fixture.getGateway(0).getMemoryPool();
+    long capacityBytes = pool.getCapacityBytes();
+    pool.setCapacityBytes(1);
+    fixture.scheduler.runFor(2_000);
+    pool.setCapacityBytes(capacityBytes);
+
+    assertThat(fixture.postHistory(createHeaders("a", 1), 0)).isEmpty();
+    assertThat(fixture.postHistory(createHeaders("a", 0), 0, 3_601, 3_601)).isEmpty();
+    assertThatThrownBy(() -> fixture.postBatch(0, batch))
+        .hasCauseInstanceOf(IngestRefusedException.class)
+        .hasMessageContaining("unused Producer-Id");
+    assertThat(fixture.postBatch(1, batch)).isEqualTo(firstReply);
+    assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
   }
 
   @Test
@@ -109,9 +159,6 @@ class ExpiredResponseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a forgotten batch with a record of an open window is answered like a new body",
-      withExceptions = AssertionError.class)
   void repeatsForgottenAnswerOfBatchThatSpansClosedAndOpenWindows() {
     IngestFixture.Batch batch =
         fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, OPEN_MILLIS);
@@ -124,9 +171,6 @@ class ExpiredResponseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the rejections of a forgotten batch are counted again",
-      withExceptions = AssertionError.class)
   void countsRejectionOfForgottenBatchOnce() {
     closeFirstHour();
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
@@ -145,6 +189,7 @@ class ExpiredResponseTest {
     assertThat(rejections.orElseThrow().listTotals().getFirst().recordCount())
         .as("late records")
         .isOne();
+    assertThat(rejections.orElseThrow().listTotals().getFirst().unconfirmedCount()).isOne();
   }
 
   private void closeFirstHour() {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first commit of a batch decides its answer. A negative event time makes a row invalid. */
 class FirstResponseTest {
@@ -148,22 +147,5 @@ class FirstResponseTest {
     assertThat(reply.rejections()).hasSize(times.length);
     assertThat(fixture.postBatch(0, replaceTimes(batch, validTimes))).isEqualTo(reply);
     assertThat(fixture.scheduler.getEpochMillis() - startMillis).isLessThan(1_000);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the repeat is refused, since no hash covers which rows were late or future",
-      withExceptions = AssertionError.class)
-  void repeatsAnswerAfterUpdateHasMadeFutureRecordInvalid() {
-    long futureMillis = fixture.scheduler.getEpochMillis() + 3_600_000;
-    var batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, futureMillis);
-    var firstReply = fixture.postBatch(0, batch);
-    var updatedParse =
-        new IngestFixture.Batch(batch.producer(), batch.firstKey(), List.of(HISTORY_MILLIS, -1L));
-
-    var repeat = fixture.sendBatch(0, updatedParse);
-    fixture.scheduler.runFor(1_000);
-
-    assertThat(repeat).isCompletedWithValue(firstReply);
   }
 }

@@ -168,7 +168,8 @@ final class IngestFixture {
         IntStream.range(0, batch.times.size())
             .mapToObj(row -> List.of(batch.firstKey + row, batch.times.get(row)))
             .toList();
-    BatchRequest request = new BatchRequest(batch.producer, batch.firstKey);
+    BatchRequest request =
+        new BatchRequest(batch.producer, batch.firstKey).deduplicatePartialAcceptance();
     return callGateway(
         gatewayIndex,
         (gateway, callback) ->

@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters of a URL. Each has at least one value. A malformed value ends the request. */
-record QueryParameters(Map<String, List<String>> values) {
-  static QueryParameters fromQuery(UriQuery query) {
+public record QueryParameters(Map<String, List<String>> values) {
+  public static QueryParameters fromQuery(UriQuery query) {
     Map<String, List<String>> values = new TreeMap<>();
     try {
       for (String name : query.names()) {
@@ -23,7 +23,7 @@ record QueryParameters(Map<String, List<String>> values) {
   }
 
   /** Returns null if the parameter is absent or empty. */
-  @Nullable String findText(String name) {
+  public @Nullable String findText(String name) {
     List<String> texts = values.get(name);
     return texts == null || texts.getLast().isEmpty() ? null : texts.getLast();
   }

@@ -16,6 +16,7 @@ import dev.ridethrough.runtime.node.NodeRuntime;
 import io.helidon.http.Status;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -108,6 +109,10 @@ final class IngestClient {
   Admission admitBatch(UUID jobId, JobPlan plan, BatchRequest request, BatchExtent extent) {
     return callService(
         (service, callback) -> service.admitBatch(jobId, plan, request, extent, callback));
+  }
+
+  Optional<JobPlan> readFirstPlan(UUID jobId, BatchRequest request) {
+    return callService((service, callback) -> service.readFirstPlan(jobId, request, callback));
   }
 
   IngestReply commitBatch(PreparedBatch batch) {

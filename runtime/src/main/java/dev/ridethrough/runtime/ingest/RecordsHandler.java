@@ -3,15 +3,12 @@ package dev.ridethrough.runtime.ingest;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
-import dev.ridethrough.core.block.AddedColumnReader;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.BatchParser;
-import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.gateway.batch.BatchRequest;
@@ -21,6 +18,7 @@ import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.http.QueryParameters;
 import dev.ridethrough.runtime.http.ReadBufferChain;
 import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
@@ -29,15 +27,13 @@ import io.helidon.webserver.http.Handler;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonSerialize;
 
@@ -45,20 +41,12 @@ import tools.jackson.databind.annotation.JsonSerialize;
 final class RecordsHandler implements Handler {
   private static final double BODY_POOL_SHARE = 0.25;
   private static final double ROW_POOL_SHARE = 0.45;
-  private static final Duration PARSE_MEMORY_TIMEOUT = Duration.ofSeconds(3);
-
-  /** The shortest text record is one character and a separator. */
-  private static final int MIN_RECORD_BYTES = 2;
-
-  /** A parsed value and its packed copy. */
-  private static final int VALUE_BYTES = 12;
-
-  /** A row's sort indexes, or its rejection. */
-  private static final int ROW_BYTES = 40;
+  private static final String REPEATED_BODY_WARNING =
+      "this body was already accepted in part, so its records are not counted again. Do not retry a"
+          + " 422; add ?rejection_status=200 to the URL if the sender retries every error, or send"
+          + " Producer-Id and Producer-Sequence if equal bodies are separate batches";
 
   private static final HeaderName PREFER = HeaderNames.create("Prefer");
-  private static final Pattern SOURCE_COLUMNS = Pattern.compile("; ?source-columns=(\\d{1,9})");
-
   private static final Set<Status> MALFORMED_STATUSES =
       Set.of(
           Status.BAD_REQUEST_400,
@@ -106,6 +94,7 @@ final class RecordsHandler implements Handler {
   @Override
   public void handle(ServerRequest request, ServerResponse response) throws IOException {
     ProducerHeaders producer = ProducerHeaderParser.parseHeaders(request.headers());
+    Status rejectionStatus = parseRejectionStatus(request);
     Target target = resolveTarget(request, producer);
     ArrivalOrder.Turn turn =
         arrivalOrder.takeTurn(target.jobId, producer == null && !target.isLive);
@@ -121,13 +110,14 @@ final class RecordsHandler implements Handler {
         bodyMemory.close();
         rowMemory.shrinkReservation(
             batch.sumRecordBytes()
-                + (long) ROW_BYTES * (batch.blocks().size() + batch.reply().rejections().size()));
+                + (long) BodyParser.ROW_BYTES
+                    * (batch.blocks().size() + batch.reply().rejections().size()));
       }
       IngestReply reply = client.commitBatch(batch);
       counters.countReply(batch.admission(), reply);
       // A client that does not read its reply must not keep its hold.
       hold.close();
-      sendReply(request, response, reply, prepared.warnings);
+      sendReply(request, response, rejectionStatus, reply, prepared.warnings);
     } catch (ProblemException problem) {
       if (!target.plan.isHidden()) {
         counters.countProblem(problem.getStatus());
@@ -155,26 +145,43 @@ final class RecordsHandler implements Handler {
       MemoryBudget.Reservation rowMemory) {
     byte[] body = readBody(request, target, hold, bodyMemory);
     BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
-    RowBatch rows = parseBody(getContentType(request), body, target, rowMemory);
+    if (!parseRejectionStatus(request).equals(Status.OK_200)) {
+      batch = batch.deduplicatePartialAcceptance();
+    }
+    BodyParser parser = new BodyParser(getContentType(request), body, rowMemory);
+    JobPlan plan = target.plan;
+    RowBatch rows;
+    try {
+      rows = parser.parseRows(plan);
+    } catch (ProblemException problem) {
+      // An update can make a body malformed that an earlier version has committed.
+      if (plan.getVersion() == 0 || problem.getStatus().equals(Status.TOO_MANY_REQUESTS_429)) {
+        throw problem;
+      }
+      plan = client.readFirstPlan(target.jobId, batch).orElseThrow(() -> problem);
+      rows = parser.parseRows(plan);
+    }
     BatchExtent extent = BatchExtent.fromRows(rows);
-    checkSourceColumns(getContentType(request), target.plan, extent);
     JobPrecondition.fromRequest(request).checkConnection(target.isNameReused);
     turn.awaitStart();
-    Admission admission = client.admitBatch(target.jobId, target.plan, batch, extent);
+    Admission admission = client.admitBatch(target.jobId, plan, batch, extent);
     turn.endTurn();
+    List<String> warnings = new ArrayList<>(rows.listWarnings());
+    if (admission.isRepeat() && batch.batchId() == null) {
+      warnings.add(REPEATED_BODY_WARNING);
+    }
     return new PreparedRequest(
-        PreparedBatch.encodeBatch(admission, rows, null), rows.listWarnings());
+        PreparedBatch.encodeRequest(admission, rows, parser::parseRows), warnings);
   }
 
-  private static void checkSourceColumns(String contentType, JobPlan plan, BatchExtent extent) {
-    Matcher matcher = SOURCE_COLUMNS.matcher(contentType);
-    if (matcher.find()
-        && Integer.parseInt(matcher.group(1)) < plan.countReadColumns(extent.maxTimeMillis())) {
+  /** Returns the status of a response that lists rejected records. */
+  private static Status parseRejectionStatus(ServerRequest request) {
+    String text = QueryParameters.fromQuery(request.query()).findText("rejection_status");
+    if (text != null && !text.equals("200") && !text.equals("422")) {
       throw new ProblemException(
-          Status.PRECONDITION_FAILED_412,
-          "the body has source-columns=%s, but an update has added a column"
-              .formatted(matcher.group(1)));
+          Status.BAD_REQUEST_400, "rejection_status=%s is not 200 or 422".formatted(text));
     }
+    return "200".equals(text) ? Status.OK_200 : Status.create(422);
   }
 
   private Target resolveTarget(ServerRequest request, @Nullable ProducerHeaders producer) {
@@ -248,30 +255,6 @@ final class RecordsHandler implements Handler {
     return body;
   }
 
-  /** Reserves for the most rows that the body can hold, then for those that it does hold. */
-  private static RowBatch parseBody(
-      String contentType, byte[] body, Target target, MemoryBudget.Reservation memory) {
-    JobPlan plan = target.plan;
-    long rowBytes = (long) VALUE_BYTES * plan.countBatchColumns() + ROW_BYTES;
-    memory.resizeReservation(body.length / MIN_RECORD_BYTES * rowBytes, PARSE_MEMORY_TIMEOUT);
-    ExpansionMemory expansion = new ExpansionMemory(memory, body.length, PARSE_MEMORY_TIMEOUT);
-    RowBatch rows;
-    try {
-      rows =
-          body.length == 0
-              ? RowBatch.fromRows(plan, List.of())
-              : AddedColumnReader.readRows(
-                  plan,
-                  each -> BatchParser.parseBatch(contentType, body, each, expansion::reserveText));
-    } catch (MalformedBatchException e) {
-      throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
-    }
-    long derivedBytes = (long) VALUE_BYTES * plan.derivedColumns().size() * rows.getRowCount();
-    expansion.reserveColumns(rows.getRowCount() * rowBytes - derivedBytes, derivedBytes);
-    new DerivedColumnEvaluator(plan).addDerivedColumns(rows, expansion::reserveText);
-    return rows;
-  }
-
   /** A refused producer keeps its hold. A malformed batch is answered, so it leaves no gap. */
   private void recordProblem(Target target, ProducerHeaders producer, Status status) {
     Long sequence = producer.sequence();
@@ -289,7 +272,11 @@ final class RecordsHandler implements Handler {
   }
 
   private static void sendReply(
-      ServerRequest request, ServerResponse response, IngestReply reply, List<String> warnings)
+      ServerRequest request,
+      ServerResponse response,
+      Status rejectionStatus,
+      IngestReply reply,
+      List<String> warnings)
       throws IOException {
     if (reply.rejections().isEmpty()) {
       JsonResponses.sendJson(
@@ -303,10 +290,10 @@ final class RecordsHandler implements Handler {
     // Streamed, because the list of rejections can be much larger than the request.
     JsonResponses.streamJson(
         response,
-        Status.create(422),
+        rejectionStatus,
         new RejectedBody(
             reply.acceptedCount(),
-            new RejectionListSerializer.RejectionList(reply.rejections(), usesRanges),
+            new RejectionListSerializer.RejectionList(reply, usesRanges),
             warnings));
   }
 }

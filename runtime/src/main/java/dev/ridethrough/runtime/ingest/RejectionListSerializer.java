@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.gateway.batch.IngestReply;
 import java.util.List;
 import java.util.Locale;
 import tools.jackson.core.JsonGenerator;
@@ -11,7 +12,7 @@ import tools.jackson.databind.ValueSerializer;
 /** Encodes a reason and a message once for each run of rejections that share them. */
 final class RejectionListSerializer extends ValueSerializer<RejectionListSerializer.RejectionList> {
   /** With {@code usesRanges}, consecutive records with one message share an entry with a count. */
-  record RejectionList(List<Rejection> rejections, boolean usesRanges) {}
+  record RejectionList(IngestReply reply, boolean usesRanges) {}
 
   private static final SerializedString COUNT = new SerializedString("count");
   private static final SerializedString INDEX = new SerializedString("index");
@@ -20,7 +21,7 @@ final class RejectionListSerializer extends ValueSerializer<RejectionListSeriali
 
   @Override
   public void serialize(RejectionList list, JsonGenerator generator, SerializationContext context) {
-    List<Rejection> rejections = list.rejections;
+    List<Rejection> rejections = list.reply.rejections();
     generator.writeStartArray();
     int index = 0;
     while (index < rejections.size()) {
@@ -41,6 +42,9 @@ final class RejectionListSerializer extends ValueSerializer<RejectionListSeriali
           generator.writeString(first.message());
         } else {
           generator.writeString(message);
+        }
+        if (list.reply.isUnconfirmed() && first.reason() == Rejection.Reason.LATE) {
+          generator.writeBooleanProperty("unconfirmed", true);
         }
         generator.writeEndObject();
         index += recordCount;

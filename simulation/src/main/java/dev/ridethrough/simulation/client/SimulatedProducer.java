@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends batches, several at a time, and checks each reply. A named producer retries until it has a
- * definite reply, sometimes discards a reply, and sometimes restarts at sequence 0.
+ * definite reply, sometimes discards a reply, and sometimes restarts at sequence 0. An anonymous
+ * one sometimes repeats a batch that was accepted in part.
  */
 final class SimulatedProducer {
   private static final int MAX_PENDING_BATCH_COUNT = 6;
@@ -124,7 +125,8 @@ final class SimulatedProducer {
         producerId == null
             ? null
             : new ProducerHeaders(producerId, batch.sequence, watermarkMillis);
-    BatchRequest request = new BatchRequest(headers, batch.rows.getFirst().rowId());
+    BatchRequest request =
+        new BatchRequest(headers, batch.rows.getFirst().rowId()).deduplicatePartialAcceptance();
     context
         .openConnection()
         .<IngestReply>sendRequest(
@@ -144,14 +146,18 @@ final class SimulatedProducer {
               UUID targetId = context.isCancelled() ? jobId : job.getId();
               JobState target = gateway.getMember().getControlClient().getState().findJob(targetId);
               service.ingestBatch(
-                  targetId, request, parseRows(target == null ? job : target, rows), callback);
+                  targetId,
+                  request,
+                  parseRows((target == null ? job : target).getPlan(), rows),
+                  firstPlan -> parseRows(firstPlan, rows),
+                  callback);
             },
             callback::handleFailure));
   }
 
-  private static RowBatch parseRows(JobState job, List<Row> rows) {
-    RowBatch batch = AddedColumnReader.readRows(job.getPlan(), plan -> parseColumns(plan, rows));
-    new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(batch);
+  private static RowBatch parseRows(JobPlan plan, List<Row> rows) {
+    RowBatch batch = AddedColumnReader.readRows(plan, each -> parseColumns(each, rows));
+    new DerivedColumnEvaluator(plan).addDerivedColumns(batch);
     return batch;
   }
 
@@ -191,7 +197,8 @@ final class SimulatedProducer {
         countedRows.checkRejected(batch.rows.get(index));
       }
     }
-    if (producerId != null && random.nextDouble() < LOST_REPLY_PROBABILITY) {
+    boolean isPartial = reply.acceptedCount() > 0 && !rejectedIndexes.isEmpty();
+    if ((producerId != null || isPartial) && random.nextDouble() < LOST_REPLY_PROBABILITY) {
       context.scheduleWithin(5_000, () -> sendAttempt(batch));
     } else {
       pendingBatches.remove(batch);
@@ -211,7 +218,7 @@ final class SimulatedProducer {
           cause);
       if (refusal.getReason() == IngestRefusedException.Reason.JOB_UPDATED) {
         context.report.addCount(Counter.OUTDATED_BATCH, 1);
-        if (producerId == null) {
+        if (producerId == null && batch.rejectedIndexes == null) {
           batch.rows.forEach(countedRows::checkRejected);
         }
       }

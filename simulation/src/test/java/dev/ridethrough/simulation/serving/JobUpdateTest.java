@@ -17,7 +17,6 @@ import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.gateway.batch.BatchRequest;
-import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
@@ -283,7 +282,7 @@ class JobUpdateTest extends GatewayFixture {
   }
 
   @Test
-  void refusesRepeatAsRetryableWhenItWasParsedBeforeADiscard() {
+  void repeatsResponseWhenTheRepeatWasParsedBeforeADiscard() {
     JobPlan submittedPlan = submitJobWithQueries(formatRatioQuery(0));
     closeWindows(first, 2_000);
     JobPlan plan = awaitOutcome(updateJob(first, SOURCE_TEXT, Set.of("ratio0"))).getPlan();
@@ -291,18 +290,27 @@ class JobUpdateTest extends GatewayFixture {
     List<List<Long>> rows = List.of(List.of(0L, 1_000L), List.of(1L, 5_000L));
     IngestReply reply = commitBatch(prepareBatch(plan, rows));
 
-    assertThatThrownBy(() -> commitBatch(prepareBatch(submittedPlan, rows)))
-        .cause()
-        .isInstanceOfSatisfying(
-            IngestRefusedException.class,
-            refusal ->
-                assertThat(refusal.getReason())
-                    .isEqualTo(IngestRefusedException.Reason.JOB_UPDATED));
+    assertThat(commitBatch(prepareBatch(submittedPlan, rows))).isEqualTo(reply);
     assertThat(commitBatch(prepareBatch(plan, rows))).isEqualTo(reply);
   }
 
   @Test
-  void restoresAnswerWhenARefusedAttemptHasListedOtherInvalidRows() {
+  void repeatsResponseAfterAnUpdateHasMadeAFutureRowInvalid() {
+    JobPlan submittedPlan = submitJobWithQueries("");
+    long futureMillis = cluster.getScheduler().getEpochMillis() + 3_600_000;
+    List<List<Long>> rows = List.of(List.of(1L, 5_000L), List.of(Long.MAX_VALUE, futureMillis));
+    IngestReply reply = commitBatch(prepareBatch(submittedPlan, rows));
+    String overflowingQuery = formatRatioQuery(0).replace("100 / (id - 0)", "id * id");
+
+    JobPlan plan =
+        awaitOutcome(updateJob(first, SOURCE_TEXT + overflowingQuery, Set.of())).getPlan();
+
+    assertThat(parseRows(plan, rows).isRejected(1)).isTrue();
+    assertThat(commitBatch(prepareBatch(plan, rows))).isEqualTo(reply);
+  }
+
+  @Test
+  void repeatsResponseWhenARefusedAttemptHasListedOtherInvalidRows() {
     JobPlan submittedPlan = submitJobWithQueries(formatRatioQuery(0) + formatRatioQuery(1));
     List<List<Long>> rows = List.of(List.of(0L, 5_000L), List.of(1L, 5_000L), List.of(2L, 5_000L));
     JobPlan plan =
@@ -337,8 +345,7 @@ class JobUpdateTest extends GatewayFixture {
   /** Returns an attempt that was parsed with {@code plan}. All attempts have the same batch ID. */
   private PreparedBatch prepareBatch(JobPlan plan, List<List<Long>> values) {
     UUID jobId = findJob(first).getId();
-    RowBatch rows = RowBatch.fromRows(plan, values);
-    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+    RowBatch rows = parseRows(plan, values);
     BatchRequest request = new BatchRequest(new ProducerHeaders("producer", 0L, null), 0);
     Admission admission =
         awaitOutcome(
@@ -348,7 +355,13 @@ class JobUpdateTest extends GatewayFixture {
                     gateway
                         .getIngestService()
                         .admitBatch(jobId, plan, request, BatchExtent.fromRows(rows), callback)));
-    return PreparedBatch.encodeBatch(admission, rows, null);
+    return PreparedBatch.encodeRequest(admission, rows, firstPlan -> parseRows(firstPlan, values));
+  }
+
+  private static RowBatch parseRows(JobPlan plan, List<List<Long>> values) {
+    RowBatch rows = RowBatch.fromRows(plan, values);
+    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+    return rows;
   }
 
   private IngestReply commitBatch(PreparedBatch batch) {

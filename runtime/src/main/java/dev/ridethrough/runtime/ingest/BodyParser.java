@@ -1,0 +1,78 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.block.AddedColumnReader;
+import dev.ridethrough.core.block.BlockEncoder;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.formats.MalformedBatchException;
+import dev.ridethrough.gateway.batch.BatchExtent;
+import dev.ridethrough.runtime.http.ProblemException;
+import io.helidon.http.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses the body of one request, within the request's reservation of memory. */
+final class BodyParser {
+  private static final Duration PARSE_MEMORY_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The shortest text record is one character and a separator. */
+  private static final int MIN_RECORD_BYTES = 2;
+
+  /** A parsed value and its packed copy. */
+  private static final int VALUE_BYTES = 12;
+
+  /** A row's sort indexes, or its rejection. */
+  static final int ROW_BYTES = 40;
+
+  private static final Pattern SOURCE_COLUMNS = Pattern.compile("; ?source-columns=(\\d{1,9})");
+
+  private final String contentType;
+  private final byte[] body;
+  private final MemoryBudget.Reservation memory;
+
+  BodyParser(String contentType, byte[] body, MemoryBudget.Reservation memory) {
+    this.contentType = contentType;
+    this.body = body;
+    this.memory = memory;
+  }
+
+  /** Reserves for the most rows that the body can hold, then for those that it does hold. */
+  RowBatch parseRows(JobPlan plan) {
+    long rowBytes = (long) VALUE_BYTES * plan.countBatchColumns() + ROW_BYTES;
+    memory.resizeReservation(body.length / MIN_RECORD_BYTES * rowBytes, PARSE_MEMORY_TIMEOUT);
+    ExpansionMemory expansion = new ExpansionMemory(memory, body.length, PARSE_MEMORY_TIMEOUT);
+    RowBatch rows;
+    try {
+      rows =
+          body.length == 0
+              ? RowBatch.fromRows(plan, List.of())
+              : AddedColumnReader.readRows(
+                  plan,
+                  each -> BatchParser.parseBatch(contentType, body, each, expansion::reserveText));
+    } catch (MalformedBatchException e) {
+      throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
+    }
+    long derivedBytes = (long) VALUE_BYTES * plan.derivedColumns().size() * rows.getRowCount();
+    expansion.reserveColumns(rows.getRowCount() * rowBytes - derivedBytes, derivedBytes);
+    new DerivedColumnEvaluator(plan).addDerivedColumns(rows, expansion::reserveText);
+    new BlockEncoder(plan).rejectOversizedRows(rows);
+    checkSourceColumns(plan, rows);
+    return rows;
+  }
+
+  private void checkSourceColumns(JobPlan plan, RowBatch rows) {
+    Matcher matcher = SOURCE_COLUMNS.matcher(contentType);
+    if (matcher.find()
+        && Integer.parseInt(matcher.group(1))
+            < plan.countReadColumns(BatchExtent.fromRows(rows).maxTimeMillis())) {
+      throw new ProblemException(
+          Status.PRECONDITION_FAILED_412,
+          "the body has source-columns=%s, but an update has added a column"
+              .formatted(matcher.group(1)));
+    }
+  }
+}
