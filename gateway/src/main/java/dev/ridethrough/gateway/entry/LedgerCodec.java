@@ -256,7 +256,7 @@ public final class LedgerCodec {
           new LedgerCommand.CommitSource(
               SourceAdvance.readFrom(reader),
               (Commit) readCommand(reader, version),
-              version >= 5 ? reader.readOptional(() -> SourceRejections.readFrom(reader)) : null);
+              reader.readOptional(() -> SourceRejections.readFrom(reader)));
       case REPORT_SOURCE_TAG ->
           new LedgerCommand.ReportSource(
               reader.readString(), reader.readList(() -> SourceReport.readFrom(reader)));
