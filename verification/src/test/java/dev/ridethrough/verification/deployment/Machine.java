@@ -50,9 +50,9 @@ record Machine(Path directory, List<String> joinArguments) implements AutoClosea
     runClusterCommand("join", joinArguments).requireSuccess();
   }
 
-  void startCluster() {
+  void startCluster(String... arguments) {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-    runClusterCommand("start", List.of()).requireSuccess();
+    runClusterCommand("start", List.of(arguments)).requireSuccess();
   }
 
   /** Ignores the exit code, because a slow machine reaches the warm-up's timeout. */

@@ -145,6 +145,8 @@ class MigrationIT {
               .get("bootstrap_servers")
               .asString();
       String allServers = servers + ",127.0.0.1:" + (ports.getBasePort() + 50);
+      // The launcher may first build the distribution, which the timeouts below exclude.
+      Commands.runCli("--version").requireSuccess();
 
       runBrokerUntil(
           brokerDirectory,
