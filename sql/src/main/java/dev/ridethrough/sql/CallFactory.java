@@ -117,6 +117,8 @@ record CallFactory(SqlCall node) {
         yield BOOLEAN;
       }
       case IS_NULL -> BOOLEAN;
+      case LOOKUP, SQRT, POWER, GREATEST, LEAST, TRIM, SPLIT_INDEX, REGEXP_EXTRACT, DATE_FORMAT ->
+          throw QueryException.refuseConstruct(node, operator.name());
       case COALESCE -> findCommonType(operands);
       case CASE -> inferCaseType(operands);
     };

@@ -96,7 +96,9 @@ public final class UpdatePlanner {
             target.resultRetentionMillis(),
             target.resultSink(),
             current.lifetime(),
-            current.history());
+            current.history(),
+            target.tables(),
+            target.sinkFormat());
     return new JobUpdate(
         yaml,
         plan,

@@ -2,6 +2,7 @@ package dev.ridethrough.sql;
 
 import static dev.ridethrough.sql.QueryException.refuseConstruct;
 
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.ZoneSnapshot;
 import java.math.BigDecimal;
@@ -59,7 +60,7 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
     return new WindowFunction(
         table,
         descriptor.operand(0),
-        new WindowSpec(sizeMillis, slideMillis, offsetMillis, timeZone));
+        new SlidingWindow(sizeMillis, slideMillis, offsetMillis, timeZone));
   }
 
   /** Returns the required arguments, followed by the offset if the call has one. */

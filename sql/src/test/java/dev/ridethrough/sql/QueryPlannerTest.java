@@ -7,7 +7,7 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.ResultSchema;
-import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.plan.SlidingWindow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,7 +73,7 @@ class QueryPlannerTest {
     assertThat(plan.aggregations()).hasSize(1);
     assertThat(plan.aggregations().getFirst().measures()).hasSize(2);
     assertThat(plan.derivedColumns()).hasSize(2);
-    assertThat(plan.queries().get(1).window()).isEqualTo(new WindowSpec(120_000, 4000));
+    assertThat(plan.queries().get(1).window()).isEqualTo(new SlidingWindow(120_000, 4000));
     assertThat(plan.paneMillis()).isEqualTo(2000);
   }
 

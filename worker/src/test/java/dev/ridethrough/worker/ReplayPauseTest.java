@@ -3,6 +3,7 @@ package dev.ridethrough.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulator.SuppliedClock;
@@ -15,7 +16,9 @@ class ReplayPauseTest {
 
   private final ReplayPause pause =
       createPause(
-          10_000, 500, List.of(new WindowSpec(10_000, 10_000), new WindowSpec(300_000, 300_000)));
+          10_000,
+          500,
+          List.of(new SlidingWindow(10_000, 10_000), new SlidingWindow(300_000, 300_000)));
 
   @Test
   void pausesOneSecondBeforeAndAfterClose() {
@@ -64,7 +67,7 @@ class ReplayPauseTest {
         createPause(
             5_000,
             0,
-            List.of(new WindowSpec(5_000, 5_000), new WindowSpec(5_000, 5_000, 1_000, null)));
+            List.of(new SlidingWindow(5_000, 5_000), new SlidingWindow(5_000, 5_000, 1_000, null)));
 
     assertThat(
             LongStream.range(100_000, 105_000)
@@ -105,7 +108,7 @@ class ReplayPauseTest {
 
   @Test
   void pausesAtMostOneFifthOfShortPanes() {
-    ReplayPause shortPause = createPause(1_000, 500, List.of(new WindowSpec(1_000, 1_000)));
+    ReplayPause shortPause = createPause(1_000, 500, List.of(new SlidingWindow(1_000, 1_000)));
     assertThat(
             LongStream.range(100_000, 110_000)
                 .filter(
@@ -121,7 +124,7 @@ class ReplayPauseTest {
   @Test
   void resumesWithinTenSecondsWhileCloseOfLongPaneIsOverdue() {
     ReplayPause hourlyPause =
-        createPause(3_600_000, 0, List.of(new WindowSpec(3_600_000, 3_600_000)));
+        createPause(3_600_000, 0, List.of(new SlidingWindow(3_600_000, 3_600_000)));
 
     assertThat(countPausedMillis(hourlyPause, 3_660_000, 3_670_000)).isEqualTo(8_000);
   }

@@ -27,7 +27,7 @@ public final class Values {
     return switch (literal.type().kind()) {
       case VARCHAR -> text;
       case BOOLEAN -> Boolean.valueOf(text);
-      case INT, BIGINT, DECIMAL, TIMESTAMP -> new BigDecimal(text);
+      case INT, BIGINT, DECIMAL, TIMESTAMP, DOUBLE -> new BigDecimal(text);
     };
   }
 

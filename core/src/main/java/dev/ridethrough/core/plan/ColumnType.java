@@ -2,7 +2,7 @@ package dev.ridethrough.core.plan;
 
 /**
  * The type of a column. Every type except VARCHAR is stored as a {@code long}: a DECIMAL unscaled,
- * a BOOLEAN as 0 or 1, and a TIMESTAMP as epoch milliseconds.
+ * a BOOLEAN as 0 or 1, a TIMESTAMP as epoch milliseconds, and a DOUBLE as bits that keep its order.
  *
  * @param precision the digit count of a DECIMAL, and 0 for other kinds
  * @param scale the fractional digit count of a DECIMAL, and 0 for other kinds
@@ -15,7 +15,8 @@ public record ColumnType(Kind kind, int precision, int scale) {
     DECIMAL,
     VARCHAR,
     BOOLEAN,
-    TIMESTAMP
+    TIMESTAMP,
+    DOUBLE
   }
 
   public static ColumnType of(Kind kind) {

@@ -103,6 +103,21 @@ public sealed interface Expression {
     /** The operands are pairs of a condition and a result, followed by the ELSE result. */
     CASE,
     /** The first operand that is not NULL. */
-    COALESCE
+    COALESCE,
+    /**
+     * One column of a table's row, or NULL without a row. The operands are literals with the
+     * indexes of a {@link TablePlan} and of its column, then the primary key and the event time. An
+     * inner join is a filter on the lookup of the key column. A derived column with a lookup is
+     * computed by the workers, and is not stored.
+     */
+    LOOKUP,
+    SQRT,
+    POWER,
+    GREATEST,
+    LEAST,
+    TRIM,
+    SPLIT_INDEX,
+    REGEXP_EXTRACT,
+    DATE_FORMAT
   }
 }

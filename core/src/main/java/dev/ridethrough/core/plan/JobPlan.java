@@ -29,9 +29,13 @@ public record JobPlan(
     long resultRetentionMillis,
     @Nullable KafkaEndpoint resultSink,
     @Nullable JobLifetime lifetime,
-    PlanHistory history) {
-  /** A plan that was stored in format version 1 has no history. */
+    PlanHistory history,
+    List<TablePlan> tables,
+    SinkFormat sinkFormat) {
+  /** Format version 1 has no history, and the versions before 4 have no tables or sinkFormat. */
   public JobPlan {
+    tables = Objects.requireNonNullElse(tables, List.of());
+    sinkFormat = Objects.requireNonNullElse(sinkFormat, SinkFormat.WINDOWS);
     history =
         Objects.requireNonNullElseGet(
             history,
@@ -74,7 +78,9 @@ public record JobPlan(
             derivedColumns.size(),
             paneMillis,
             queries.size(),
-            InputEpoch.CURRENT_PARSER_VERSION));
+            InputEpoch.CURRENT_PARSER_VERSION),
+        List.of(),
+        SinkFormat.WINDOWS);
   }
 
   /** Returns the number of updates since the submission. */
@@ -182,7 +188,7 @@ public record JobPlan(
     return listCurrentQueryIndexes().stream()
         .map(index -> queries.get(index).window())
         .max(Comparator.comparingLong(WindowSpec::sizeMillis))
-        .orElseGet(() -> new WindowSpec(paneMillis, paneMillis));
+        .orElseGet(() -> new SlidingWindow(paneMillis, paneMillis));
   }
 
   /**
@@ -321,6 +327,8 @@ public record JobPlan(
         resultRetentionMillis,
         resultSink,
         lifetime,
-        newHistory);
+        newHistory,
+        tables,
+        sinkFormat);
   }
 }

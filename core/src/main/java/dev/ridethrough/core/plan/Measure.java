@@ -17,7 +17,11 @@ public record Measure(Kind kind, @Nullable Integer columnIndex) {
     /** The sum of the low 64 bits of each square, taken as a signed number. */
     SQUARE_SUM_LOW,
     /** With the low sum, the sum of squares is {@code high * 2^64 + low}. */
-    SQUARE_SUM_HIGH;
+    SQUARE_SUM_HIGH,
+    /** The value with the lowest event time. A tie goes to the smaller value. */
+    FIRST_VALUE,
+    /** The value with the highest event time. A tie goes to the larger value. */
+    LAST_VALUE;
 
     public boolean isSquareSum() {
       return this == SQUARE_SUM_LOW || this == SQUARE_SUM_HIGH;

@@ -28,7 +28,7 @@ public record PaneLayout(List<WindowSpec> windows, long fromMillis, @Nullable Pa
   }
 
   public static PaneLayout createUniform(long paneMillis) {
-    return new PaneLayout(List.of(new WindowSpec(paneMillis, paneMillis)));
+    return new PaneLayout(List.of(new SlidingWindow(paneMillis, paneMillis)));
   }
 
   public static PaneLayout fromQueries(long paneMillis, List<QueryPlan> queries) {

@@ -1,11 +1,46 @@
 package dev.ridethrough.core.plan;
 
+import java.util.Set;
+
 /** Refuses the parts of the plan format that this version cannot execute. */
 public final class PlanValidator {
+  private static final Set<Expression.Operator> UNSUPPORTED_OPERATORS =
+      Set.of(
+          Expression.Operator.LOOKUP,
+          Expression.Operator.SQRT,
+          Expression.Operator.POWER,
+          Expression.Operator.GREATEST,
+          Expression.Operator.LEAST,
+          Expression.Operator.TRIM,
+          Expression.Operator.SPLIT_INDEX,
+          Expression.Operator.REGEXP_EXTRACT,
+          Expression.Operator.DATE_FORMAT);
+
   private PlanValidator() {}
+
+  /** Throws {@link UnsupportedPlanException} with the first construct that cannot be executed. */
+  public static void checkPlan(JobPlan plan) {
+    if (!plan.tables().isEmpty()) {
+      throw new UnsupportedPlanException("the table " + plan.tables().getFirst().name());
+    }
+    if (plan.sinkFormat() != SinkFormat.WINDOWS) {
+      throw new UnsupportedPlanException("sinkFormat=" + plan.sinkFormat());
+    }
+    if (plan.layout().version() != 0) {
+      throw new UnsupportedPlanException("a layout with version=" + plan.layout().version());
+    }
+    plan.source().columns().forEach(column -> checkType(column.type()));
+    plan.derivedColumns().forEach(column -> checkExpression(column.expression()));
+    plan.aggregations().forEach(each -> each.measures().forEach(PlanValidator::checkMeasure));
+    plan.queries().forEach(PlanValidator::checkQuery);
+  }
 
   /** Throws {@link UnsupportedPlanException} unless the operators compute certain bounds for it. */
   public static void checkQuery(QueryPlan query) {
+    if (query.window() instanceof CumulativeWindow) {
+      throw new UnsupportedPlanException("a CUMULATE window");
+    }
+    query.streamExpressions().forEach(PlanValidator::checkExpression);
     if (!(query.root() instanceof PlanNode.Project project)) {
       throw new UnsupportedPlanException("a root node other than Project");
     }
@@ -17,6 +52,28 @@ public final class PlanValidator {
       throw new UnsupportedPlanException("the function " + topN.function());
     }
     checkInput(topN.input(), true);
+  }
+
+  private static void checkType(ColumnType type) {
+    if (type.kind() == ColumnType.Kind.DOUBLE) {
+      throw new UnsupportedPlanException("the type " + type);
+    }
+  }
+
+  private static void checkMeasure(Measure measure) {
+    if (measure.kind() == Measure.Kind.FIRST_VALUE || measure.kind() == Measure.Kind.LAST_VALUE) {
+      throw new UnsupportedPlanException("the function " + measure.kind());
+    }
+  }
+
+  private static void checkExpression(Expression expression) {
+    checkType(expression.type());
+    if (expression instanceof Expression.Call call) {
+      if (UNSUPPORTED_OPERATORS.contains(call.operator())) {
+        throw new UnsupportedPlanException("the function " + call.operator());
+      }
+      call.operands().forEach(PlanValidator::checkExpression);
+    }
   }
 
   /** {@code allowsUnlistedRows} is true if the node's rows reach a TopN unchanged. */

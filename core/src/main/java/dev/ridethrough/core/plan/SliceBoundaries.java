@@ -58,6 +58,16 @@ final class SliceBoundaries {
     granularityMillis = granularity.longValueExact();
   }
 
+  /** Returns the evenly spaced boundaries that include all of these. */
+  SliceBoundaries divideIntoSteps(long stepMillis) {
+    if (granularityMillis % stepMillis != 0) {
+      throw new IllegalArgumentException(
+          "stepMillis=%d does not divide sizeMillis=%d and every clock change"
+              .formatted(stepMillis, slideMillis));
+    }
+    return new SliceBoundaries(stepMillis, phaseMillis, null);
+  }
+
   long getBoundary(long index) {
     long unshiftedMillis = index * slideMillis + phaseMillis;
     return unshiftedMillis - findShift(unshiftedMillis);

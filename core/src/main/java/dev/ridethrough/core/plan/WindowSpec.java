@@ -8,49 +8,52 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The windows of a query. Time is divided into slices of one slide, and a window is {@code size /
- * slide} consecutive slices; a tumbling window is one. A window is identified by its end.
+ * The windows of a query. Time is divided into slices of one slide, and a window is a run of
+ * consecutive slices. One window ends with each slice, and is identified by that end.
  *
  * <p>Slices need not start at multiples of the slide, and in a time zone their lengths differ. So
  * only the methods of this class may compute a boundary; the size and slide are for estimates.
  */
-public final class WindowSpec {
+public abstract sealed class WindowSpec permits SlidingWindow, CumulativeWindow {
   /** Beyond every event time, and far enough from the limits of a long for any arithmetic. */
   private static final long MAX_TIME_MILLIS = 1L << 62;
 
+  /** The subclass of a stored window. */
+  enum Kind {
+    SLIDING,
+    CUMULATIVE
+  }
+
+  /** The stored form, in which null stands for an offset of 0, for UTC and for SLIDING. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Settings(
       long sizeMillis,
       long slideMillis,
       @Nullable Long offsetMillis,
-      @Nullable ZoneSnapshot timeZone) {}
+      @Nullable ZoneSnapshot timeZone,
+      @Nullable Kind kind) {}
 
   private final Settings settings;
   private final SliceBoundaries boundaries;
   private final long sliceCount;
 
-  /** Creates windows that are aligned to the epoch in UTC. */
-  public WindowSpec(long sizeMillis, long slideMillis) {
-    this(sizeMillis, slideMillis, 0, null);
-  }
-
-  /** Creates windows that start {@code offsetMillis} after multiples of the slide in local time. */
-  public WindowSpec(
-      long sizeMillis, long slideMillis, long offsetMillis, @Nullable ZoneSnapshot timeZone) {
-    long phaseMillis = Math.floorMod(offsetMillis, slideMillis);
-    settings =
-        new Settings(sizeMillis, slideMillis, phaseMillis == 0 ? null : phaseMillis, timeZone);
-    boundaries = new SliceBoundaries(slideMillis, phaseMillis, timeZone);
-    sliceCount = sizeMillis / slideMillis;
+  WindowSpec(Settings settings, SliceBoundaries boundaries) {
+    this.settings = settings;
+    this.boundaries = boundaries;
+    sliceCount = settings.sizeMillis / settings.slideMillis;
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static WindowSpec fromSettings(Settings settings) {
-    return new WindowSpec(
-        settings.sizeMillis,
-        settings.slideMillis,
-        Objects.requireNonNullElse(settings.offsetMillis, 0L),
-        settings.timeZone);
+    long offsetMillis = Objects.requireNonNullElse(settings.offsetMillis, 0L);
+    return switch (Objects.requireNonNullElse(settings.kind, Kind.SLIDING)) {
+      case SLIDING ->
+          new SlidingWindow(
+              settings.sizeMillis, settings.slideMillis, offsetMillis, settings.timeZone);
+      case CUMULATIVE ->
+          new CumulativeWindow(
+              settings.sizeMillis, settings.slideMillis, offsetMillis, settings.timeZone);
+    };
   }
 
   @JsonValue
@@ -58,7 +61,7 @@ public final class WindowSpec {
     return settings;
   }
 
-  /** Returns the length of a window without a clock change. */
+  /** Returns the length of the longest window without a clock change. */
   public long sizeMillis() {
     return settings.sizeMillis;
   }
@@ -77,7 +80,7 @@ public final class WindowSpec {
     return settings.timeZone;
   }
 
-  /** Returns the number of slices in a window. */
+  /** Returns {@code sizeMillis / slideMillis}. */
   public long getSliceCount() {
     return sliceCount;
   }
@@ -106,9 +109,7 @@ public final class WindowSpec {
   }
 
   /** Returns the end of the latest window that contains {@code timeMillis}. */
-  public long getLastEnd(long timeMillis) {
-    return getSliceBoundary(getSliceIndex(timeMillis) + sliceCount);
-  }
+  public abstract long getLastEnd(long timeMillis);
 
   /** Returns the end of the window before the one that ends at {@code endMillis}, or 0. */
   public long getPreviousEnd(long endMillis) {
@@ -116,9 +117,7 @@ public final class WindowSpec {
   }
 
   /** Returns the start of the window that ends at {@code endMillis}, which may be negative. */
-  public long getStart(long endMillis) {
-    return getSliceBoundary(getSliceIndex(endMillis) - sliceCount);
-  }
+  public abstract long getStart(long endMillis);
 
   /** Returns the start of the first pane of the window that ends at {@code endMillis}. */
   public long getFirstPaneStart(long endMillis) {
@@ -127,9 +126,11 @@ public final class WindowSpec {
 
   /** Returns the end of the earliest window that starts at or after any {@code timeMillis}. */
   public long getFirstEndStartingFrom(long timeMillis) {
-    long clampedMillis = Math.clamp(timeMillis, -MAX_TIME_MILLIS, MAX_TIME_MILLIS);
-    return getSliceBoundary(getSliceIndex(clampedMillis - 1) + 1 + sliceCount);
+    return getFirstEndStartingAfter(Math.clamp(timeMillis, -MAX_TIME_MILLIS, MAX_TIME_MILLIS) - 1);
   }
+
+  /** Returns the end of the earliest window that starts after {@code timeMillis}. */
+  abstract long getFirstEndStartingAfter(long timeMillis);
 
   /** Returns true only if every window of {@code other} ends at the end of one of these. */
   boolean containsEndsOf(WindowSpec other) {

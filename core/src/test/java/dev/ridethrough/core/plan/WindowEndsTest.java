@@ -15,7 +15,7 @@ class WindowEndsTest {
   void coversExactlyTheWindowsWithAllTheirPanes(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     long slideMillis = PANE_MILLIS * random.nextInt(1, 4);
-    WindowSpec window = new WindowSpec(slideMillis * random.nextInt(1, 4), slideMillis);
+    WindowSpec window = new SlidingWindow(slideMillis * random.nextInt(1, 4), slideMillis);
     TimeRanges panes = TimeRanges.EMPTY;
     for (int count = 0; count < 4; count++) {
       long startMillis = PANE_MILLIS * random.nextInt(30);
@@ -39,7 +39,7 @@ class WindowEndsTest {
 
   @Test
   void findsOldestAbsentWindow() {
-    WindowSpec window = new WindowSpec(10_000, 5_000);
+    WindowSpec window = new SlidingWindow(10_000, 5_000);
     TimeRanges ends =
         WindowEnds.createEnds(window, 5_000, 15_000)
             .addRanges(WindowEnds.createEnds(window, 25_000, 30_000));

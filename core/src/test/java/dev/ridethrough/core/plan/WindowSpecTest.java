@@ -80,7 +80,8 @@ class WindowSpecTest {
   void usesStoredRulesInsteadOfThoseOfThisJdk() {
     ZoneSnapshot changedZone =
         new ZoneSnapshot("Europe/Berlin", ZoneId.of("Asia/Kathmandu").getRules());
-    byte[] bytes = JsonCodec.encodeValue(2, new WindowSpec(DAY_MILLIS, DAY_MILLIS, 0, changedZone));
+    byte[] bytes =
+        JsonCodec.encodeValue(2, new SlidingWindow(DAY_MILLIS, DAY_MILLIS, 0, changedZone));
 
     WindowSpec window = JsonCodec.decodeValue(2, bytes, WindowSpec.class);
 
@@ -90,7 +91,8 @@ class WindowSpecTest {
 
   @Test
   void keepsStoredFormOfWindowsWithoutOffsetOrZone() {
-    assertThat(new String(JsonCodec.encodeValue(2, new WindowSpec(20, 10)), StandardCharsets.UTF_8))
+    assertThat(
+            new String(JsonCodec.encodeValue(2, new SlidingWindow(20, 10)), StandardCharsets.UTF_8))
         .endsWith("{\"sizeMillis\":20,\"slideMillis\":10}");
   }
 
@@ -111,7 +113,7 @@ class WindowSpecTest {
     PaneLayout besideUtcDay =
         PaneLayout.fromQueries(
             DAY_MILLIS,
-            List.of(createQuery(localDay), createQuery(new WindowSpec(DAY_MILLIS, DAY_MILLIS))));
+            List.of(createQuery(localDay), createQuery(new SlidingWindow(DAY_MILLIS, DAY_MILLIS))));
 
     assertThat(alone.getPaneMillis(timeMillis)).isEqualTo(DAY_MILLIS);
     assertThat(alone.isOnePane(localDay, 1_800_000_000_000L)).isTrue();
@@ -125,7 +127,7 @@ class WindowSpecTest {
   }
 
   private static WindowSpec createTumbling(long sizeMillis, long offsetMillis, String zoneId) {
-    return new WindowSpec(
+    return new SlidingWindow(
         sizeMillis, sizeMillis, offsetMillis, ZoneSnapshot.captureZone(ZoneId.of(zoneId)));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.time.Instant;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ class LatePanesTest {
     SplittableRandom random = new SplittableRandom(1);
     for (int trial = 0; trial < 2_000; trial++) {
       long slideMillis = 10 * random.nextLong(1, 5);
-      WindowSpec window = new WindowSpec(slideMillis * random.nextLong(1, 6), slideMillis);
+      WindowSpec window = new SlidingWindow(slideMillis * random.nextLong(1, 6), slideMillis);
       long[] timesMillis = random.longs(random.nextInt(20), 0, 1_000).toArray();
       LatePanes panes = new LatePanes();
       Arrays.stream(timesMillis).forEach(timeMillis -> panes.addRecords(timeMillis / 10 * 10, 1));
@@ -51,9 +52,9 @@ class LatePanesTest {
 
     assertThat(panes.getPaneCount()).isEqualTo(LatePanes.MAX_PANE_COUNT);
     assertThat(panes.findRetentionStart()).isEqualTo(Instant.ofEpochMilli(1));
-    assertThat(panes.listWindows(new WindowSpec(30, 30), 0, Long.MAX_VALUE, 1))
+    assertThat(panes.listWindows(new SlidingWindow(30, 30), 0, Long.MAX_VALUE, 1))
         .containsExactly(countRecords(new long[] {30, 40, 50}, 30, 60));
-    assertThat(panes.findNewestWindow(new WindowSpec(1_000_000, 1_000_000))).isNull();
+    assertThat(panes.findNewestWindow(new SlidingWindow(1_000_000, 1_000_000))).isNull();
   }
 
   private static LatePanes.Window countRecords(

@@ -11,9 +11,9 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.ResultSchema;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
@@ -43,7 +43,7 @@ final class ResultFixture {
     QueryPlan queryPlan =
         new QueryPlan(
             "totals",
-            new WindowSpec(WINDOW_MILLIS, WINDOW_MILLIS),
+            new SlidingWindow(WINDOW_MILLIS, WINDOW_MILLIS),
             ErrorBudget.ZERO,
             new PlanNode.Union(List.of()),
             new ResultSchema(List.of(), List.of()));

@@ -14,9 +14,9 @@ import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.ResultSchema;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.WindowResult.Bounds;
@@ -43,7 +43,7 @@ class ResultIndexTest {
   private static final QueryPlan QUERY =
       new QueryPlan(
           "totals",
-          new WindowSpec(10_000, 10_000),
+          new SlidingWindow(10_000, 10_000),
           ErrorBudget.ZERO,
           new PlanNode.Union(List.of()),
           new ResultSchema(List.of(), List.of()));

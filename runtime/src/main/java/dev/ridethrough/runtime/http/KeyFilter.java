@@ -71,7 +71,7 @@ final class KeyFilter {
     try {
       return switch (column.type().kind()) {
         case VARCHAR -> text;
-        case INT, BIGINT, DECIMAL -> text.isEmpty() ? null : new BigDecimal(text);
+        case INT, BIGINT, DECIMAL, DOUBLE -> text.isEmpty() ? null : new BigDecimal(text);
         case BOOLEAN -> text.isEmpty() ? null : parseBoolean(text);
         case TIMESTAMP ->
             text.isEmpty() ? null : Instant.ofEpochMilli(TimeParameters.parseTime(name, text));

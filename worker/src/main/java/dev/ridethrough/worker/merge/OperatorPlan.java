@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.plan.PlanValidator;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.WindowEnds;
@@ -35,7 +36,9 @@ public record OperatorPlan(
   /** An added query has operators of its own, so the existing ones keep their partials. */
   private record Key(int aggregationIndex, WindowSpec window, int planVersion) {}
 
+  /** Throws UnsupportedPlanException if this version cannot execute {@code plan}. */
   public static List<OperatorPlan> listOperators(JobPlan plan) {
+    PlanValidator.checkPlan(plan);
     Map<Key, Set<Integer>> queriesByKey = new LinkedHashMap<>();
     for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
       QueryPlan query = plan.queries().get(queryIndex);

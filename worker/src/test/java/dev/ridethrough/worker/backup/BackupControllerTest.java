@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.worker.backup.BackupController.Load;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.approximation.Completeness;
@@ -267,7 +267,7 @@ class BackupControllerTest {
         new OperatorPlan(
             0,
             0,
-            new WindowSpec(WINDOW_MILLIS, WINDOW_MILLIS),
+            new SlidingWindow(WINDOW_MILLIS, WINDOW_MILLIS),
             List.of(new Reduction.TopMembers(0, 0, true, 20)),
             List.of(0),
             budget);

@@ -69,6 +69,19 @@ class JobFailureTest extends WorkerFixture {
   }
 
   @Test
+  void suspendsJobWhosePlanIsUnsupported() {
+    String text = formatJob("job", 4, "", COUNT_QUERY);
+    String json =
+        new String(JsonCodec.encodeValue(1, planJob(text)), UTF_8)
+            .replace("\"COUNT\"", "\"LAST_VALUE\"");
+
+    JobState job = submitJob(text, JsonCodec.decodeValue(1, json.getBytes(UTF_8), JobPlan.class));
+    scheduler.runFor(6_000);
+
+    assertThat(fetchStatus(job).suspensionReason()).contains("the function LAST_VALUE");
+  }
+
+  @Test
   void resumesWithinSecondsAfterMessageHandlerThrows() {
     JobState job = submitJob(formatJob("job", 4, "", COUNT_QUERY));
     ingestRows(job, 100, id -> List.of(id, 1L, 5_000L));

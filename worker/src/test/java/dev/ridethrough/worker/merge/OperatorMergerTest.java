@@ -9,6 +9,7 @@ import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.merge.WindowPartial;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.worker.state.operator.AggregationState;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class OperatorMergerTest {
   private static final int INPUT_COUNT = 200;
   private static final int GROUP_COUNT = 1_000;
-  private static final WindowSpec WINDOW = new WindowSpec(1_000, 1_000);
+  private static final WindowSpec WINDOW = new SlidingWindow(1_000, 1_000);
 
   private final JobPlan plan = OperatorFixtures.createPlan(GROUP_SUMS, 1);
   private final OperatorPlan operator =

@@ -3,7 +3,7 @@ package dev.ridethrough.worker.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.sql.PlanExplainer;
 import dev.ridethrough.sqloracle.JobFileTemplate;
 import java.time.OffsetDateTime;
@@ -63,7 +63,7 @@ class TimeZoneTest {
 
     assertThat(
             TestPlans.planQueries(sql.formatted(function, intervals)).queries().getFirst().window())
-        .isEqualTo(new WindowSpec(sizeHours * 3_600_000, 86_400_000, 57_600_000, null));
+        .isEqualTo(new SlidingWindow(sizeHours * 3_600_000, 86_400_000, 57_600_000, null));
   }
 
   @Test
@@ -73,7 +73,7 @@ class TimeZoneTest {
             + " OFFSET => INTERVAL '1' SECOND, SIZE => INTERVAL '5' SECOND)) GROUP BY window_end";
 
     assertThat(TestPlans.planQueries(sql).queries().getFirst().window())
-        .isEqualTo(new WindowSpec(5_000, 5_000, 1_000, null));
+        .isEqualTo(new SlidingWindow(5_000, 5_000, 1_000, null));
   }
 
   @Test

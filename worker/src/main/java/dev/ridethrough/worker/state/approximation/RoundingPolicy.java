@@ -47,8 +47,7 @@ final class RoundingPolicy {
 
     if (!completeness.allowsError()
         || measure.hasCarries()
-        || snapshot.schema().isVarianceTerm(measureIndex)
-        || !snapshot.schema().isNumeric(measureIndex)) {
+        || !snapshot.schema().allowsRounding(measureIndex)) {
       return new int[0];
     }
     double[] budgets =

@@ -29,7 +29,7 @@ public final class Accumulator {
   /** Half the range of a long, which leaves room for the rounding errors of a double. */
   private static final double MAX_UNCHECKED_MAGNITUDE = 0x1p62;
 
-  private final Measure.Kind kind;
+  private final AggregateFunction.Combiner combiner;
   private final boolean additive;
   private final BitVector nonNullSlots = new BitVector();
   private long[] lows = LongArrays.EMPTY_ARRAY;
@@ -42,15 +42,12 @@ public final class Accumulator {
   private boolean defersFlags;
 
   Accumulator(Measure.Kind kind) {
-    this.kind = kind;
-    additive = isAdditive(kind);
+    this(AggregateFunction.fromKind(kind).getCombiner());
   }
 
-  static boolean isAdditive(Measure.Kind kind) {
-    return switch (kind) {
-      case SUM, COUNT, SQUARE_SUM_LOW, SQUARE_SUM_HIGH -> true;
-      case MIN, MAX -> false;
-    };
+  private Accumulator(AggregateFunction.Combiner combiner) {
+    this.combiner = combiner;
+    additive = combiner == AggregateFunction.Combiner.ADD;
   }
 
   /** Slots must be below {@code slotCount} in every later call. */
@@ -222,7 +219,7 @@ public final class Accumulator {
 
   /** Returns an accumulator whose slot {@code i} is a copy of {@code slots[i]}. */
   Accumulator selectSlots(int[] slots) {
-    Accumulator selection = new Accumulator(kind);
+    Accumulator selection = new Accumulator(combiner);
     long[] selectedLows = new long[slots.length];
     long[] words = getNonNullSlots().getWords(lows.length);
     long allNonNull = 1;
@@ -246,7 +243,7 @@ public final class Accumulator {
   }
 
   Accumulator copySlots() {
-    Accumulator copy = new Accumulator(kind);
+    Accumulator copy = new Accumulator(combiner);
     copy.lows = lows.clone();
     copy.maxMagnitude = maxMagnitude;
     copy.carries = carries == null ? null : carries.clone();
@@ -336,7 +333,8 @@ public final class Accumulator {
       if (Math.abs((double) sum) > maxMagnitude) {
         maxMagnitude = Math.abs((double) sum);
       }
-    } else if (isNull(slot) || compareValue(slot, low, carry) < 0 == (kind == Measure.Kind.MAX)) {
+    } else if (isNull(slot)
+        || compareValue(slot, low, carry) < 0 == (combiner == AggregateFunction.Combiner.MAX)) {
       lows[slot] = low;
       setCarry(slot, carry);
     }

@@ -6,6 +6,7 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Measure;
+import dev.ridethrough.core.plan.MeasureAccuracy;
 import dev.ridethrough.worker.state.vector.RowSet;
 import java.util.List;
 import java.util.Objects;
@@ -40,22 +41,17 @@ public record AggregationSchema(
   }
 
   public boolean isAdditive(int measureIndex) {
-    return Accumulator.isAdditive(measureKinds.get(measureIndex));
+    return getFunction(measureIndex).getCombiner() == AggregateFunction.Combiner.ADD;
   }
 
-  /** Returns whether a result may give bounds for the measure. */
-  public boolean isNumeric(int measureIndex) {
-    ColumnType.Kind kind = measureTypes.get(measureIndex).kind();
-    return kind != ColumnType.Kind.TIMESTAMP && kind != ColumnType.Kind.BOOLEAN;
+  public AggregateFunction getFunction(int measureIndex) {
+    return AggregateFunction.fromKind(measureKinds.get(measureIndex));
   }
 
-  /** Returns whether the measure is a term of a variance, which would magnify any rounding. */
-  public boolean isVarianceTerm(int measureIndex) {
-    Integer column = plan.measures().get(measureIndex).columnIndex();
-    return isAdditive(measureIndex)
-        && plan.measures().stream()
-            .anyMatch(
-                other -> other.kind().isSquareSum() && Objects.equals(other.columnIndex(), column));
+  /** A result gives bounds only for a number, so a measure of another type is never rounded. */
+  public boolean allowsRounding(int measureIndex) {
+    return plan.accuracies().get(measureIndex) == MeasureAccuracy.BOUNDED
+        && measureTypes.get(measureIndex).holdsNumbers();
   }
 
   /** Returns the first row in {@code [fromRow, toRow)} that passes the filter, or {@code toRow}. */
@@ -88,8 +84,7 @@ public record AggregationSchema(
 
   private static ColumnType getMeasureType(Measure measure, List<ColumnType> types) {
     Integer column = measure.columnIndex();
-    return column == null || measure.kind() == Measure.Kind.COUNT
-        ? ColumnType.of(ColumnType.Kind.BIGINT)
-        : types.get(column);
+    return AggregateFunction.fromKind(measure.kind())
+        .getResultType(column == null ? null : types.get(column));
   }
 }

@@ -2,6 +2,7 @@ package dev.ridethrough.worker.state.partition;
 
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.util.Comparator;
 
@@ -25,7 +26,7 @@ final class CompactionSchedule {
             .filter(query -> query.readsAggregation(aggregationIndex))
             .map(QueryPlan::window)
             .max(Comparator.comparingLong(WindowSpec::sizeMillis))
-            .orElseGet(() -> new WindowSpec(MIN_PERIOD_MILLIS, MIN_PERIOD_MILLIS));
+            .orElseGet(() -> new SlidingWindow(MIN_PERIOD_MILLIS, MIN_PERIOD_MILLIS));
     periodSliceCount =
         Math.ceilDiv(MIN_PERIOD_MILLIS, window.sizeMillis()) * window.getSliceCount();
   }

@@ -1,7 +1,6 @@
 package dev.ridethrough.worker.state.segment;
 
 import dev.ridethrough.core.block.ColumnQueue;
-import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.worker.state.array.Prefetcher;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.vector.LongVector;
@@ -119,16 +118,7 @@ final class BatchAggregator {
 
   private void addMeasures(QueuedBatch batch) {
     for (int index = 0; index < inputs.length; index++) {
-      ColumnQueue queue = measureQueues[index];
-      Measure.Kind kind = schema.measureKinds().get(index);
-      if (queue == null || kind == Measure.Kind.COUNT) {
-        inputs[index].loadCounts(queue, batch);
-      } else {
-        inputs[index].loadRows(queue, batch);
-      }
-      if (kind.isSquareSum()) {
-        inputs[index].squareValues(kind, batch.rowCount);
-      }
+      schema.getFunction(index).loadTerms(inputs[index], measureQueues[index], batch);
     }
     batch.segment.aggregateRows(batch.keyIds, inputs, batch.rowCount, prefetcher);
   }

@@ -5,7 +5,6 @@ import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.node.ArrayFootprint;
-import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.worker.state.array.Capacity;
 import dev.ridethrough.worker.state.array.Prefetcher;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -39,16 +38,13 @@ public final class LongVector extends ValueVector {
     }
   }
 
-  /** Replaces each value with its term of a square sum of {@code kind}. */
-  public void squareValues(Measure.Kind kind, int count) {
+  /** Replaces each value with its square's low 64 bits as a signed number, or the high bits. */
+  public void squareValues(boolean takesHighBits, int count) {
     long[] terms = values;
     for (int row = 0; row < count; row++) {
       long value = terms[row];
       long low = value * value;
-      terms[row] =
-          kind == Measure.Kind.SQUARE_SUM_LOW
-              ? low
-              : Math.multiplyHigh(value, value) + (low >>> 63);
+      terms[row] = takesHighBits ? Math.multiplyHigh(value, value) + (low >>> 63) : low;
     }
   }
 

@@ -21,11 +21,16 @@ import dev.ridethrough.worker.state.segment.OmittedKeyStatistics;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** A seeded aggregation with its input, which goes through random backups and takeovers. */
 final class RandomJob {
+  private static final Measure.Kind[] KINDS =
+      EnumSet.complementOf(EnumSet.of(Measure.Kind.FIRST_VALUE, Measure.Kind.LAST_VALUE))
+          .toArray(Measure.Kind[]::new);
+
   private static final List<String> TEXTS =
       Arrays.asList(
           null, "", "a", "\uFF21", "\uD83D\uDE00", "a long value with more than 32 bytes", "b");
@@ -248,8 +253,7 @@ final class RandomJob {
     for (int count = chooseValue(memberColumns.size() == 1 ? 0 : 1, 1, 1, 1, 2, 3);
         count > 0;
         count--) {
-      Measure.Kind kind =
-          random.nextBoolean() ? Measure.Kind.SUM : chooseValue(Measure.Kind.values());
+      Measure.Kind kind = random.nextBoolean() ? Measure.Kind.SUM : chooseValue(KINDS);
       measures.add(
           new Measure(
               kind,

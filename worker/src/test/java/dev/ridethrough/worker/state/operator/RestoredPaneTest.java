@@ -14,7 +14,7 @@ import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.approximation.Completeness;
@@ -86,7 +86,7 @@ class RestoredPaneTest {
     return new OperatorPlan(
         index,
         0,
-        new WindowSpec(windowMillis, windowMillis),
+        new SlidingWindow(windowMillis, windowMillis),
         List.of(RANKING),
         List.of(index),
         new ErrorBudget(new BigDecimal("0.02"), BigDecimal.ZERO));

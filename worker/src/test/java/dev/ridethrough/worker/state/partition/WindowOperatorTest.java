@@ -15,6 +15,7 @@ import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
@@ -43,7 +44,7 @@ class WindowOperatorTest {
   private static final Completeness LOSSY =
       new Completeness(REDUCTIONS, 0.1, 0, 1, PANE_MILLIS, PANE_MILLIS, null, null);
   private static final TimeRanges ALL_ENDS = TimeRanges.of(0, Long.MAX_VALUE);
-  private static final WindowSpec HOUR_BY_SECOND = new WindowSpec(3_600_000, PANE_MILLIS);
+  private static final WindowSpec HOUR_BY_SECOND = new SlidingWindow(3_600_000, PANE_MILLIS);
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final NavigableMap<Long, List<List<Object>>> rowsByPane = new TreeMap<>();
@@ -51,7 +52,7 @@ class WindowOperatorTest {
   @ParameterizedTest
   @CsvSource({"1,1", "4,4", "5,1", "6,2", "18,1"})
   void emitsEveryWindowAfterRestoringAtEveryPosition(int sizePanes, int slidePanes) {
-    WindowSpec window = new WindowSpec(sizePanes * PANE_MILLIS, slidePanes * PANE_MILLIS);
+    WindowSpec window = new SlidingWindow(sizePanes * PANE_MILLIS, slidePanes * PANE_MILLIS);
     long endMillis = 36 * PANE_MILLIS;
     generateRandomPanes(endMillis);
     long approximateCount = 0;
@@ -82,7 +83,7 @@ class WindowOperatorTest {
     long endMillis = sizePanes * PANE_MILLIS;
     long lastStartMillis = endMillis - PANE_MILLIS;
     LongStream.range(0, sizePanes).forEach(index -> generatePane(index * PANE_MILLIS, 200));
-    Instance instance = new Instance(new WindowSpec(endMillis, endMillis));
+    Instance instance = new Instance(new SlidingWindow(endMillis, endMillis));
     instance.readPanes(0, lastStartMillis);
     List<List<Object>> rows = rowsByPane.get(lastStartMillis);
     int earlyCount = hasFurtherRows ? 100 : rows.size();
@@ -104,7 +105,7 @@ class WindowOperatorTest {
 
   @Test
   void repairsEveryLevelOfCachedSums() {
-    WindowSpec window = new WindowSpec(130 * PANE_MILLIS, PANE_MILLIS);
+    WindowSpec window = new SlidingWindow(130 * PANE_MILLIS, PANE_MILLIS);
     generateRandomPanes(200_000);
     Instance primary = new Instance(window);
     primary.readPanes(0, 140_000);
@@ -138,7 +139,7 @@ class WindowOperatorTest {
   void retainsPaneOnceForAllWindows() {
     generatePane(0, 10_000);
     Instance hopping = new Instance(HOUR_BY_SECOND);
-    Instance tumbling = new Instance(new WindowSpec(3_600_000, 3_600_000));
+    Instance tumbling = new Instance(new SlidingWindow(3_600_000, 3_600_000));
 
     hopping.readPanes(0, 100_000);
     tumbling.readPanes(0, 100_000);
@@ -166,7 +167,7 @@ class WindowOperatorTest {
 
   @Test
   void buildsSumsOfLargeWindowInSeveralSteps() {
-    WindowSpec window = new WindowSpec(256 * PANE_MILLIS, PANE_MILLIS);
+    WindowSpec window = new SlidingWindow(256 * PANE_MILLIS, PANE_MILLIS);
     generatePane(0, 2_000);
     Instance instance = new Instance(window);
     instance.skipWindows(WindowEnds.createEnds(window, PANE_MILLIS, 255_000));
