@@ -52,8 +52,10 @@ public final class MockRegistry implements AutoCloseable {
     try (exchange) {
       if (isAvailable) {
         int id = Integer.parseInt(exchange.getRequestURI().getPath().replaceAll(".*/", ""));
-        byte[] body = Json.MAPPER.writeValueAsBytes(schemas.get(id));
-        exchange.sendResponseHeaders(200, body.length);
+        boolean isKnown = id < schemas.size();
+        byte[] body =
+            Json.MAPPER.writeValueAsBytes(isKnown ? schemas.get(id) : Map.of("error_code", 40403));
+        exchange.sendResponseHeaders(isKnown ? 200 : 404, body.length);
         exchange.getResponseBody().write(body);
       }
     }

@@ -244,6 +244,37 @@ class KafkaMessagesIT {
     }
   }
 
+  @Test
+  void pausesAtAnUnknownSchemaIdUntilAnUpdateRejectsIt() throws Exception {
+    createTopic("stray");
+    try (MockRegistry registry = new MockRegistry()) {
+      sendMessage("stray", 0, HISTORY_MILLIS, new byte[] {0, 0, 0, 0, 9});
+      ByteBuffer avro = ByteBuffer.allocate(32);
+      LongStream.of(7, HISTORY_MILLIS * 1_000, 1, 10)
+          .forEach(value -> ByteUtils.writeVarlong(value, avro));
+      var message =
+          new ProducerRecord<byte[], byte[]>(
+              "stray", 0, null, Arrays.copyOf(avro.array(), avro.position()));
+      message.headers().add("__value_schema_id", registry.registerSchema("AVRO", AVRO_SCHEMA));
+      producer.send(message).get();
+      String setting = "schema_registry: '%s'".formatted(registry.getUrl());
+      try (CountingJob job = submitJob("stray", setting)) {
+        Waits.waitUntil(
+            "a source_error that names the remedy",
+            TIMEOUT,
+            () -> job.getStatus().path("source_error").toString().contains("unknown_schema"));
+        assertThat(job.listRejected()).isEmpty();
+
+        job.addColumn(
+            "note: INT", "kafka: {topic: stray, unknown_schema: reject, %s}".formatted(setting));
+
+        assertThat(readAllAndSumAmounts(job, 2)).isEqualTo(10);
+        assertThat(job.listRejected())
+            .anyMatch(row -> row.get("message").asString().contains("no schema with id=9"));
+      }
+    }
+  }
+
   private static void createTopic(String topic) throws Exception {
     // Retention would delete the messages for their old timestamps.
     admin
