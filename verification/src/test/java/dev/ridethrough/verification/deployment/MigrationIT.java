@@ -152,7 +152,7 @@ class MigrationIT {
           brokerDirectory,
           allServers,
           outputFile,
-          () -> Files.exists(brokerDirectory.resolve("ordered")));
+          () -> Files.exists(brokerDirectory.resolve("migrating.json")));
       runBrokerUntil(
           brokerDirectory,
           servers,
