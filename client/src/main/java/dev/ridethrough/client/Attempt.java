@@ -16,7 +16,8 @@ import java.util.concurrent.TimeoutException;
  * its own timeout, because that of HttpRequest does not cover a response body.
  *
  * <p>The timeout counts from the last transfer. It exceeds the request timeout only while the
- * gateway answers probes, because TCP retransmits too rarely to notice the end of a long outage.
+ * gateway responds to probes, because TCP retransmits too rarely to notice the end of a long
+ * outage.
  */
 final class Attempt<T> {
   /** The silence that ends an attempt at an unreachable gateway, and at a reachable one. */

@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer to a batch. Every record that is not listed as rejected is acknowledged.
+ * The response to a batch. Every record that is not listed as rejected is acknowledged.
  *
  * @param followsUnknownAttempt whether another attempt at the batch has an unknown outcome, so that
  *     a rejected record may be counted nevertheless

@@ -3,7 +3,7 @@ package dev.ridethrough.client;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
-/** A request was refused, or no gateway answered it within the retry timeout. */
+/** A request was refused, or no gateway responded to it within the retry timeout. */
 public final class ClientException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

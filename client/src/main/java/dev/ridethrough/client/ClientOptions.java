@@ -65,8 +65,8 @@ public final class ClientOptions {
   }
 
   /**
-   * Sets how long a gateway may answer nothing before a request with producer headers also goes to
-   * another. The client extends it to twice the mean latency.
+   * Sets how long a gateway may response nothing before a request with producer headers also goes
+   * to another. The client extends it to twice the mean latency.
    */
   public ClientOptions setHedgeDelay(Duration hedgeDelay) {
     if (hedgeDelay.toMillis() <= 0) {
@@ -85,7 +85,7 @@ public final class ClientOptions {
     return this;
   }
 
-  /** Sets how long a request is retried. Gateways remember a batch's answer for 10 minutes. */
+  /** Sets how long a request is retried. Gateways remember a batch's response for 10 minutes. */
   public ClientOptions setRetryTimeout(Duration retryTimeout) {
     this.retryTimeout = retryTimeout;
     return this;

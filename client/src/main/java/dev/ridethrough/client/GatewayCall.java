@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends one request, on the calling thread, until a gateway answers it definitively. */
+/** Sends one request, on the calling thread, until a gateway responds to it definitively. */
 final class GatewayCall {
   private static final long MIN_HEDGE_CHECK_INTERVAL_MILLIS = 20;
   private static final long MAX_HEDGE_CHECK_INTERVAL_MILLIS = 50;
@@ -36,7 +36,7 @@ final class GatewayCall {
   }
 
   /** Returns the first response that is not retriable. The request must be idempotent. */
-  Response sendUntilAnswered() {
+  Response sendUntilDefinite() {
     try {
       while (true) {
         long waitMillis =

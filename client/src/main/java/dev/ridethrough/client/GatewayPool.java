@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connections to a cluster's gateways. A gateway that fails is suspected, and comes last until
- * it answers a request or a readiness probe. Thread-safe.
+ * it responds to a request or a readiness probe. Thread-safe.
  */
 final class GatewayPool {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -87,7 +87,7 @@ final class GatewayPool {
     return indexes;
   }
 
-  /** Takes an attempt at a hedged request that has been answered, or has lost to a later one. */
+  /** Takes an attempt at a hedged request that has been completed, or has lost to a later one. */
   void recordLatency(Attempt<?> attempt) {
     slowGateways.recordLatency(
         attempt.getGatewayIndex(), attempt.getElapsedMillis(), System.nanoTime());

@@ -9,13 +9,13 @@ import java.util.concurrent.TimeUnit;
  * journal/ingest-waits.md.
  */
 final class HedgePolicy {
-  /** A gateway that answers other requests gets this multiple of the hedge delay. */
+  /** A gateway that responds to other requests gets this multiple of the hedge delay. */
   private static final int RESPONSIVE_DELAY_FACTOR = 5;
 
   private static final int LATENCY_FACTOR = 2;
   private static final double LATENCY_GAIN = 0.125;
 
-  /** The budget is counted in answers, so at most one request in this many is hedged on it. */
+  /** The budget is counted in responses, so at most one request in this many is hedged on it. */
   private static final int HEDGE_COST = 10;
 
   private static final int MAX_BUDGET = 10 * HEDGE_COST;
@@ -26,8 +26,8 @@ final class HedgePolicy {
   private final long minDelayMillis;
   private final long[] responseTimesNanos;
   private double meanLatencyMillis;
-  private long newestAnsweredStartNanos = System.nanoTime();
-  private long newestAnswerNanos = System.nanoTime();
+  private long newestCompletedStartNanos = System.nanoTime();
+  private long newestResponseNanos = System.nanoTime();
   private long abandonedUntilNanos = System.nanoTime();
   private int budget = 2 * HEDGE_COST;
 
@@ -42,7 +42,9 @@ final class HedgePolicy {
     return Math.max(minDelayMillis, (long) (LATENCY_FACTOR * meanLatencyMillis));
   }
 
-  /** Returns for how long the gateway has answered neither {@code attempt} nor another request. */
+  /**
+   * Returns for how long the gateway has responded to neither {@code attempt} nor another request.
+   */
   synchronized long getSilenceMillis(Attempt<?> attempt) {
     long silenceNanos = System.nanoTime() - responseTimesNanos[attempt.getGatewayIndex()];
     return Math.min(attempt.getElapsedMillis(), TimeUnit.NANOSECONDS.toMillis(silenceNanos));
@@ -52,17 +54,17 @@ final class HedgePolicy {
     return getSilenceMillis(attempt) >= getDelayMillis();
   }
 
-  /** Returns whether only other gateways have answered since {@code attempt} started. */
+  /** Returns whether only other gateways have responded since {@code attempt} started. */
   synchronized boolean isOvertaken(Attempt<?> attempt) {
     return responseTimesNanos[attempt.getGatewayIndex()] - attempt.getStartNanos() < 0
-        && newestAnswerNanos - attempt.getStartNanos() > 0;
+        && newestResponseNanos - attempt.getStartNanos() > 0;
   }
 
   /** Returns whether {@code attempt} gets a hedge now, and charges the budget for it. */
   synchronized boolean requestHedge(Attempt<?> attempt) {
     boolean isSilent = isSilent(attempt);
-    if (isSilent && newestAnsweredStartNanos - attempt.getStartNanos() > 0) {
-      // A later request has been answered, so neither the link nor the cluster is overloaded.
+    if (isSilent && newestCompletedStartNanos - attempt.getStartNanos() > 0) {
+      // A later request has been completed, so neither the link nor the cluster is overloaded.
       return true;
     }
     boolean isDue =
@@ -79,11 +81,11 @@ final class HedgePolicy {
     if (response.isRetriable()) {
       return;
     }
-    newestAnswerNanos = System.nanoTime();
+    newestResponseNanos = System.nanoTime();
     budget = Math.min(MAX_BUDGET, budget + 1);
     meanLatencyMillis += LATENCY_GAIN * (attempt.getElapsedMillis() - meanLatencyMillis);
-    if (attempt.getStartNanos() - newestAnsweredStartNanos > 0) {
-      newestAnsweredStartNanos = attempt.getStartNanos();
+    if (attempt.getStartNanos() - newestCompletedStartNanos > 0) {
+      newestCompletedStartNanos = attempt.getStartNanos();
     }
   }
 

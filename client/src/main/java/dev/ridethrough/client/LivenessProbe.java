@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 final class LivenessProbe {
   static final long INTERVAL_MILLIS = 1_000;
 
-  /** A gateway that has answered nothing for this long is unreachable. */
+  /** A gateway that has responded to nothing for this long is unreachable. */
   static final long TIMEOUT_MILLIS = 5_000;
 
   private final HttpClient httpClient;

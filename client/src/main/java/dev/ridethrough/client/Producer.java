@@ -70,7 +70,7 @@ public final class Producer implements AutoCloseable {
   private long openSequence;
   private int inFlightCount;
   private int inFlightLimit;
-  private long answerNanos = System.nanoTime() - MAX_IDLE_NANOS;
+  private long responseNanos = System.nanoTime() - MAX_IDLE_NANOS;
   private boolean closed;
   private boolean hasCloseEnded;
   private @Nullable Throwable failure;
@@ -174,7 +174,7 @@ public final class Producer implements AutoCloseable {
 
   private synchronized void finishClose() {
     if (failure == null && !watermarksBySequence.isEmpty()) {
-      failure = new IllegalStateException("close has ended with unanswered records");
+      failure = new IllegalStateException("close has ended with pending records");
     }
     hasCloseEnded = true;
     notifyAll();
@@ -231,11 +231,11 @@ public final class Producer implements AutoCloseable {
 
   /**
    * A gateway that does not know this producer cannot tell that a batch has overtaken another. So
-   * without a declared watermark, a batch is sent alone until one has been answered recently.
+   * without a declared watermark, a batch is sent alone until one has been completed recently.
    */
   private boolean canStartRequest() {
     boolean isKnown =
-        declaredWatermark.isPresent() || System.nanoTime() - answerNanos < MAX_IDLE_NANOS;
+        declaredWatermark.isPresent() || System.nanoTime() - responseNanos < MAX_IDLE_NANOS;
     return inFlightCount < (isKnown ? inFlightLimit : 1);
   }
 
@@ -305,7 +305,7 @@ public final class Producer implements AutoCloseable {
       }
     }
     synchronized (this) {
-      answerNanos = System.nanoTime();
+      responseNanos = System.nanoTime();
       watermarksBySequence.remove(batch.sequence());
       totals =
           new Totals(
@@ -317,7 +317,7 @@ public final class Producer implements AutoCloseable {
   /**
    * A group commit takes about 100 ms, so throughput is proportional to the bytes in flight. But
    * concurrent uploads share the link, and on a slow one many would all exceed their timeout. So
-   * only a full batch that is answered quickly raises the limit. See journal/java-client.md.
+   * only a full batch that is completed quickly raises the limit. See journal/java-client.md.
    */
   private synchronized void updateInFlightLimit(EncodedBatch batch, long latencyNanos) {
     if (latencyNanos >= SLOW_BATCH_NANOS) {

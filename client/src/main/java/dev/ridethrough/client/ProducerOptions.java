@@ -49,8 +49,8 @@ public final class ProducerOptions {
   }
 
   /**
-   * Sets how many batches may be unanswered before {@link Producer#sendRecord} blocks. The producer
-   * exceeds 4 only while full batches are answered within 1 s.
+   * Sets how many batches may be pending before {@link Producer#sendRecord} blocks. The producer
+   * exceeds 4 only while full batches are completed within 1 s.
    */
   public ProducerOptions setMaxInFlightBatches(int maxInFlightBatches) {
     checkRange("maxInFlightBatches", maxInFlightBatches, 256);

@@ -320,13 +320,13 @@ public final class RidethroughClient {
   }
 
   private Response sendRequest(ApiRequest request) {
-    return new GatewayCall(gateways, preferredIndex, request).sendUntilAnswered();
+    return new GatewayCall(gateways, preferredIndex, request).sendUntilDefinite();
   }
 
   private Response sendProducerRequest(
       String job, Supplier<Map<String, String>> headers, byte[] body) {
     ApiRequest request = new ApiRequest("POST", formatRecordsPath(job), headers, body, true);
-    return sendToJob(job, request, call -> Optional.of(call.sendUntilAnswered())).orElseThrow();
+    return sendToJob(job, request, call -> Optional.of(call.sendUntilDefinite())).orElseThrow();
   }
 
   /**

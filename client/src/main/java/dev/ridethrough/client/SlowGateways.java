@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the gateways that answer, but slowly, as behind a congested link. Hedges alone would leave
- * such a gateway saturated. Thread-safe. See journal/fleet-stalls.md.
+ * Finds the gateways that response, but slowly, as behind a congested link. Hedges alone would
+ * leave such a gateway saturated. Thread-safe. See journal/fleet-stalls.md.
  */
 final class SlowGateways {
   /** Longer than a failover of the log, which delays all gateways alike. */

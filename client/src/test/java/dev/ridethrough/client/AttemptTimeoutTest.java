@@ -22,7 +22,7 @@ class AttemptTimeoutTest {
   }
 
   @Test
-  void waitsLongerForSlowGatewayThatAnswersProbes() throws Exception {
+  void waitsLongerForSlowGatewayThatRespondsToProbes() throws Exception {
     FakeGateway.Handler handler =
         (request, exchange) -> {
           Thread.sleep(request.uri().getPath().equals("/healthz") ? 0 : 5_500);

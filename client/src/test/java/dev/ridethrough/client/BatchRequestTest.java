@@ -41,13 +41,13 @@ class BatchRequestTest {
   }
 
   @Test
-  void sendsSecondBatchWithoutWatermarkOnlyAfterFirstIsAnswered() throws Exception {
-    List<String> answeredSequences = new CopyOnWriteArrayList<>();
+  void sendsSecondBatchWithoutWatermarkOnlyAfterFirstIsCompleted() throws Exception {
+    List<String> completedSequences = new CopyOnWriteArrayList<>();
     FakeGateway.Handler handler =
         (request, exchange) -> {
           String sequence = request.getHeader("Producer-Sequence");
           Thread.sleep("0".equals(sequence) ? 500 : 0);
-          answeredSequences.add(sequence);
+          completedSequences.add(sequence);
           FakeGateway.acceptRecords(request, exchange);
         };
     try (FakeGateway gateway = new FakeGateway(handler);
@@ -59,7 +59,7 @@ class BatchRequestTest {
       producer.sendRecord(Map.of("id", 2));
       producer.flushRecords();
 
-      assertThat(answeredSequences).startsWith("0").contains("1");
+      assertThat(completedSequences).startsWith("0").contains("1");
     }
   }
 

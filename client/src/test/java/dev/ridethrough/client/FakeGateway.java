@@ -15,7 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** A loopback HTTP server that records requests and answers them with a test's handler. */
+/** A loopback HTTP server that records requests and responds to them with a test's handler. */
 final class FakeGateway implements AutoCloseable {
   record Request(String method, URI uri, Headers headers, String body) {
     String getHeader(String name) {

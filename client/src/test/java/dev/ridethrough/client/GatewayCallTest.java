@@ -78,7 +78,7 @@ class GatewayCallTest {
   }
 
   @Test
-  void hedgesRequestToSuspectedGatewayOnceAnotherHasAnswered() throws Exception {
+  void hedgesRequestToSuspectedGatewayOnceAnotherHasResponded() throws Exception {
     CountDownLatch arrived = new CountDownLatch(1);
     try (FakeGateway first =
             new FakeGateway(
@@ -95,11 +95,11 @@ class GatewayCallTest {
       ApiRequest request = new ApiRequest("POST", "/v1/jobs/job/records", Map::of, BODY, true);
       Future<Response> reply =
           CompletableFuture.supplyAsync(
-              () -> new GatewayCall(pool, 0, request).sendUntilAnswered());
+              () -> new GatewayCall(pool, 0, request).sendUntilDefinite());
       arrived.await();
 
       pool.suspectGateway(0);
-      new GatewayCall(pool, 1, request).sendUntilAnswered();
+      new GatewayCall(pool, 1, request).sendUntilDefinite();
 
       assertThat(reply.get().statusCode()).isEqualTo(200);
     }
@@ -120,7 +120,7 @@ class GatewayCallTest {
   }
 
   @Test
-  void acceptsAnswerOfFirstAttemptAfterHedging() throws Exception {
+  void acceptsResponseOfFirstAttemptAfterHedging() throws Exception {
     CountDownLatch hedged = new CountDownLatch(1);
     try (FakeGateway first =
             new FakeGateway(

@@ -94,7 +94,7 @@ class ProducerTest {
   }
 
   @Test
-  void keepsWatermarkBehindUnansweredBatch() throws Exception {
+  void keepsWatermarkBehindPendingBatch() throws Exception {
     CompletableFuture<String> secondWatermark = new CompletableFuture<>();
     try (FakeGateway gateway =
         new FakeGateway(
@@ -141,12 +141,12 @@ class ProducerTest {
   }
 
   @Test
-  void raisesInFlightLimitToMaximumWhileAnswersAreFast() throws Exception {
+  void raisesInFlightLimitToMaximumWhileResponsesAreFast() throws Exception {
     assertThat(measurePeakInFlightCount(Duration.ofMillis(100), 100)).isBetween(5, 8);
   }
 
   @Test
-  void keepsInitialInFlightLimitWhileAnswersAreSlow() throws Exception {
+  void keepsInitialInFlightLimitWhileResponsesAreSlow() throws Exception {
     assertThat(measurePeakInFlightCount(Duration.ofMillis(1_100), 12)).isEqualTo(4);
   }
 

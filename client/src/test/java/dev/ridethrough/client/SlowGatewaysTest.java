@@ -10,7 +10,7 @@ class SlowGatewaysTest {
   private final SlowGateways gateways = new SlowGateways(Duration.ofMillis(200));
 
   @Test
-  void avoidsAGatewayForAWhileAfterSustainedSlowAnswers() {
+  void avoidsAGatewayForAWhileAfterSustainedSlowResponses() {
     for (long timeMillis = 0; timeMillis <= 700; timeMillis += 100) {
       assertThat(isSlow(0, timeMillis)).isFalse();
       recordLatency(250, timeMillis);
@@ -22,7 +22,7 @@ class SlowGatewaysTest {
   }
 
   @Test
-  void ignoresStallsWithFastAnswersBetweenThem() {
+  void ignoresStallsWithFastResponsesBetweenThem() {
     recordLatency(500, 0);
     recordLatency(400, 10);
     recordLatency(30, 100);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param plan the version with which the batch was parsed
  * @param attemptId identifies the attempt within the job and gateway
  * @param late null if the attempt stores no row of a closing or closed pane
- * @param answer the ledger's answer to an earlier attempt; null if it has none
+ * @param response the ledger's response to an earlier attempt; null if it has none
  * @param firstPlan the plan of that attempt; null unless it parses differently from {@code plan}
  * @param isUnconfirmed whether the batch has late rows, and may repeat one whose response has been
  *     removed. That one may have acknowledged them.
@@ -28,7 +28,7 @@ public record Admission(
     BatchExtent extent,
     AcceptedRange range,
     @Nullable LateRange late,
-    @Nullable BatchResponse answer,
+    @Nullable BatchResponse response,
     @Nullable JobPlan firstPlan,
     boolean isUnconfirmed,
     @Nullable RejectionRateLimit rejectionLimit) {
@@ -44,19 +44,19 @@ public record Admission(
         firstExtent,
         range,
         late,
-        answer,
+        response,
         null,
         isUnconfirmed,
         rejectionLimit);
   }
 
   /**
-   * Returns whether {@code answer}, that of another attempt, may reject a row of the late blocks.
+   * Returns whether {@code response}, that of another attempt, may reject a row of the late blocks.
    */
-  public boolean losesLateRows(@Nullable AcceptedRange answer) {
+  public boolean losesLateRows(@Nullable AcceptedRange response) {
     return late != null
-        && answer != null
-        && answer.fromMillis() > Math.max(range.fromMillis(), extent.minTimeMillis());
+        && response != null
+        && response.fromMillis() > Math.max(range.fromMillis(), extent.minTimeMillis());
   }
 
   /** Returns a time after the rows that are neither future nor invalid under every plan. */
@@ -68,11 +68,13 @@ public record Admission(
 
   /** Returns whether the ledger has the batch already, so that nothing is stored again. */
   public boolean isRepeat() {
-    return answer != null;
+    return response != null;
   }
 
-  /** Returns whether this is a repeat whose answer is not known to have {@code validity}. */
+  /** Returns whether this is a repeat whose response is not known to have {@code validity}. */
   public boolean needsRestoredResponse(RowValidity validity) {
-    return answer != null && request.sourceAdvance() == null && !validity.equals(answer.validity());
+    return response != null
+        && request.sourceAdvance() == null
+        && !validity.equals(response.validity());
   }
 }

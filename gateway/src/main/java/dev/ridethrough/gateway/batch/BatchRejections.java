@@ -14,7 +14,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The counts of the records that one batch's answer rejects.
+ * The counts of the records that one batch's response rejects.
  *
  * @param recordCounts indexed by {@link #getCounterIndex}; trailing zeros may be absent
  */

@@ -10,8 +10,8 @@ public final class IngestRefusedException extends RuntimeException {
     OVERLOADED,
     /** The batch must be parsed again, with the new plan. */
     JOB_UPDATED,
-    /** An earlier attempt has decided the batch, and its answer cannot be rebuilt. */
-    ANSWER_UNAVAILABLE
+    /** An earlier attempt has decided the batch, and its response cannot be rebuilt. */
+    RESPONSE_UNAVAILABLE
   }
 
   private final Reason reason;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The log records of an admitted attempt. Building them is the expensive part of ingest, and may
  * happen on any thread.
  *
- * @param reply the answer if the ledger acknowledges the admitted range
+ * @param reply the response if the ledger acknowledges the admitted range
  * @param rejections the counts for {@code reply}; null if it rejects nothing
  * @param latePanes a superset of the panes of the rows in late blocks
  * @param validity that of {@code reply}
@@ -98,7 +98,7 @@ public record PreparedBatch(
         keptRows);
   }
 
-  /** Returns the answer for the range that the ledger acknowledged. */
+  /** Returns the response for the range that the ledger acknowledged. */
   public IngestReply buildReply(AcceptedRange acceptedRange) {
     return rows == null || acceptedRange.equals(admission.range())
         ? reply
@@ -106,7 +106,7 @@ public record PreparedBatch(
   }
 
   /**
-   * Returns the counts for the answer with {@code acceptedRange}, or null if it rejects nothing.
+   * Returns the counts for the response with {@code acceptedRange}, or null if it rejects nothing.
    */
   public @Nullable BatchRejections countRejections(AcceptedRange acceptedRange) {
     return acceptedRange.equals(admission.range())
@@ -114,22 +114,22 @@ public record PreparedBatch(
         : BatchRejections.fromReply(admission.plan(), buildReply(acceptedRange), rows);
   }
 
-  /** Returns whether {@link #buildReply} gives {@code answer}. */
-  public boolean canBuildReply(BatchResponse answer) {
-    return hasValidityOf(answer)
+  /** Returns whether {@link #buildReply} gives {@code response}. */
+  public boolean canBuildReply(BatchResponse response) {
+    return hasValidityOf(response)
         && (rows != null
-            || answer.range().equals(admission.range())
-            || (!admission.isRepeat() && admission.extent().isWithin(answer.range())));
+            || response.range().equals(admission.range())
+            || (!admission.isRepeat() && admission.extent().isWithin(response.range())));
   }
 
-  /** Returns whether {@code answer} has other invalid or future rows than this attempt. */
-  public boolean isSupersededBy(BatchResponse answer) {
-    return !hasValidityOf(answer)
-        || answer.range().untilMillis() != admission.range().untilMillis();
+  /** Returns whether {@code response} has other invalid or future rows than this attempt. */
+  public boolean isSupersededBy(BatchResponse response) {
+    return !hasValidityOf(response)
+        || response.range().untilMillis() != admission.range().untilMillis();
   }
 
-  private boolean hasValidityOf(BatchResponse answer) {
-    return answer.validity() == null || answer.validity().equals(validity);
+  private boolean hasValidityOf(BatchResponse response) {
+    return response.validity() == null || response.validity().equals(validity);
   }
 
   /** A retry may accept the future rows of an attempt that is never committed. */
@@ -152,7 +152,7 @@ public record PreparedBatch(
   }
 
   /**
-   * Returns the records that the rejected list still lacks for the answer with {@code
+   * Returns the records that the rejected list still lacks for the response with {@code
    * acceptedRange}.
    */
   public List<byte[]> encodeUnlistedRejections(AcceptedRange acceptedRange) {
@@ -190,14 +190,16 @@ public record PreparedBatch(
         + rejectedRecords.stream().mapToLong(record -> record.length).sum();
   }
 
-  /** Omits what is already in the log if another attempt has been committed with {@code answer}. */
-  public PreparedBatch omitStoredRecords(@Nullable BatchResponse answer) {
-    if (answer == null) {
+  /**
+   * Omits what is already in the log if another attempt has been committed with {@code response}.
+   */
+  public PreparedBatch omitStoredRecords(@Nullable BatchResponse response) {
+    if (response == null) {
       return this;
     }
     // That attempt has stored the rows of the late blocks, possibly under other block IDs.
     List<EncodedBlock> missingBlocks =
-        answer.range().equals(admission.range()) || isSupersededBy(answer)
+        response.range().equals(admission.range()) || isSupersededBy(response)
             ? List.of()
             : blocks.stream().filter(block -> !block.isLate()).toList();
     return new PreparedBatch(

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The part of a commit by which the first commit of a batch decides its invalid and future rows.
  *
  * @param observedCount the {@code FirstCommitTable.getAddedCount} at which the gateway had no
- *     answer to the batch; null if it had one, which the commit repeats
+ *     response to the batch; null if it had one, which the commit repeats
  * @param medianTimeMillis see {@link BatchExtent}; {@code Long.MAX_VALUE} before ledger version 6
  * @param isUnconfirmed see {@link Admission}
  */

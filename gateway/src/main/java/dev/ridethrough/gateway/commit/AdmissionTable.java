@@ -134,13 +134,13 @@ public final class AdmissionTable {
 
   /**
    * Returns the window end or position before which no attempt, present or future, stores a row of
-   * an unanswered batch. So a slow gateway holds no close with attempts that have lost to their
+   * an pending batch. So a slow gateway holds no close with attempts that have lost to their
    * hedges.
    */
   public LatePosition computeDrainedPosition() {
     LatePosition drainedPosition = reader.getState().getPosition();
     for (Attempt attempt : attempts.values()) {
-      if (attempt.holdPosition.isBefore(drainedPosition) && findAnswer(attempt.request) == null) {
+      if (attempt.holdPosition.isBefore(drainedPosition) && findResponse(attempt.request) == null) {
         drainedPosition = attempt.holdPosition;
       }
     }
@@ -169,7 +169,7 @@ public final class AdmissionTable {
     }
   }
 
-  @Nullable BatchResponse findAnswer(BatchRequest request) {
+  @Nullable BatchResponse findResponse(BatchRequest request) {
     Long batchId = request.batchId();
     return batchId == null ? null : reader.getState().getResponses().findResponse(batchId);
   }
@@ -209,7 +209,7 @@ public final class AdmissionTable {
         && responses.mayConflictWithEvictedBatch(request, extent, plan, admission.late() != null)) {
       callback.handleFailure(
           new IngestRefusedException(
-              IngestRefusedException.Reason.ANSWER_UNAVAILABLE,
+              IngestRefusedException.Reason.RESPONSE_UNAVAILABLE,
               "a batch with this Producer-Id and Producer-Sequence, and with records as old as"
                   + " these, was committed over 10 minutes ago, and its response is no longer"
                   + " stored. If this is that batch, its first response stands. Otherwise send it"
@@ -230,7 +230,7 @@ public final class AdmissionTable {
       JobPlan plan, BatchRequest request, BatchExtent extent, AcceptedRange newRange) {
     LedgerState state = reader.getState();
     Long batchId = request.batchId();
-    BatchResponse response = findAnswer(request);
+    BatchResponse response = findResponse(request);
     return new Admission(
         job.getId(),
         plan,

@@ -18,6 +18,7 @@ import dev.ridethrough.gateway.entry.ConditionQueue;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
 import dev.ridethrough.gateway.ledger.CommandSubmitter;
+import dev.ridethrough.gateway.ledger.LedgerClient;
 import dev.ridethrough.gateway.ledger.LedgerReader;
 import dev.ridethrough.gateway.ledger.LedgerWriter;
 import dev.ridethrough.gateway.rejection.RejectedLog;
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Takes each admitted batch of one job through its appends and its commit to its answer. */
+/** Takes each admitted batch of one job through its appends and its commit to its response. */
 public final class BatchCommitter {
   /** Appends linger for this long after two requests have overlapped. */
   private static final long BATCHING_MILLIS = 50;
@@ -56,25 +57,22 @@ public final class BatchCommitter {
 
   public BatchCommitter(
       NodeEnvironment environment,
-      LedgerReader reader,
-      LedgerWriter writer,
-      ConditionQueue conditions,
+      LedgerClient ledger,
       AdmissionTable admissions,
       AppendGroup appendGroup,
       NoticeWriter notices,
       CapacityGuard capacity,
-      RejectedLog rejectedLog,
-      CommandSubmitter submitter) {
+      RejectedLog rejectedLog) {
     this.environment = environment;
-    this.reader = reader;
-    this.writer = writer;
-    this.conditions = conditions;
+    reader = ledger.getReader();
+    writer = ledger.getWriter();
+    conditions = ledger.getConditions();
     this.admissions = admissions;
     this.appendGroup = appendGroup;
     this.notices = notices;
     this.capacity = capacity;
     this.rejectedLog = rejectedLog;
-    this.submitter = submitter;
+    submitter = ledger;
     limiter =
         new AppendLimiter(conditions, reader.getState().getPlan().layout().logPartitionCount());
     labeler = new BlockLabeler(writer.getWriterId());
@@ -90,7 +88,7 @@ public final class BatchCommitter {
     }
     if (admission.needsRestoredResponse(batch.validity())) {
       new ResponseRestorer(batch, reader.getState().getResponses().getUnclaimedFromMillis())
-          .restoreAnswer(
+          .restoreResponse(
               rejectedLog,
               environment.tasks(),
               Callback.of(
@@ -104,7 +102,7 @@ public final class BatchCommitter {
   private void awaitStorable(PreparedBatch batch, Callback<Supplier<IngestReply>> requestCallback) {
     Callback<AcceptedRange> callback =
         Callback.of(
-            range -> reportAnswer(batch, range, requestCallback), requestCallback::handleFailure);
+            range -> reportResponse(batch, range, requestCallback), requestCallback::handleFailure);
     conditions.awaitCondition(
         "the appends of earlier batches, or the close of the late records' windows",
         () -> isStorable(batch),
@@ -113,7 +111,7 @@ public final class BatchCommitter {
   }
 
   /** Lists and counts the rejections first, unless the ledger shows that another attempt has. */
-  private void reportAnswer(
+  private void reportResponse(
       PreparedBatch batch, AcceptedRange range, Callback<Supplier<IngestReply>> callback) {
     Admission admission = batch.admission();
     if (admission.request().sourceAdvance() != null) {
@@ -159,18 +157,18 @@ public final class BatchCommitter {
       return false;
     }
     return limiter.isBelowLimit()
-        || batch.omitStoredRecords(admissions.findAnswer(admission.request())).blocks().isEmpty();
+        || batch.omitStoredRecords(admissions.findResponse(admission.request())).blocks().isEmpty();
   }
 
   private void storeMissingRecords(PreparedBatch batch, Callback<AcceptedRange> callback) {
     Admission admission = batch.admission();
-    BatchResponse answer = admissions.findAnswer(admission.request());
-    // Its commit would add the rows of the omitted late blocks to the answer.
-    if (answer != null && admission.losesLateRows(answer.range())) {
+    BatchResponse response = admissions.findResponse(admission.request());
+    // Its commit would add the rows of the omitted late blocks to the response.
+    if (response != null && admission.losesLateRows(response.range())) {
       admissions.removeAttempt(admission.attemptId());
       callback.handleFailure(BatchResponseBuilder.createMissedCloseException());
     } else {
-      storeBatch(batch.omitStoredRecords(answer), 1, callback);
+      storeBatch(batch.omitStoredRecords(response), 1, callback);
     }
   }
 
@@ -216,12 +214,12 @@ public final class BatchCommitter {
                           IngestRefusedException.Reason.JOB_UPDATED,
                           "the job was updated while the request was in flight; send it again"));
                 } else if (submission.hasMissedClose()
-                    && admissions.findAnswer(admission.request()) == null) {
+                    && admissions.findResponse(admission.request()) == null) {
                   callback.handleFailure(BatchResponseBuilder.createMissedCloseException());
 
                 } else if (!submission.isTrimmed()) {
                   notices.addCommit(blocks);
-                  responseBuilder.answerCommit(
+                  responseBuilder.completeCommit(
                       batch, commit, submission.getClosedMillis(), callback);
                 } else if (storeCount < MAX_STORE_COUNT) {
                   storeBatch(batch.copyBlocks(), storeCount + 1, callback);

@@ -19,9 +19,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Builds a stored batch's commit, and decides from the ledger's state how the batch is answered.
- */
+/** Builds a stored batch's commit, and decides from the ledger's state the batch's response. */
 final class BatchResponseBuilder {
   private final LedgerReader reader;
   private final ConditionQueue conditions;
@@ -31,51 +29,53 @@ final class BatchResponseBuilder {
     this.conditions = conditions;
   }
 
-  /** The commit of an attempt that is known to be superseded repeats the answer, without blocks. */
+  /**
+   * The commit of an attempt that is known to be superseded repeats the response, without blocks.
+   */
   Commit createCommit(PreparedBatch batch, BlockRanges blocks) {
     BatchRequest request = batch.admission().request();
-    BatchResponse answer = findAnswer(request.batchId());
-    boolean isSuperseded = answer != null && batch.isSupersededBy(answer);
+    BatchResponse response = findResponse(request.batchId());
+    boolean isSuperseded = response != null && batch.isSupersededBy(response);
 
     // A repeat stores no row, so no update can outdate it.
     boolean isRepeat =
-        answer != null
+        response != null
             && request.sourceAdvance() == null
             && (isSuperseded || batch.admission().isRepeat());
     return new Commit(
         request.batchId(),
-        isSuperseded ? Objects.requireNonNull(answer).range() : batch.admission().range(),
+        isSuperseded ? Objects.requireNonNull(response).range() : batch.admission().range(),
         isSuperseded ? TimeRanges.EMPTY : batch.computeStoredPanes(),
         isSuperseded ? null : batch.summary(),
         request.producer(),
         reusesSequence(request),
         isSuperseded ? new BlockRanges() : blocks,
         isRepeat
-            ? Objects.requireNonNull(answer).planVersion()
+            ? Objects.requireNonNull(response).planVersion()
             : batch.admission().plan().getVersion(),
         isRepeat ? 0 : batch.admission().computeRowsEndMillis(),
         isSuperseded ? null : batch.computeLateArrival(),
         request.batchId() == null || request.sourceAdvance() != null
             ? null
-            : createClaim(batch, answer));
+            : createClaim(batch, response));
   }
 
-  private ResponseClaim createClaim(PreparedBatch batch, @Nullable BatchResponse answer) {
+  private ResponseClaim createClaim(PreparedBatch batch, @Nullable BatchResponse response) {
     long medianMillis = batch.admission().extent().medianTimeMillis();
-    return answer == null
+    return response == null
         ? new ResponseClaim(
             batch.validity(),
             reader.getState().getFirstCommits().getAddedCount(),
             medianMillis,
             batch.admission().isUnconfirmed())
         : new ResponseClaim(
-            Objects.requireNonNullElse(answer.validity(), batch.validity()),
+            Objects.requireNonNullElse(response.validity(), batch.validity()),
             null,
             medianMillis,
-            answer.isUnconfirmed());
+            response.isUnconfirmed());
   }
 
-  private @Nullable BatchResponse findAnswer(@Nullable Long batchId) {
+  private @Nullable BatchResponse findResponse(@Nullable Long batchId) {
     return batchId == null ? null : reader.getState().getResponses().findResponse(batchId);
   }
 
@@ -91,24 +91,24 @@ final class BatchResponseBuilder {
     ProducerState producer = reader.getPolicy().getProducers().findProducer(headers.id());
     return producer != null
         && headers.sequence() < producer.getRun().getNextSequence()
-        && findAnswer(request.batchId()) == null;
+        && findResponse(request.batchId()) == null;
   }
 
   /** {@code closedMillis} is the closed time at the point where {@code commit} applied. */
-  void answerCommit(
+  void completeCommit(
       PreparedBatch batch, Commit commit, long closedMillis, Callback<AcceptedRange> callback) {
     Admission admission = batch.admission();
     AcceptedRange range = commit.computeAcceptedRange(closedMillis);
     Long batchId = commit.batchId();
     if (batchId == null) {
-      answerRange(
+      reportRange(
           batch,
           commit,
           new BatchResponse(range, null, commit.planVersion(), false, false),
           callback);
       return;
     }
-    BatchResponse committedResponse = findAnswer(batchId);
+    BatchResponse committedResponse = findResponse(batchId);
     if (committedResponse == null) {
       callback.handleFailure(
           new TimeoutException(
@@ -117,22 +117,22 @@ final class BatchResponseBuilder {
     }
     if (!admission.isRepeat()
         && range.untilMillis() < reader.getState().getTime().getNeverFutureMillis()) {
-      // Other gateways admit those rows by now without looking for an earlier answer.
+      // Other gateways admit those rows by now without looking for an earlier response.
       callback.handleFailure(
           new TimeoutException(
               "the clock passed the batch's future records while it was being stored"));
       return;
     }
     // Until the late rows' panes are final, another attempt at the batch could still commit them.
-    Supplier<BatchResponse> answer =
-        () -> Objects.requireNonNullElse(findAnswer(batchId), committedResponse);
+    Supplier<BatchResponse> response =
+        () -> Objects.requireNonNullElse(findResponse(batchId), committedResponse);
     conditions.awaitCondition(
         "the close of the late records' windows",
         () ->
             admission
                 .extent()
-                .areLateRowsBefore(answer.get().range(), reader.getState().getFinalMillis()),
-        () -> answerRange(batch, commit, answer.get(), callback),
+                .areLateRowsBefore(response.get().range(), reader.getState().getFinalMillis()),
+        () -> reportRange(batch, commit, response.get(), callback),
         callback::handleFailure);
   }
 
@@ -140,13 +140,16 @@ final class BatchResponseBuilder {
     return new TimeoutException("a window closed while the batch was being stored");
   }
 
-  /** The ledger ignored an attempt that stored unacknowledged rows, so its answer is not kept. */
-  private static void answerRange(
-      PreparedBatch batch, Commit commit, BatchResponse answer, Callback<AcceptedRange> callback) {
-    AcceptedRange range = answer.range();
+  /** The ledger ignored an attempt that stored unacknowledged rows, so its response is not kept. */
+  private static void reportRange(
+      PreparedBatch batch,
+      Commit commit,
+      BatchResponse response,
+      Callback<AcceptedRange> callback) {
+    AcceptedRange range = response.range();
     if (batch.admission().losesLateRows(range) || commit.storedBefore(range.fromMillis())) {
       callback.handleFailure(createMissedCloseException());
-    } else if (!batch.canBuildReply(answer)) {
+    } else if (!batch.canBuildReply(response)) {
       callback.handleFailure(
           new IllegalStateException("a concurrent attempt at the batch rejected other records"));
     } else {

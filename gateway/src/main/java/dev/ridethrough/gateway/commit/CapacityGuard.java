@@ -55,7 +55,7 @@ public final class CapacityGuard {
   private @Nullable String resultRefusal;
   private ResultIndexLimit indexLimit = _ -> null;
 
-  // The latest answer of indexLimit, and the state for which it was computed.
+  // The latest result of indexLimit, and the state for which it was computed.
   private ResultIndexLimit.@Nullable Refusal indexRefusal;
   private @Nullable TimeRanges checkedPanes;
   private long checkedClosingMillis;
@@ -80,7 +80,7 @@ public final class CapacityGuard {
     resultRefusal = message;
   }
 
-  /** The limit's answer is cached until the next call, a close, or rows in a new pane. */
+  /** The limit's result is cached until the next call, a close, or rows in a new pane. */
   public void setIndexLimit(ResultIndexLimit limit) {
     indexLimit = limit;
     checkedPanes = null;

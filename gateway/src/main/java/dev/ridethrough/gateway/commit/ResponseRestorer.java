@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds the first answer to a batch from the rejected list, for a repeat whose parse is not
+ * Rebuilds the first response to a batch from the rejected list, for a repeat whose parse is not
  * known to have found the same rows invalid. The repeat has the plan of the first attempt, so the
  * cause is another release or another content type.
  */
@@ -64,15 +64,16 @@ final class ResponseRestorer {
     ProducerHeaders producer = batch.admission().request().producer();
     producerId = producer == null ? null : producer.id();
     sequence = producer == null ? null : producer.sequence();
-    expectedValidity = Objects.requireNonNull(batch.admission().answer()).validity();
+    expectedValidity = Objects.requireNonNull(batch.admission().response()).validity();
     earliestListingTime =
         expectedValidity == null
             ? Instant.ofEpochMilli(unclaimedFromMillis - MAX_LISTING_LEAD_MILLIS)
             : Instant.MIN;
   }
 
-  /** Reports the batch with its first answer, or fails with {@code ANSWER_UNAVAILABLE}. */
-  void restoreAnswer(RejectedLog rejectedLog, TaskRunner tasks, Callback<PreparedBatch> callback) {
+  /** Reports the batch with its first response, or fails with {@code RESPONSE_UNAVAILABLE}. */
+  void restoreResponse(
+      RejectedLog rejectedLog, TaskRunner tasks, Callback<PreparedBatch> callback) {
     rejectedLog.scanRecords(
         this::addEntry,
         Callback.of(
@@ -174,7 +175,7 @@ final class ResponseRestorer {
 
   private static IngestRefusedException createUnavailableException() {
     return new IngestRefusedException(
-        IngestRefusedException.Reason.ANSWER_UNAVAILABLE,
+        IngestRefusedException.Reason.RESPONSE_UNAVAILABLE,
         "this body was already committed under these producer headers, with another Content-Type"
             + " or by another release. The first response stands, and cannot be repeated. Send the"
             + " records that it rejected with a new sequence");

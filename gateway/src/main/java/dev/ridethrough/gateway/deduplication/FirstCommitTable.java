@@ -24,7 +24,7 @@ public final class FirstCommitTable {
   /** In active time. A gateway has reported the outcome of an older commit as unknown. */
   private static final long RETENTION_MILLIS = 2 * ConditionQueue.TIMEOUT_MILLIS;
 
-  private record FirstCommit(long answerHash, long activeMillis) {}
+  private record FirstCommit(long responseHash, long activeMillis) {}
 
   private final LedgerTime time;
   private final SequencedMap<Long, FirstCommit> commitsByBatchId = new LinkedHashMap<>();
@@ -46,7 +46,10 @@ public final class FirstCommitTable {
     writer.writeVarLong(removedCount).writeVarLong(commitsByBatchId.size());
     commitsByBatchId.forEach(
         (batchId, first) ->
-            writer.writeLong(batchId).writeLong(first.answerHash).writeVarLong(first.activeMillis));
+            writer
+                .writeLong(batchId)
+                .writeLong(first.responseHash)
+                .writeVarLong(first.activeMillis));
   }
 
   public long getAddedCount() {
@@ -71,14 +74,14 @@ public final class FirstCommitTable {
     FirstCommit first = commitsByBatchId.get(commit.batchId());
     return first == null
         ? claim.observedCount() < removedCount
-        : first.answerHash != hashAnswer(commit, claim);
+        : first.responseHash != hashResponse(commit, claim);
   }
 
   public void addCommit(Commit commit) {
     if (commit.claim() != null && !isRepeat(commit)) {
       commitsByBatchId.put(
           Objects.requireNonNull(commit.batchId()),
-          new FirstCommit(hashAnswer(commit, commit.claim()), time.getActiveMillis()));
+          new FirstCommit(hashResponse(commit, commit.claim()), time.getActiveMillis()));
     }
   }
 
@@ -92,7 +95,7 @@ public final class FirstCommitTable {
     }
   }
 
-  private static long hashAnswer(Commit commit, ResponseClaim claim) {
+  private static long hashResponse(Commit commit, ResponseClaim claim) {
     return Hashing.xxh3_64()
         .hashLongLongLongToLong(
             commit.range().untilMillis(),

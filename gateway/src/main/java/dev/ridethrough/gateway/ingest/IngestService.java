@@ -7,7 +7,6 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
@@ -25,7 +24,6 @@ import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
 import dev.ridethrough.gateway.deduplication.RegisteredLoads;
-import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.deduplication.StoredLoad;
 import dev.ridethrough.gateway.entry.BoundaryLimit;
 import dev.ridethrough.gateway.entry.EndpointRole;
@@ -61,11 +59,6 @@ public final class IngestService implements Agent {
   /** A gateway that was suspected falsely joins again within this time, and keeps its requests. */
   private static final long REJOIN_GRACE_MILLIS = 1_000;
 
-  private static final long MEASUREMENT_INTERVAL_MILLIS = 1_000;
-
-  /** The share of the memory pool for all jobs' responses that outlast their retention time. */
-  private static final double REQUIRED_RESPONSE_POOL_SHARE = 0.25;
-
   /** Readiness stops waiting for jobs that read nothing for this long, as with a deleted topic. */
   private static final long CATCH_UP_STALL_TIMEOUT_MILLIS = 30_000;
 
@@ -74,12 +67,12 @@ public final class IngestService implements Agent {
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final PeerMonitor peers;
-  private final MemoryPool.Reservation ledgerMemory;
+  private final LedgerMemory ledgerMemory;
   private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
   private final Deque<Departure> departures = new ArrayDeque<>();
   private List<NodeIdentity> memberGateways = List.of();
   private long clusterVersion;
-  private long nextMeasurementMillis = Long.MIN_VALUE;
+
   private long catchUpDeadlineMillis = Long.MAX_VALUE;
   private boolean ready;
   private BooleanSupplier isWarm = () -> true;
@@ -89,7 +82,7 @@ public final class IngestService implements Agent {
     this.peers = peers;
     this.environment = environment;
     this.controlClient = controlClient;
-    ledgerMemory = environment.memory().createReservation("ledgers");
+    ledgerMemory = new LedgerMemory(environment);
   }
 
   @Override
@@ -111,31 +104,8 @@ public final class IngestService implements Agent {
       catchUpDeadlineMillis =
           environment.clock().getMonotonicMillis() + CATCH_UP_STALL_TIMEOUT_MILLIS;
     }
-    measureLedgersIfDue();
+    ledgerMemory.measureIfDue(jobs.values());
     return workCount;
-  }
-
-  /** Every gateway needs the whole ledgers, so it is request bodies that then find no room. */
-  private void measureLedgersIfDue() {
-    long nowMillis = environment.clock().getMonotonicMillis();
-    if (nowMillis >= nextMeasurementMillis) {
-      nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
-      List<ResponseTable> tables =
-          jobs.values().stream()
-              .map(job -> job.getState().getResponses())
-              .filter(ResponseTable::hasRequiredResponses)
-              .toList();
-      double maxBytes = environment.memory().getCapacityBytes() * REQUIRED_RESPONSE_POOL_SHARE;
-      tables.forEach(table -> table.limitRequiredBytes((long) (maxBytes / tables.size())));
-      ledgerMemory.forceResize(
-          jobs.values().stream()
-              .map(JobIngest::getState)
-              .mapToLong(
-                  state ->
-                      state.getResponses().estimateHeapBytes()
-                          + state.getManifests().estimateHeapBytes())
-              .sum());
-    }
   }
 
   /**
@@ -181,25 +151,25 @@ public final class IngestService implements Agent {
   }
 
   /**
-   * Registers a request whose headers have arrived, and returns why it must be answered with 429,
-   * if it must. The producer keeps its hold while it is refused.
+   * Registers a request whose headers have arrived, and returns why it must receive 429, if it
+   * must. The producer keeps its hold while it is refused.
    */
   public Optional<String> registerRequest(
       UUID jobId, @Nullable ProducerHeaders producer, boolean hasRecords) {
-    return findJob(jobId).map(job -> job.registerRequest(producer, hasRecords));
+    return findJob(jobId).map(job -> job.getPipeline().registerRequest(producer, hasRecords));
   }
 
   /** Restarts the timeout of a producer whose request the caller refused for lack of capacity. */
   public void renewProducer(UUID jobId, String producerId) {
-    findJob(jobId).ifPresent(job -> job.renewProducer(producerId));
+    findJob(jobId).ifPresent(job -> job.getLeases().renewProducer(producerId));
   }
 
   /** Restarts the running timeouts in all jobs, because requests may be waiting unread. */
   public void renewAllProducers() {
-    jobs.values().forEach(JobIngest::renewAllProducers);
+    jobs.values().forEach(job -> job.getLeases().renewAllProducers());
   }
 
-  /** Counts a sequence as answered, because its body was malformed. Best effort. */
+  /** Counts a sequence as completed, because its body was malformed. Best effort. */
   public void skipSequence(UUID jobId, String producerId, long sequence) {
     ProducerHeaders headers = new ProducerHeaders(producerId, sequence, null);
     LedgerCommand command =
@@ -225,7 +195,7 @@ public final class IngestService implements Agent {
       BatchRequest request,
       BatchExtent extent,
       Callback<Admission> callback) {
-    callJob(jobId, callback, job -> job.admitBatch(plan, request, extent, callback));
+    callJob(jobId, callback, job -> job.getPipeline().admitBatch(plan, request, extent, callback));
   }
 
   /** Reports the plan with which the batch was committed before this call, if it was. */
@@ -245,7 +215,8 @@ public final class IngestService implements Agent {
    * any thread.
    */
   public void commitBatch(PreparedBatch batch, Callback<Supplier<IngestReply>> callback) {
-    callJob(batch.admission().jobId(), callback, job -> job.commitBatch(batch, callback));
+    callJob(
+        batch.admission().jobId(), callback, job -> job.getPipeline().commitBatch(batch, callback));
   }
 
   /**
@@ -299,7 +270,9 @@ public final class IngestService implements Agent {
     BatchExtent extent = BatchExtent.fromRows(rows);
     Callback<Admission> admissionCallback = Callback.of(admissionHandler, callback::handleFailure);
     callJob(
-        jobId, callback, job -> job.admitBatch(getPlan(jobId), request, extent, admissionCallback));
+        jobId,
+        callback,
+        job -> job.getPipeline().admitBatch(getPlan(jobId), request, extent, admissionCallback));
   }
 
   /**
@@ -336,24 +309,24 @@ public final class IngestService implements Agent {
 
   /** Refuses a backfill's records with {@code message} until it is set to null. */
   public void setResultRefusal(UUID jobId, @Nullable String message) {
-    findJob(jobId).ifPresent(job -> job.setResultRefusal(message));
+    findJob(jobId).ifPresent(job -> job.getPipeline().getCapacity().setResultRefusal(message));
   }
 
-  /** Must be repeated a few times a second, since the limit's answer is cached until then. */
+  /** Must be repeated a few times a second, since the limit's result is cached until then. */
   public void setIndexLimit(UUID jobId, ResultIndexLimit limit) {
-    findJob(jobId).ifPresent(job -> job.setIndexLimit(limit));
+    findJob(jobId).ifPresent(job -> job.getPipeline().getCapacity().setIndexLimit(limit));
   }
 
   public void readRejectedPage(UUID jobId, long startOffset, Callback<RejectedPage> callback) {
-    callJob(jobId, callback, job -> job.readRejectedPage(startOffset, callback));
+    callJob(jobId, callback, job -> job.getPipeline().readRejectedPage(startOffset, callback));
   }
 
-  /** Reports counts that include every batch that any gateway has answered before this call. */
+  /** Reports counts that include every batch that any gateway has completed before this call. */
   public void readRejections(UUID jobId, Callback<RejectionTable> callback) {
     readLedger(jobId, LedgerState::getRejections, callback);
   }
 
-  /** Reports every batch of the load that any gateway has answered before this call. */
+  /** Reports every batch of the load that any gateway has completed before this call. */
   public void readLoad(UUID jobId, String producerId, Callback<StoredLoad> callback) {
     readLedger(jobId, state -> state.getLoads().getLoad(producerId), callback);
   }
@@ -423,7 +396,7 @@ public final class IngestService implements Agent {
   private <T> void readLedger(UUID jobId, Function<LedgerState, T> reader, Callback<T> callback) {
     Callback<LedgerState> stateCallback =
         Callback.of(state -> callback.handleSuccess(reader.apply(state)), callback::handleFailure);
-    callJob(jobId, callback, job -> job.readCurrentState(stateCallback));
+    callJob(jobId, callback, job -> job.getLedger().readCurrentState(stateCallback));
   }
 
   private void callJob(UUID jobId, Callback<?> callback, Consumer<JobIngest> call) {

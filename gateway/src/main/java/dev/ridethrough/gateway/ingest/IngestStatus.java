@@ -48,7 +48,7 @@ public record IngestStatus(
     BEHIND
   }
 
-  /** A named producer. {@code nextSequence} ends its unbroken run of answered sequences. */
+  /** A named producer. {@code nextSequence} ends its unbroken run of completed sequences. */
   public record Producer(
       String id, @Nullable Instant watermark, long nextSequence, HoldState state) {}
 

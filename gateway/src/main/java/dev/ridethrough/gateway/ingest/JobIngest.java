@@ -3,54 +3,27 @@ package dev.ridethrough.gateway.ingest;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.PeerMonitor;
-import dev.ridethrough.core.log.LogPartition;
-import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.time.LatePosition;
-import dev.ridethrough.gateway.batch.Admission;
-import dev.ridethrough.gateway.batch.BatchExtent;
-import dev.ridethrough.gateway.batch.BatchRequest;
-import dev.ridethrough.gateway.batch.IngestReply;
-import dev.ridethrough.gateway.batch.PreparedBatch;
-import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.commit.AdmissionTable;
-import dev.ridethrough.gateway.commit.AppendGroup;
-import dev.ridethrough.gateway.commit.BatchCommitter;
-import dev.ridethrough.gateway.commit.CapacityGuard;
-import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.entry.ConditionQueue;
 import dev.ridethrough.gateway.entry.EndpointRole;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerRecord;
+import dev.ridethrough.gateway.ledger.LedgerClient;
 import dev.ridethrough.gateway.ledger.LedgerReader;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.ledger.LedgerWriter;
-import dev.ridethrough.gateway.ledger.LedgerWriter.Submission;
-import dev.ridethrough.gateway.rejection.RejectedLog;
-import dev.ridethrough.gateway.rejection.RejectedPage;
-import dev.ridethrough.gateway.rejection.RejectionReporter;
 import dev.ridethrough.gateway.sealing.InputMaintenance;
-import dev.ridethrough.gateway.sealing.NoticeWriter;
-import dev.ridethrough.gateway.sealing.RevisionSealer;
-import dev.ridethrough.gateway.sealing.Sealer;
-import dev.ridethrough.gateway.watermark.ProducerState;
-import dev.ridethrough.gateway.watermark.ProducerTable;
-import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One job's ingest on one gateway: it drives the ledger, and takes each batch to its commit. */
+/** One job's ingest on one gateway: it runs the parts' duty cycles, and writes the entries. */
 final class JobIngest implements LedgerReader.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobIngest.class);
 
@@ -64,72 +37,39 @@ final class JobIngest implements LedgerReader.Listener {
 
   private final NodeEnvironment environment;
   private final OpenInputTracker openInput = new OpenInputTracker();
-  private final ProducerTimeoutGuard timeoutGuard = new ProducerTimeoutGuard();
+  private final LedgerClient ledger;
   private final LedgerReader reader;
   private final LedgerWriter writer;
   private final ConditionQueue conditions;
   private final AdmissionTable admissions;
-  private final AppendGroup appendGroup;
   private final EntrySchedule schedule;
-  private final Sealer sealer;
+  private final ProducerLeases leases;
+  private final BatchPipeline pipeline;
+  private final CloseCoordinator closes;
   private final UpdatePublisher updatePublisher;
-  private final RevisionSealer revisionSealer;
-
-  private final GatewayFailureDetector gatewayFailureDetector;
-  private final NoticeWriter notices;
   private final InputMaintenance maintenance;
-  private final BatchCommitter committer;
-  private final CapacityGuard capacity;
-  private final RejectedLog rejectedLog;
-  private final RejectionReporter rejectionReporter;
   private final SourceIngest source;
   private final String jobName;
-  private final LogPartition ledgerPartition;
-  private final Set<EndpointRole> unappliedErrors = EnumSet.noneOf(EndpointRole.class);
-  private final Set<Long> unappliedRemovals = new HashSet<>();
-
-  /** The author of the entry that caused the latest close. */
-  private long closingWriterId;
 
   private long workTimeMillis;
   private long slowCheckTimeMillis;
-  private boolean isTimeoutCheckDue;
-  private boolean hasUnappliedTimeoutCommand;
 
   JobIngest(
       NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
     this.environment = environment;
-    ledgerPartition = Topics.getLedger(job.getId());
     jobName = job.getPlan().name();
-    reader = new LedgerReader(environment, job.getId(), job.getSubmittedPlan(), this);
-    writer = new LedgerWriter(environment, job.getId());
-    conditions = new ConditionQueue(environment.clock());
-    rejectedLog = new RejectedLog(environment, conditions, job.getId());
+    ledger = new LedgerClient(environment, job, this);
+    reader = ledger.getReader();
+    writer = ledger.getWriter();
+    conditions = ledger.getConditions();
     admissions = new AdmissionTable(environment, job, reader, writer, conditions);
-    appendGroup = new AppendGroup(environment.clock());
     schedule = new EntrySchedule(environment, writer, admissions);
+    leases = new ProducerLeases(ledger);
+    pipeline = new BatchPipeline(environment, job, ledger, leases, admissions);
+    closes = new CloseCoordinator(environment, controlClient, peers, job, ledger);
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
-    sealer = new Sealer(environment, controlClient, job, writer);
-    revisionSealer = new RevisionSealer(environment, controlClient, job);
-    gatewayFailureDetector = new GatewayFailureDetector(environment.clock(), peers, job);
-    notices = new NoticeWriter(environment, job.getId());
-    maintenance = new InputMaintenance(environment, job, this::submitCommand);
-    capacity = new CapacityGuard(environment, job, reader::getPolicy);
-    committer =
-        new BatchCommitter(
-            environment,
-            reader,
-            writer,
-            conditions,
-            admissions,
-            appendGroup,
-            notices,
-            capacity,
-            rejectedLog,
-            this::submitCommand);
-    source = new SourceIngest(environment, peers, job, this, capacity);
-
-    rejectionReporter = new RejectionReporter(environment.clock(), reader, this::submitCommand);
+    maintenance = new InputMaintenance(environment, job, ledger);
+    source = new SourceIngest(environment, peers, job, this, pipeline.getCapacity());
     workTimeMillis = environment.clock().getMonotonicMillis();
     slowCheckTimeMillis = workTimeMillis;
   }
@@ -144,29 +84,25 @@ final class JobIngest implements LedgerReader.Listener {
     source.setGateways(gateways);
     int workCount = reader.applyRecords();
     workCount += conditions.runContinuations();
-    workCount +=
-        appendGroup.runDueAppends(getState().getClosedMillis() < getState().getClosingMillis());
+    workCount += pipeline.runDueAppends(closes.isClosing());
     if (nowMillis >= slowCheckTimeMillis) {
       slowCheckTimeMillis = nowMillis + SLOW_CHECK_INTERVAL_MILLIS;
-      admissions.checkSlowAttempts();
-      rejectedLog.trimIfDue();
-      capacity.observeState(getState());
-      isTimeoutCheckDue = true;
+      pipeline.runPeriodicChecks();
+      leases.scheduleTimeoutCheck();
     }
-    if (isCaughtUp()) {
-      checkProducerTimeouts(gateways);
-      bypassSilentGateways(gateways);
-      updatePublisher.publishIfDue(getState());
-      sealer.sealIfDue(getState());
-      revisionSealer.sealIfDue(getState());
-      notices.appendIfDue(getState(), false);
-      workCount += maintenance.maintainInput(getState());
+    if (ledger.isCaughtUp()) {
+      leases.checkTimeoutsIfDue(gateways);
+      closes.bypassSilentGateways(gateways);
+      updatePublisher.publishIfDue(ledger.getState());
+      closes.sealIfDue();
+      pipeline.appendDueNotices();
+      workCount += maintenance.maintainInput(ledger.getState());
     }
     writer.retryIfDue();
-    if (schedule.isEntryDue(reader.getReplica(), gatewayFailureDetector.hasAny(), isReachable)) {
+    if (schedule.isEntryDue(reader.getReplica(), closes.hasSilentGateway(), isReachable)) {
       sendEntry(admissions.isAdmitting());
       workCount++;
-    } else if (isHeartbeatDue()) {
+    } else if (leases.isHeartbeatDue()) {
       // A gateway that stays registered also restarts the timeouts if it leaves the cluster.
       sendEntry(writer.hasSentAdmitting());
       workCount++;
@@ -178,38 +114,17 @@ final class JobIngest implements LedgerReader.Listener {
   private void sendEntry(boolean isAdmitting) {
     // An old prefix of the ledger may have been written under the heuristics of another release.
     List<LedgerCommand> proposals =
-        isCaughtUp()
-            ? reader.getPolicy().proposeCommands(environment.clock().getEpochMillis())
+        ledger.isCaughtUp()
+            ? ledger.getPolicy().proposeCommands(environment.clock().getEpochMillis())
             : List.of();
     writer.sendEntry(isAdmitting, admissions.computeDrainedPosition(), proposals);
   }
 
-  private void checkProducerTimeouts(List<NodeIdentity> gateways) {
-    LedgerCommand command =
-        isTimeoutCheckDue
-            ? timeoutGuard.checkGateways(getState(), reader.getPolicy().getProducers(), gateways)
-            : null;
-    isTimeoutCheckDue = false;
-    if (command != null && !hasUnappliedTimeoutCommand) {
-      hasUnappliedTimeoutCommand = true;
-      submitCommand(
-          command,
-          _ -> hasUnappliedTimeoutCommand = false,
-          _ -> hasUnappliedTimeoutCommand = false);
-    }
-  }
-
-  private boolean isHeartbeatDue() {
-    return !writer.hasUnappliedEntry()
-        && timeoutGuard.isHeartbeatDue(
-            writer.getWriterId(), getState().getTime().getActiveMillis());
-  }
-
   /** Between commits the ledger is idle, and a reader that hedged would triple its messages. */
   private boolean isEntryAwaited(long nowMillis) {
-    return !getState().getWatermark().isLive()
-        || gatewayFailureDetector.isCloseNear()
-        || getState().getClosedMillis() < getState().getClosingMillis()
+    return !ledger.getState().getWatermark().isLive()
+        || closes.isCloseNear()
+        || closes.isClosing()
         || (writer.hasUnappliedEntry() && nowMillis - writer.getSendTimeMillis() >= OVERDUE_MILLIS);
   }
 
@@ -220,21 +135,14 @@ final class JobIngest implements LedgerReader.Listener {
       long previousClosedMillis,
       LatePosition previousSealedPosition) {
     writer.handleEntry(
-        entry, appendTimeMillis, previousClosedMillis, previousSealedPosition, getState());
+        entry, appendTimeMillis, previousClosedMillis, previousSealedPosition, ledger.getState());
     source.handleEntry(entry);
     schedule.handleEntry(entry);
-    timeoutGuard.recordEntry(entry, getState().getTime().getActiveMillis());
+    leases.handleEntry(entry);
+    closes.handleEntry(entry, previousClosedMillis);
     conditions.markChanged();
-    gatewayFailureDetector.recordEntry(entry.writerId());
-    if (getState().getClosedMillis() > previousClosedMillis) {
-      closingWriterId = entry.writerId();
-    }
     if (entry.writerId() == writer.getWriterId()) {
-      if (getState().getClosedMillis() > previousClosedMillis) {
-        sealer.takeOwnership(getState().getClosedMillis());
-      }
       reader.writeSnapshotIfDue();
-      isTimeoutCheckDue |= timeoutGuard.isTimeoutDue(getState().getTime().getActiveMillis());
     }
   }
 
@@ -243,80 +151,15 @@ final class JobIngest implements LedgerReader.Listener {
     writer.abandonEntry();
   }
 
-  LedgerState getState() {
-    return reader.getState();
-  }
-
-  /**
-   * Returns whether the state machine includes everything that was durable when this gateway
-   * started.
-   */
-  boolean isCaughtUp() {
-    return writer.getAppliedSequence() > 0;
-  }
-
-  long estimateClockMillis() {
-    return isCaughtUp() ? writer.estimateClockMillis() : getState().getTime().getAppendTimeMillis();
-  }
-
-  /** Returns why a request must be refused, or null; a refusal renews the producer. */
-  @Nullable String registerRequest(@Nullable ProducerHeaders producer, boolean hasRecords) {
-    String producerId = producer == null ? null : producer.id();
-    ProducerTable producers = reader.getPolicy().getProducers();
-    if (producerId != null
-        && producers.getActiveCount() >= ProducerTable.MAX_PRODUCER_COUNT
-        && producers.findProducer(producerId) == null) {
-      return rejectionReporter.reportRefusal(
-          "the job has %d active producers, which is the limit"
-              .formatted(ProducerTable.MAX_PRODUCER_COUNT));
-    }
-    if (producer != null) {
-      announceSequence(producer);
-    }
-    String refusal =
-        hasRecords ? capacity.findRefusal(getState(), producerId, estimateClockMillis()) : null;
-    if (refusal != null && producerId != null) {
-      renewProducer(producerId);
-    }
-    if (refusal == null && hasRecords) {
-      appendGroup.expectBatch();
-    }
-    return rejectionReporter.reportRefusal(refusal);
-  }
-
-  @Nullable String findSourceRefusal(KafkaEndpoint source) {
-    return rejectionReporter.reportRefusal(
-        capacity.findRefusal(getState(), source.formatProducerId(), estimateClockMillis()));
-  }
-
-  void renewProducer(String producerId) {
-    writer.renewProducer(producerId);
-  }
-
-  void renewAllProducers() {
-    if (reader.getPolicy().getProducers().getActiveCount() > 0) {
-      submitCommand(new LedgerCommand.RenewAllProducers(), _ -> {}, _ -> {});
-    }
-  }
-
-  void admitBatch(
-      JobPlan plan, BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
-    admissions.admitBatch(plan, request, extent, renewOnFailure(request, callback));
-  }
-
-  void commitBatch(PreparedBatch batch, Callback<Supplier<IngestReply>> callback) {
-    committer.commitBatch(batch, renewOnFailure(batch.admission().request(), callback));
-  }
-
   /** Applies {@code command}, waits until the panes then closing have closed, and reports. */
   void applyCommand(LedgerCommand command, Callback<IngestStatus> callback) {
-    submitCommand(
+    ledger.submitCommand(
         command,
         _ -> {
-          long decidedMillis = reader.getPolicy().getDecidedMillis();
+          long decidedMillis = ledger.getPolicy().getDecidedMillis();
           conditions.awaitCondition(
               "the ledger",
-              () -> getState().getWatermark().getTimeMillis() >= decidedMillis,
+              () -> ledger.getState().getWatermark().getTimeMillis() >= decidedMillis,
               () -> awaitClose(callback),
               callback::handleFailure);
         },
@@ -324,40 +167,26 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   private void awaitClose(Callback<IngestStatus> callback) {
-    long closingMillis = getState().getClosingMillis();
+    long closingMillis = ledger.getState().getClosingMillis();
     conditions.awaitCondition(
         "the requests in flight",
-        () -> getState().getClosedMillis() >= closingMillis,
+        () -> ledger.getState().getClosedMillis() >= closingMillis,
         () -> callback.handleSuccess(getStatus()),
         callback::handleFailure);
   }
 
-  /** Reports the state once it has every entry that was durable at this call. */
-  void readCurrentState(Callback<LedgerState> callback) {
-    environment
-        .log()
-        .getOffsetRange(
-            ledgerPartition,
-            Callback.of(
-                range ->
-                    conditions.awaitCondition(
-                        "the ledger",
-                        () -> reader.getNextOffset() >= range.endOffset(),
-                        () -> callback.handleSuccess(getState()),
-                        callback::handleFailure),
-                callback::handleFailure));
-  }
-
   void updatePlan(LedgerCommand.UpdatePlan command, Callback<UpdateOutcome> callback) {
-    submitCommand(
+    ledger.submitCommand(
         command,
         submission -> {
-          LedgerState state = getState();
+          LedgerState state = ledger.getState();
           int version = state.getPlan().getVersion();
           if (version == command.update().plan().getVersion()) {
             callback.handleSuccess(
                 new UpdateOutcome.BoundaryRefused(
-                    state.getPlanState().computeBoundaryMillis(state, estimateClockMillis())));
+                    state
+                        .getPlanState()
+                        .computeBoundaryMillis(state, ledger.estimateClockMillis())));
             return;
           }
           UpdateOutcome outcome =
@@ -370,126 +199,66 @@ final class JobIngest implements LedgerReader.Listener {
         callback::handleFailure);
   }
 
+  LedgerClient getLedger() {
+    return ledger;
+  }
+
+  LedgerState getState() {
+    return ledger.getState();
+  }
+
+  boolean isCaughtUp() {
+    return ledger.isCaughtUp();
+  }
+
+  ProducerLeases getLeases() {
+    return leases;
+  }
+
+  BatchPipeline getPipeline() {
+    return pipeline;
+  }
+
   SourceIngest getSource() {
     return source;
   }
 
   OpenInput observeOpenInput() {
-    return openInput.observeState(getState(), reader.getPolicy().getWatermark());
+    return openInput.observeState(ledger.getState(), ledger.getPolicy().getWatermark());
   }
 
   IngestStatus getStatus() {
-    long clockMillis = estimateClockMillis();
+    long clockMillis = ledger.estimateClockMillis();
     return IngestStatus.fromState(
-        getState(), reader.getPolicy(), capacity.findProblem(getState(), clockMillis), clockMillis);
+        ledger.getState(),
+        ledger.getPolicy(),
+        pipeline.getCapacity().findProblem(ledger.getState(), clockMillis),
+        clockMillis);
   }
 
-  void readRejectedPage(long startOffset, Callback<RejectedPage> callback) {
-    Consumer<Callback<LedgerState>> ledgerBarrier =
-        getState().getPlan().source().kafka() == null
-            ? barrierCallback -> barrierCallback.handleSuccess(getState())
-            : this::readCurrentState;
-    rejectedLog.readPage(startOffset, ledgerBarrier, this::getState, callback);
-  }
-
-  /** A gateway that has left the cluster may still have requests, which it cannot answer. */
+  /** A gateway that has left the cluster may still have requests, which it cannot complete. */
   void handleDeparture(long writerId) {
-    removeWriter(writerId);
-    if (writerId != writer.getWriterId() && timeoutGuard.removeWriter(writerId)) {
-      renewAllProducers();
-    }
-  }
-
-  /** Stops closes from waiting for a gateway, until it writes another entry. */
-  void removeWriter(long writerId) {
-    if (writerId != writer.getWriterId()
-        && getState().getWriters().isAdmitting(writerId)
-        && unappliedRemovals.add(writerId)) {
-      submitCommand(
-          new LedgerCommand.RemoveWriter(writerId),
-          _ -> unappliedRemovals.remove(writerId),
-          _ -> unappliedRemovals.remove(writerId));
-    }
-  }
-
-  void setResultRefusal(@Nullable String message) {
-    capacity.setResultRefusal(message);
-  }
-
-  void setIndexLimit(ResultIndexLimit limit) {
-    capacity.setIndexLimit(limit);
+    closes.removeWriter(writerId);
+    leases.handleDeparture(writerId);
   }
 
   void setEndpointError(EndpointRole role, @Nullable String message) {
-    if (!Objects.equals(message, getState().findEndpointError(role)) && unappliedErrors.add(role)) {
-      submitCommand(
-          new LedgerCommand.SetEndpointError(role, message),
-          _ -> unappliedErrors.remove(role),
-          _ -> unappliedErrors.remove(role));
-      if (message != null) {
-        LOGGER.warn("job={} {}", jobName, message);
-      }
+    if (!Objects.equals(message, ledger.getState().findEndpointError(role))
+        && ledger.submitUnlessPending(role, new LedgerCommand.SetEndpointError(role, message))
+        && message != null) {
+      LOGGER.warn("job={} {}", jobName, message);
     }
   }
 
   /** Tells whether this gateway does the work that a job needs from only one. */
   void setOwned(boolean isOwned) {
     maintenance.setEnabled(isOwned);
-    revisionSealer.setOwner(isOwned);
+    closes.setOwner(isOwned);
   }
 
   void handleDeletion(Exception cause) {
     maintenance.setEnabled(false);
     reader.closeCursor();
     conditions.failPermanently(cause);
-  }
-
-  private void bypassSilentGateways(List<NodeIdentity> gateways) {
-    gatewayFailureDetector.probeGateways(
-        gateways, getState().getWatermark().isLive(), writer.estimateClockMillis());
-    if (gatewayFailureDetector.hasAny()) {
-      gatewayFailureDetector.listBlockingWriters(getState()).forEach(this::removeWriter);
-      if (gatewayFailureDetector.containsWriter(closingWriterId)) {
-        sealer.takeOwnership(getState().getClosedMillis());
-      }
-    }
-  }
-
-  /** A later sequence may be answered first, and must not start the run without this one. */
-  private void announceSequence(ProducerHeaders headers) {
-    Long sequence = headers.sequence();
-    if (sequence == null || headers.watermarkMillis() != null) {
-      return;
-    }
-    ProducerState producer = reader.getPolicy().getProducers().findProducer(headers.id());
-    if (producer == null || producer.getRun().isBeforeStart(sequence)) {
-      submitCommand(new LedgerCommand.AnnounceSequence(headers.id(), sequence), _ -> {}, _ -> {});
-    }
-  }
-
-  private <T> Callback<T> renewOnFailure(BatchRequest request, Callback<T> callback) {
-    return Callback.of(
-        callback::handleSuccess,
-        cause -> {
-          if (request.producer() != null) {
-            renewProducer(request.producer().id());
-          }
-          callback.handleFailure(cause);
-        });
-  }
-
-  void submitCommand(
-      LedgerCommand command,
-      Consumer<Submission> continuation,
-      Consumer<Exception> failureHandler) {
-    Submission submission = writer.submitCommand(command);
-    conditions.awaitCondition(
-        "the ledger",
-        submission::isApplied,
-        () -> continuation.accept(submission),
-        cause -> {
-          writer.cancelSubmission(submission);
-          failureHandler.accept(cause);
-        });
   }
 }

@@ -66,7 +66,7 @@ public final class SourceIngest {
     LedgerState state = ingest.getState();
     SourceState source = getSource();
     long activeMillis = state.getTime().getActiveMillis();
-    String refusal = source.hasEnded() ? null : ingest.findSourceRefusal(endpoint);
+    String refusal = source.hasEnded() ? null : ingest.getPipeline().findSourceRefusal(endpoint);
     if (refusal != null) {
       showError("reading topic=%s is paused: %s".formatted(endpoint.topic(), refusal));
     } else if (source.hasEnded()
@@ -85,18 +85,22 @@ public final class SourceIngest {
 
   /** Reports the state once it has every entry that was durable at this call. */
   public void readProgress(Callback<SourceProgress> callback) {
-    ingest.readCurrentState(
-        Callback.of(
-            _ -> callback.handleSuccess(createProgress(List.of(), false)),
-            callback::handleFailure));
+    ingest
+        .getLedger()
+        .readCurrentState(
+            Callback.of(
+                _ -> callback.handleSuccess(createProgress(List.of(), false)),
+                callback::handleFailure));
   }
 
   /** Reports the state after {@code reset}, whose binding shows whether it has applied. */
   public void resetSource(SourceReset reset, Callback<SourceProgress> callback) {
-    ingest.submitCommand(
-        new LedgerCommand.ResetSource(reset),
-        _ -> callback.handleSuccess(createProgress(List.of(), false)),
-        callback::handleFailure);
+    ingest
+        .getLedger()
+        .submitCommand(
+            new LedgerCommand.ResetSource(reset),
+            _ -> callback.handleSuccess(createProgress(List.of(), false)),
+            callback::handleFailure);
   }
 
   private SourceProgress createProgress(List<Integer> assignedIndexes, boolean isPaused) {
@@ -116,16 +120,19 @@ public final class SourceIngest {
         state.findEndpointError(EndpointRole.SOURCE) != null,
         state.getClosingMillis(),
         job.findInputFloorMillis(),
-        ingest.estimateClockMillis());
+        ingest.getLedger().estimateClockMillis());
   }
 
   /** Reports whether the source is bound to {@code topic}, once the ledger has its partitions. */
   public void openTopic(TopicRanges topic, Callback<Boolean> callback) {
-    ingest.submitCommand(
-        new LedgerCommand.OpenSource(topic),
-        _ ->
-            callback.handleSuccess(getSource().getBinding().topic().matchesTopic(topic.identity())),
-        callback::handleFailure);
+    ingest
+        .getLedger()
+        .submitCommand(
+            new LedgerCommand.OpenSource(topic),
+            _ ->
+                callback.handleSuccess(
+                    getSource().getBinding().topic().matchesTopic(topic.identity())),
+            callback::handleFailure);
   }
 
   /** Returns whether the start offsets are fixed, as they also are for a missing topic. */
@@ -140,7 +147,9 @@ public final class SourceIngest {
 
   /** Best effort, since the reader repeats its reports. */
   public void submitReports(String topicId, List<SourceReport> reports) {
-    ingest.submitCommand(new LedgerCommand.ReportSource(topicId, reports), _ -> {}, _ -> {});
+    ingest
+        .getLedger()
+        .submitCommand(new LedgerCommand.ReportSource(topicId, reports), _ -> {}, _ -> {});
   }
 
   void setGateways(List<NodeIdentity> newGateways) {

@@ -38,7 +38,7 @@ public final class RejectionTable {
       long unconfirmedCount,
       @Nullable Instant lastRejectedAt) {}
 
-  /** A request that was answered with 429, or a paused Kafka source, due to a limit of the job. */
+  /** A request that received 429, or a paused Kafka source, due to a limit of the job. */
   public record Refusal(String message, Instant refusedAt) {}
 
   private final LedgerTime time;

@@ -36,7 +36,7 @@ public final class RejectionReporter {
 
   /**
    * Passes {@code range} on to {@code callback} once the ledger counts its rejections. So every
-   * definite answer is counted, even if the gateway fails.
+   * definite response is counted, even if the gateway fails.
    */
   public void countRejections(
       PreparedBatch batch, AcceptedRange range, Callback<AcceptedRange> callback) {

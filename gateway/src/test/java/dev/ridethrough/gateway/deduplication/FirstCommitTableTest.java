@@ -18,7 +18,7 @@ class FirstCommitTableTest {
   private final FirstCommitTable table = new FirstCommitTable(time);
 
   @Test
-  void supersedesOnlyAnotherAnswerAfterRestoringSnapshot() {
+  void supersedesOnlyAnotherResponseAfterRestoringSnapshot() {
     table.addCommit(createCommit(1, 100, 0));
     ByteWriter snapshot = new ByteWriter();
     table.writeTo(snapshot);

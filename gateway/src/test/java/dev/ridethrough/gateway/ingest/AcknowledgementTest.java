@@ -50,7 +50,7 @@ class AcknowledgementTest {
   }
 
   @Test
-  void repeatsAnAnswerAfterItsWindowClosedAndItsFutureRowBecameCurrent() {
+  void repeatsAResponseAfterItsWindowClosedAndItsFutureRowBecameCurrent() {
     fixture.postHistory(null, 11, 12);
     long futureMillis = fixture.scheduler.getEpochMillis() + 70_000;
     IngestFixture.Batch batch =
@@ -90,7 +90,7 @@ class AcknowledgementTest {
   }
 
   @Test
-  void answersAQueuedRetryWithoutStoringItOnceAnotherAttemptIsCommitted() {
+  void respondsToAQueuedRetryWithoutStoringItOnceAnotherAttemptIsCommitted() {
     fixture.postHistory(null, 1);
     long[] times = LongStream.range(0, 200_000).map(row -> HISTORY_MILLIS + row % 10_000).toArray();
     IngestFixture.Batch largeBatch = fixture.createBatch(null, times);
@@ -119,7 +119,7 @@ class AcknowledgementTest {
   }
 
   @Test
-  void answersUnknownFromAStaleGatewayAndThenDefinitely() {
+  void reportsUnknownFromAStaleGatewayAndThenDefinitely() {
     fixture.postHistory(null, 1);
     fixture.getGateway(0).getLog().setBlockedReads(Set.of(Log.ReadClass.CONTROL));
     fixture.awaitResult(fixture.closeWindows(1, HISTORY_MILLIS + 10_000));
@@ -183,7 +183,7 @@ class AcknowledgementTest {
   }
 
   @Test
-  void restoresAnswersAndProducersFromATrimmedLedger() {
+  void restoresResponsesAndProducersFromATrimmedLedger() {
     List<IngestFixture.Batch> batches = new ArrayList<>();
     for (int index = 0; index < 900; index++) {
       long timeMillis = HISTORY_MILLIS + index * 1_000L;
@@ -300,7 +300,7 @@ class AcknowledgementTest {
   }
 
   @Test
-  void answersUnknownIfClocksPassAFutureRowBeforeItsCommit() {
+  void reportsUnknownIfClocksPassAFutureRowBeforeItsCommit() {
     Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
     IngestFixture.Batch batch =
         fixture.createBatch(

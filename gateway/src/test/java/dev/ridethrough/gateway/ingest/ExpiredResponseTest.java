@@ -16,31 +16,31 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Batches that are repeated after the 10 minutes for which every answer is kept. */
+/** Batches that are repeated after the 10 minutes for which every response is kept. */
 class ExpiredResponseTest {
   private static final long OPEN_MILLIS = HISTORY_MILLIS + 3_601_000;
 
   private IngestFixture fixture = new IngestFixture();
 
   @Test
-  void repeatsAnswerOfCountedBatchAfterItsWindowHasClosed() {
+  void repeatsResponseOfCountedBatchAfterItsWindowHasClosed() {
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("file-a", 0), HISTORY_MILLIS);
     IngestReply firstReply = fixture.postBatch(0, batch);
     closeFirstHour();
-    expireAnswers();
+    expireResponses();
 
     assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
   }
 
   @Test
-  void repeatsPartlyLateAnswerOnGatewayThatStartsFromSnapshot() {
+  void repeatsPartlyLateResponseOnGatewayThatStartsFromSnapshot() {
     fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 10_000));
     IngestFixture.Batch batch =
         fixture.createBatch(
             createHeaders("a", 0), HISTORY_MILLIS, HISTORY_MILLIS + 10_000, OPEN_MILLIS);
     IngestReply firstReply = fixture.postBatch(0, batch);
     closeFirstHour();
-    expireAnswers();
+    expireResponses();
     startGatewayFromSnapshot();
 
     assertThat(firstReply.acceptedCount()).isEqualTo(2);
@@ -50,12 +50,12 @@ class ExpiredResponseTest {
   }
 
   @Test
-  void countsBatchOfOpenWindowOnceAfterItsAnswerHasExpired() {
+  void countsBatchOfOpenWindowOnceAfterItsResponseHasExpired() {
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("file-a", 0), OPEN_MILLIS);
     IngestReply firstReply = fixture.postBatch(0, batch);
     closeFirstHour();
-    evictArchivedAnswers();
-    expireAnswers();
+    sendLaterBatches();
+    expireResponses();
 
     assertThat(fixture.postBatch(1, batch)).isEqualTo(firstReply);
     assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
@@ -66,8 +66,8 @@ class ExpiredResponseTest {
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 5), HISTORY_MILLIS + 1_000);
     fixture.postBatch(0, batch);
     closeFirstHour();
-    evictArchivedAnswers();
-    expireAnswers();
+    sendLaterBatches();
+    expireResponses();
     startGatewayFromSnapshot();
 
     for (int gatewayIndex : List.of(2, 0, 0)) {
@@ -91,8 +91,8 @@ class ExpiredResponseTest {
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
     IngestReply firstReply = fixture.postBatch(0, batch);
     closeFirstHour();
-    evictArchivedAnswers();
-    expireAnswers();
+    sendLaterBatches();
+    expireResponses();
     startGatewayFromSnapshot();
 
     assertThat(fixture.postBatch(2, batch)).isEqualTo(firstReply);
@@ -105,8 +105,8 @@ class ExpiredResponseTest {
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
     IngestReply firstReply = fixture.postBatch(0, batch);
     closeFirstHour();
-    evictArchivedAnswers();
-    expireAnswers();
+    sendLaterBatches();
+    expireResponses();
     MemoryPool pool = fixture.getGateway(0).getMemoryPool();
     long capacityBytes = pool.getCapacityBytes();
     pool.setCapacityBytes(1);
@@ -123,12 +123,12 @@ class ExpiredResponseTest {
   }
 
   @Test
-  void keepsAnswerWithInvalidRowWhileItsWindowIsOpen() {
+  void keepsResponseWithInvalidRowWhileItsWindowIsOpen() {
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), OPEN_MILLIS, -1);
     IngestReply firstReply = fixture.postBatch(0, batch);
     closeFirstHour();
-    evictArchivedAnswers();
-    expireAnswers();
+    sendLaterBatches();
+    expireResponses();
     startGatewayFromSnapshot();
     // The same body, as it is parsed once the query that rejected a row has been discarded.
     IngestFixture.Batch repeat =
@@ -142,13 +142,13 @@ class ExpiredResponseTest {
   }
 
   @Test
-  void answersNewBodiesOfRestartedProducerWhoseAnswersAreForgotten() {
+  void respondsToNewBodiesOfRestartedProducerWhoseResponsesAreForgotten() {
     for (int sequence = 0; sequence < 5; sequence++) {
       fixture.postHistory(createHeaders("a", sequence), 2);
     }
     closeFirstHour();
-    evictArchivedAnswers();
-    expireAnswers();
+    sendLaterBatches();
+    expireResponses();
 
     assertThat(fixture.postHistory(createHeaders("a", 1), 1)).containsExactly(LATE);
     assertThat(fixture.postHistory(createHeaders("a", 0), 1)).containsExactly(LATE);
@@ -159,13 +159,13 @@ class ExpiredResponseTest {
   }
 
   @Test
-  void repeatsForgottenAnswerOfBatchThatSpansClosedAndOpenWindows() {
+  void repeatsOldResponseOfBatchThatSpansClosedAndOpenWindows() {
     IngestFixture.Batch batch =
         fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, OPEN_MILLIS);
     IngestReply firstReply = fixture.postBatch(0, batch);
     closeFirstHour();
-    evictArchivedAnswers();
-    expireAnswers();
+    sendLaterBatches();
+    expireResponses();
 
     assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
   }
@@ -180,7 +180,7 @@ class ExpiredResponseTest {
         .map(invalidBatch -> fixture.sendBatch(0, invalidBatch))
         .toList()
         .forEach(fixture::awaitResult);
-    expireAnswers();
+    expireResponses();
 
     fixture.postBatch(0, batch);
 
@@ -196,7 +196,7 @@ class ExpiredResponseTest {
     fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 3_600_000));
   }
 
-  private void evictArchivedAnswers() {
+  private void sendLaterBatches() {
     IntStream.range(0, 4_096)
         .mapToObj(sequence -> fixture.createBatch(createHeaders("other", sequence), OPEN_MILLIS))
         .map(batch -> fixture.sendBatch(0, batch))
@@ -204,7 +204,7 @@ class ExpiredResponseTest {
         .forEach(fixture::awaitResult);
   }
 
-  private void expireAnswers() {
+  private void expireResponses() {
     // Only the time in which the ledger takes entries counts towards the 10 minutes.
     for (int step = 0; step < 1_600; step++) {
       fixture.postHistory(null, 3_601);

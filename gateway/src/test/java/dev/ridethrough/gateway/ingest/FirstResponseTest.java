@@ -16,13 +16,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The first commit of a batch decides its answer. A negative event time makes a row invalid. */
+/** The first commit of a batch decides its response. A negative event time makes a row invalid. */
 class FirstResponseTest {
   private final IngestFixture fixture = new IngestFixture();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void repeatsFirstAnswerWhenParseChanges(boolean isFirstValid) {
+  void repeatsFirstResponseWhenParseChanges(boolean isFirstValid) {
     Batch valid = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, HISTORY_MILLIS);
     Batch invalid = replaceTimes(valid, HISTORY_MILLIS, -1L);
 
@@ -54,7 +54,7 @@ class FirstResponseTest {
 
   @ParameterizedTest
   @CsvSource({"0,false", "1,false", "0,true", "1,true"})
-  void givesConcurrentAttemptsOneAnswer(int slowIndex, boolean differsInValidity) {
+  void givesConcurrentAttemptsOneResponse(int slowIndex, boolean differsInValidity) {
     long nowMillis = fixture.scheduler.getEpochMillis();
     Batch batch =
         differsInValidity
@@ -123,7 +123,7 @@ class FirstResponseTest {
   }
 
   @Test
-  void restoresAnswerOffTheEventLoop() {
+  void restoresResponseOffTheEventLoop() {
     Batch batch = fixture.createBatch(createHeaders("a", 0), -1);
     IngestReply reply = fixture.postBatch(0, batch);
     long previousTaskCount = fixture.getGateway(0).getBackgroundTaskCount();
@@ -133,7 +133,7 @@ class FirstResponseTest {
   }
 
   @Test
-  void restoresAnswerWithManyRejectionsWithinOneSecond() {
+  void restoresResponseWithManyRejectionsWithinOneSecond() {
     fixture.postHistory(null, 11, 12);
     long[] times = new long[100_000];
     Arrays.fill(times, HISTORY_MILLIS);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Checks every answer against the input log, while gateways and the log fail at random. */
+/** Checks every response against the input log, while gateways and the log fail at random. */
 class IngestFaultTest {
   private static final JobPlan PLAN = IngestFixture.planJob("producer_timeout: 2s", 2, 3);
   private static final int STEP_COUNT = 600;
@@ -59,7 +59,7 @@ class IngestFaultTest {
     fixture.scheduler.runFor(20_000);
 
     for (Attempt attempt : List.copyOf(attempts)) {
-      if (attempt.batch.producer() != null && !isAnswered(attempt)) {
+      if (attempt.batch.producer() != null && !isCompleted(attempt)) {
         IngestReply reply = fixture.postBatch(random.nextInt(2), attempt.batch);
         attempts.add(new Attempt(attempt.batch, CompletableFuture.completedFuture(reply)));
       }
@@ -68,17 +68,17 @@ class IngestFaultTest {
         .isGreaterThan(fixture.scheduler.getEpochMillis() - 4_000);
     // Rows up to a minute ahead of the clock are in a manifest only once their panes close.
     fixture.scheduler.runFor(120_000);
-    checkAnswers(fixture.listCountedKeys());
+    checkResponses(fixture.listCountedKeys());
   }
 
-  private void checkAnswers(List<Long> countedKeyList) {
+  private void checkResponses(List<Long> countedKeyList) {
     Set<Long> countedKeys = new HashSet<>(countedKeyList);
     assertThat(countedKeys).isNotEmpty().hasSameSizeAs(countedKeyList);
     Set<Long> unknownBatchKeys = new HashSet<>();
     Map<Long, IngestReply> firstReplies = new HashMap<>();
     for (Attempt attempt : attempts) {
       long firstKey = attempt.batch.firstKey();
-      if (!isAnswered(attempt)) {
+      if (!isCompleted(attempt)) {
         unknownBatchKeys.add(firstKey);
         continue;
       }
@@ -97,7 +97,7 @@ class IngestFaultTest {
     }
   }
 
-  private static boolean isAnswered(Attempt attempt) {
+  private static boolean isCompleted(Attempt attempt) {
     return attempt.reply.state() == Future.State.SUCCESS;
   }
 

@@ -206,7 +206,7 @@ class LiveClosingTest {
   }
 
   @Test
-  void answersEveryRequestDefinitelyAroundACloseAndGroupsCommits() {
+  void respondsToEveryRequestDefinitelyAroundACloseAndGroupsCommits() {
     List<CompletableFuture<IngestReply>> replies = new ArrayList<>();
     for (int index = 0; index < 6_000; index++) {
       long timeMillis = fixture.scheduler.getEpochMillis() - 490 - index % 20;

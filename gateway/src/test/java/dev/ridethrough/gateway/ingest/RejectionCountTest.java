@@ -120,7 +120,7 @@ class RejectionCountTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void countsTheLateRecordsOfTheFinalAnswersUnderFaults(long seed) {
+  void countsTheLateRecordsOfTheFinalResponsesUnderFaults(long seed) {
     IngestFixture fixture = new IngestFixture(seed, IngestFixture.planJob("", 2));
     SplittableRandom random = fixture.scheduler.getRandom();
     fixture.cluster.getBroker().setConditions(new LinkConditions(0.03, 0.05, 0.03, 6_000));
@@ -195,7 +195,7 @@ class RejectionCountTest {
   }
 
   @Test
-  void readsCountOfAnsweredBatchOnGatewayThatIsBehind() {
+  void readsCountOfCompletedBatchOnGatewayThatIsBehind() {
     IngestFixture fixture = createFixture();
     fixture.getGateway(1).pauseProcess(2_000);
     fixture.postHistory(null, 1);

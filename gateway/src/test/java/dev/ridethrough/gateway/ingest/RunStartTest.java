@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Producers whose first answered sequence is not 0. */
+/** Producers whose first completed sequence is not 0. */
 class RunStartTest {
   private static final String BACKFILL_DELAY_REASON =
       "a backfill's run starts after 10 s instead of 1 s";
@@ -160,13 +160,13 @@ class RunStartTest {
   }
 
   @Test
-  void startsRunOfRecentRecordsOnceSlowUploadIsAnswered() {
+  void startsRunOfRecentRecordsOnceSlowUploadIsCompleted() {
     assertRunStartsAfterSlowUpload(recentMillis);
   }
 
   @Test
   @ExpectedToFail(value = BACKFILL_DELAY_REASON, withExceptions = AssertionError.class)
-  void startsRunOfBackfillOnceSlowUploadIsAnswered() {
+  void startsRunOfBackfillOnceSlowUploadIsCompleted() {
     assertRunStartsAfterSlowUpload(HISTORY_MILLIS);
   }
 

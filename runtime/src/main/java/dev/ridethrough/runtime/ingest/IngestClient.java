@@ -74,7 +74,7 @@ final class IngestClient {
         (outcome, deadlineNanos) -> {
           if (System.nanoTime() - deadlineNanos >= 0) {
             outcome.completeExceptionally(
-                new TimeoutException("no answer within %d s".formatted(TIMEOUT_SECONDS)));
+                new TimeoutException("no response within %d s".formatted(TIMEOUT_SECONDS)));
           }
         });
   }
@@ -125,7 +125,7 @@ final class IngestClient {
     if (cause instanceof IngestRefusedException refusal) {
       return new ProblemException(
           switch (refusal.getReason()) {
-            case ANSWER_UNAVAILABLE -> Status.CONFLICT_409;
+            case RESPONSE_UNAVAILABLE -> Status.CONFLICT_409;
             case JOB_NOT_FOUND -> Status.NOT_FOUND_404;
             case OVERLOADED, JOB_UPDATED -> Status.TOO_MANY_REQUESTS_429;
           },

@@ -20,12 +20,12 @@ public final class IngestCounters {
     return rejectedRecordCount.sum();
   }
 
-  /** Returns the number of requests that were answered with 429. */
+  /** Returns the number of requests that received 429. */
   public long getRefusedRequestCount() {
     return refusedRequestCount.sum();
   }
 
-  /** Returns the number of requests that were answered with 503. */
+  /** Returns the number of requests that received 503. */
   public long getUnknownRequestCount() {
     return unknownRequestCount.sum();
   }

@@ -62,7 +62,7 @@ final class ProducerLeaseRenewer {
     }
   }
 
-  /** One request, from its headers to its answer. */
+  /** One request, from its headers to its response. */
   final class Hold implements AutoCloseable {
     private final Runnable renewal;
     private final AtomicInteger checkCount = new AtomicInteger();

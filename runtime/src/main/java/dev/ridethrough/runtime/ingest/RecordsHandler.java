@@ -126,7 +126,7 @@ final class RecordsHandler implements Handler {
         recordProblem(target, producer, problem.getStatus());
       }
       if (problem.getStatus().equals(Status.SERVICE_UNAVAILABLE_503)) {
-        // Answers 404 instead if the job was deleted and its name is not in use again.
+        // Responds with 404 instead if the job was deleted and its name is not in use again.
         client.resolveJob(target.plan.name());
       }
       throw problem;
@@ -255,7 +255,7 @@ final class RecordsHandler implements Handler {
     return body;
   }
 
-  /** A refused producer keeps its hold. A malformed batch is answered, so it leaves no gap. */
+  /** A refused producer keeps its hold. A malformed batch is completed, so it leaves no gap. */
   private void recordProblem(Target target, ProducerHeaders producer, Status status) {
     Long sequence = producer.sequence();
     if (status.equals(Status.TOO_MANY_REQUESTS_429) || status.equals(Status.REQUEST_TIMEOUT_408)) {

@@ -33,7 +33,7 @@ class ProducerLeaseRenewerTest {
   }
 
   @Test
-  void renewsWaitingRequestUntilItIsAnswered() {
+  void renewsWaitingRequestUntilItIsCompleted() {
     ProducerLeaseRenewer renewer =
         new ProducerLeaseRenewer(Runnable::run, renewalCount::incrementAndGet);
 

@@ -30,7 +30,7 @@ class RepeatAcrossUpgradeTest {
   @ExpectedToFail(
       value = "The repeat is refused if another body with its sequence had an invalid row",
       withExceptions = AssertionError.class)
-  void repeatsAnswerOfRestartedProducer() throws IOException {
+  void repeatsResponseOfRestartedProducer() throws IOException {
     SampleCluster sample = loadSample();
 
     assertThatCode(
@@ -44,7 +44,7 @@ class RepeatAcrossUpgradeTest {
   @ExpectedToFail(
       value = "The repeat is refused if its listed rejections may be incomplete",
       withExceptions = AssertionError.class)
-  void repeatsAnswerForRowAfterOneHundredRejections() throws IOException {
+  void repeatsResponseForRowAfterOneHundredRejections() throws IOException {
     SampleCluster sample = loadSample();
 
     assertThatCode(
@@ -65,7 +65,7 @@ class RepeatAcrossUpgradeTest {
               IngestRefusedException.class,
               refusal ->
                   assertThat(refusal.getReason())
-                      .isEqualTo(IngestRefusedException.Reason.ANSWER_UNAVAILABLE));
+                      .isEqualTo(IngestRefusedException.Reason.RESPONSE_UNAVAILABLE));
     }
   }
 

@@ -16,7 +16,9 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A batch that an earlier release answered is repeated, and this release parses it differently. */
+/**
+ * A batch that an earlier release completed is repeated, and this release parses it differently.
+ */
 class StoredResponseTest {
   static List<Path> listSamples() throws IOException {
     return StoredFormatsTest.listSamples();
@@ -24,7 +26,7 @@ class StoredResponseTest {
 
   @ParameterizedTest
   @MethodSource("listSamples")
-  void repeatsAnswerForRowThatHasBecomeInvalid(Path file) throws IOException {
+  void repeatsResponseForRowThatHasBecomeInvalid(Path file) throws IOException {
     SampleCluster sample = new SampleCluster(LogSample.loadCluster(file));
     JobState job = sample.findJob();
     sample.cluster.getScheduler().runFor(1_000);

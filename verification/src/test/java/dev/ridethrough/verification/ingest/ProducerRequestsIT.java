@@ -18,7 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** The identity, the answers and the hold of a named producer, over HTTP. */
+/** The identity, the responses and the hold of a named producer, over HTTP. */
 class ProducerRequestsIT {
   private static final String TIMEOUT_SETTING = "producer_timeout: 4s";
 
@@ -48,7 +48,7 @@ class ProducerRequestsIT {
   }
 
   @Test
-  void repeatsAnswerAfterAddedColumnHasMadeRecordValid() {
+  void repeatsResponseAfterAddedColumnHasMadeRecordValid() {
     String body =
         """
         {"id": 1, "ts": %d, "amount": 1}
@@ -95,7 +95,7 @@ class ProducerRequestsIT {
   }
 
   @Test
-  void answersConsecutiveRejectionsAsRangesOnRequest() {
+  void respondsToConsecutiveRejectionsAsRangesOnRequest() {
     job.closeWindows(HISTORY_MILLIS);
 
     JsonNode reply =
