@@ -120,8 +120,8 @@ final class SourceFetcher {
                 "repair the replica, or skip the batch with `job reset-source --offset`");
         case UNEXPLAINED ->
             cursor.pauseReading(
-                "the next batch does not continue the offsets, and the topic is not known to be"
-                    + " compacted",
+                "the next batch starts at offset=%d, and the topic is not known to be compacted"
+                    .formatted(gapCheck.getLeaderBaseOffset()),
                 "set source.kafka.compacted with `job update` if it is or was; otherwise repair the"
                     + " replica, or skip the gap with `job reset-source --offset`");
       }

@@ -70,6 +70,10 @@ final class SourceGapCheck {
     return probeOffsets.peek();
   }
 
+  long getLeaderBaseOffset() {
+    return leaderBaseOffset;
+  }
+
   /** The last fetch has had no response. */
   void handleFetchFailure() {
     if (replicaIndex > 0) {

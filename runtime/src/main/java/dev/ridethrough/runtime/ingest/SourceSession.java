@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -310,16 +311,26 @@ final class SourceSession implements AutoCloseable {
 
   private void readMessages(List<PartitionData> partitions, Fetch fetch, boolean hasRecords) {
     List<SourceDecoder.Input> inputs = new ArrayList<>();
+    List<PartitionData> validPartitions = new ArrayList<>();
     for (PartitionData data : partitions) {
       int index = data.partitionIndex();
-      CommittedRecords records =
-          CommittedRecords.fromResponse(data, getCursor(index).getPosition())
-              .skipRestoredMessages(getCursor(index).listTruncations());
-      inputs.add(new SourceDecoder.Input(index, records, getEndOffset(index)));
+      SourceCursor cursor = getCursor(index);
+      try {
+        CommittedRecords records =
+            CommittedRecords.fromResponse(data, cursor.getPosition())
+                .skipRestoredMessages(cursor.listTruncations());
+        inputs.add(new SourceDecoder.Input(index, records, getEndOffset(index)));
+        validPartitions.add(data);
+      } catch (CorruptRecordException _) {
+        cursor.pauseReading(
+            "the next batch has a wrong checksum",
+            "make an intact replica the leader, or skip the batch with `job reset-source"
+                + " --offset`");
+      }
     }
     Iterator<SourceDecoder.Output> outputs =
         decoder.decodeInputs(inputs, floorMillis, pendingMemory).iterator();
-    for (PartitionData data : partitions) {
+    for (PartitionData data : validPartitions) {
       SourceDecoder.Output output = limitLead(outputs.next(), fetch.observation());
       SourceCursor cursor = getCursor(data.partitionIndex());
       long nextOffset = output.next().offset();

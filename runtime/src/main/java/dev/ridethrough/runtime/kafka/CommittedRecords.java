@@ -29,7 +29,7 @@ public record CommittedRecords(SourcePosition start, SourcePosition end, List<Ba
   /** A record batch and its bytes. */
   record Batch(RecordBatch header, ByteBuffer bytes) {}
 
-  /** Throws {@link org.apache.kafka.common.KafkaException} if a batch is corrupt. */
+  /** Ends before a batch with a wrong checksum, or throws CorruptRecordException for the first. */
   public static CommittedRecords fromResponse(PartitionData data, SourcePosition start) {
     Queue<AbortedTransaction> abortions =
         new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
@@ -41,7 +41,11 @@ public record CommittedRecords(SourcePosition start, SourcePosition end, List<Ba
     SourcePosition end = start;
     int position = buffer.position();
     for (RecordBatch batch : records.batches()) {
-      batch.ensureValid();
+      if (position == buffer.position()) {
+        batch.ensureValid();
+      } else if (!batch.isValid()) {
+        break;
+      }
       while (!abortions.isEmpty() && abortions.element().firstOffset() <= batch.lastOffset()) {
         abortedProducerIds.add(abortions.remove().producerId());
       }

@@ -144,6 +144,21 @@ class SourceSessionTest {
     assertThat(session.findFailure()).contains("partition=0", "offset=0");
   }
 
+  @Test
+  void readsUpToABatchWithAWrongChecksum() throws Exception {
+    byte[] segment = Files.readAllBytes(getSegmentPath(0));
+    segment[segment.length - 2] ^= 1;
+    Files.write(getSegmentPath(0), segment, StandardOpenOption.WRITE);
+    startSession(null);
+
+    session.handleResponse(fetchResponse());
+    while (!String.valueOf(session.findFailure()).contains("checksum")) {
+      session.handleResponse(fetchResponse());
+    }
+
+    assertThat(session.findFailure()).contains("partition=0 waits at offset=2", "reset-source");
+  }
+
   /** Compaction can leave such a gap. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
