@@ -66,7 +66,7 @@ class ArchitectureTest {
   }
 
   @Test
-  void corePackagesHaveNoCycles() {
+  void packagesHaveNoCycles() {
     slices()
         .matching("dev.ridethrough.(core|gateway|worker).(**)")
         .should()
@@ -105,6 +105,17 @@ class ArchitectureTest {
             DescribedPredicate.<JavaAccess<?>>describe(
                 "the result differs between runs of one simulation seed",
                 access -> access.getTarget().getFullName().matches(NONDETERMINISTIC_CALLS)))
+        .check(CLASSES);
+  }
+
+  @Test
+  void gatewayApiAndSinkDoNotDependOnHttp() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("..runtime.api..", "..runtime.result..", "..runtime.sink..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.helidon..", "..runtime.http..")
         .check(CLASSES);
   }
 

@@ -18,6 +18,7 @@ import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.gateway.ingest.OpenInput;
 import dev.ridethrough.gateway.ingest.UpdateOutcome;
 import dev.ridethrough.gateway.serving.ClosedWindows;
+import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultService;
 import dev.ridethrough.gateway.serving.ServingException;
@@ -137,10 +138,10 @@ public final class GatewayNode implements Agent {
       String message =
           "the job file and its plan take %d bytes, and the limit is %d; split the job"
               .formatted(byteCount, Log.MAX_RECORD_BYTES);
-      callback.handleFailure(new ServingException(ServingException.Kind.INVALID, message));
+      callback.handleFailure(new ServingException(ErrorCode.INVALID_JOB_DEFINITION, message));
     } else if (submissions.size() >= MAX_PENDING_SUBMISSIONS) {
       String message = "%d job submissions are pending".formatted(submissions.size());
-      callback.handleFailure(new ServingException(ServingException.Kind.UNAVAILABLE, message));
+      callback.handleFailure(new ServingException(ErrorCode.UNAVAILABLE, message));
     } else {
       submissions.add(
           new JobSubmission(environment, controlClient, topicCleaner, record, callback));
@@ -166,7 +167,7 @@ public final class GatewayNode implements Agent {
           ("the job file and its plan, with the queries that were removed, take %d bytes, and the"
                   + " limit is %d; submit the file as a new job")
               .formatted(byteCount, MAX_UPDATE_BYTES);
-      callback.handleFailure(new ServingException(ServingException.Kind.INVALID, message));
+      callback.handleFailure(new ServingException(ErrorCode.INVALID_JOB_DEFINITION, message));
     } else {
       ingestService.updatePlan(
           jobId,
@@ -217,7 +218,7 @@ public final class GatewayNode implements Agent {
                + " ahead of the others; to accept that, repeat it with effective_at=%1$s, or else"
                + " submit the file as a new job")
               .formatted(Instant.ofEpochMilli(boundaryMillis));
-      callback.handleFailure(new ServingException(ServingException.Kind.CONFLICT, message));
+      callback.handleFailure(new ServingException(ErrorCode.CONFLICT, message));
     } else if (outcome instanceof UpdateOutcome.Applied) {
       openJobs();
       resultService.awaitBarrier(jobId, continueWith(callback, _ -> callback.handleSuccess(job)));

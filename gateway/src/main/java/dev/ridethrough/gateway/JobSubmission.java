@@ -6,6 +6,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
 import java.util.UUID;
 import java.util.concurrent.TimeoutException;
@@ -100,7 +101,7 @@ final class JobSubmission {
     if (nowMillis >= deadlineMillis) {
       callback.handleFailure(
           new ServingException(
-              ServingException.Kind.UNAVAILABLE,
+              ErrorCode.UNAVAILABLE,
               "job=%s may still be created once the log is reachable: %s"
                   .formatted(record.plan().name(), cause.getMessage())));
       callback = Callback.ignoreOutcome();
@@ -132,7 +133,7 @@ final class JobSubmission {
 
   private ServingException createConflictException() {
     return new ServingException(
-        ServingException.Kind.CONFLICT,
+        ErrorCode.JOB_EXISTS,
         "job=%s already exists; update or delete it, or choose another name"
             .formatted(record.plan().name()));
   }

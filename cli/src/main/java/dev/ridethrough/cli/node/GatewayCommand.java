@@ -1,7 +1,7 @@
 package dev.ridethrough.cli.node;
 
 import dev.ridethrough.cli.config.ExternalKafkaOption;
-import dev.ridethrough.runtime.http.GatewayServer;
+import dev.ridethrough.runtime.server.GatewayServer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;

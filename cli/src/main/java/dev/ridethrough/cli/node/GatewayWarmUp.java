@@ -18,7 +18,7 @@ import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.generator.ReadingBatch;
 import dev.ridethrough.generator.ReadingSource;
 import dev.ridethrough.generator.Workload;
-import dev.ridethrough.runtime.http.RenderedSegment;
+import dev.ridethrough.runtime.result.RenderedSegment;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.ridethrough.cli.node;
 
 import dev.ridethrough.generator.DurationConverter;
-import dev.ridethrough.runtime.node.WorkerServer;
+import dev.ridethrough.runtime.server.WorkerServer;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

@@ -138,7 +138,7 @@ final class FragmentStore {
     void failRead(String message) {
       closeCursor();
       done = true;
-      callback.handleFailure(new ServingException(ServingException.Kind.UNAVAILABLE, message));
+      callback.handleFailure(new ServingException(ErrorCode.UNAVAILABLE, message));
     }
 
     private void handleRecord(LogRecord record) {

@@ -312,7 +312,7 @@ final class JobResults {
   private boolean tryServeBatch(Subscription subscription, Callback<Subscription.Batch> callback) {
     if (plan.isDiscarded(subscription.query().queryIndex())) {
       String message = "query=%s was discarded".formatted(subscription.query().getQuery().name());
-      callback.handleFailure(new ServingException(ServingException.Kind.NOT_FOUND, message));
+      callback.handleFailure(new ServingException(ErrorCode.QUERY_NOT_FOUND, message));
       return true;
     }
     List<ResultVersion> versions = selectNextVersions(subscription);

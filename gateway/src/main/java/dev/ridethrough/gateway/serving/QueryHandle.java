@@ -15,7 +15,7 @@ public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
     if (queryIndex < 0) {
 
       throw new ServingException(
-          ServingException.Kind.NOT_FOUND,
+          ErrorCode.QUERY_NOT_FOUND,
           "job=%s has no query=%s; its queries are %s"
               .formatted(plan.name(), queryName, plan.listCurrentQueryNames()));
     }

@@ -120,7 +120,7 @@ final class ReadBarrier {
 
   static ServingException createStaleException() {
     return new ServingException(
-        ServingException.Kind.UNAVAILABLE,
+        ErrorCode.UNAVAILABLE,
         "the gateway has not caught up with the results log; retry, or use another gateway");
   }
 

@@ -6,32 +6,21 @@ import dev.ridethrough.core.plan.JobPlan;
 public final class ServingException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  /** What the client can do about it. */
-  public enum Kind {
-    /** A parameter is wrong. */
-    INVALID,
-    /** The job or query does not exist. */
-    NOT_FOUND,
-    /** The job's name is taken, or another update came first. */
-    CONFLICT,
-    /** The gateway cannot answer now. Another gateway, or a later attempt, may succeed. */
-    UNAVAILABLE
-  }
+  private final ErrorCode code;
 
-  private final Kind kind;
-
-  public ServingException(Kind kind, String message) {
+  public ServingException(ErrorCode code, String message) {
     super(message, null, false, false);
-    this.kind = kind;
+    this.code = code;
   }
 
   public static ServingException ofUnknownJob(String jobName) {
-    return new ServingException(Kind.NOT_FOUND, "job=%s does not exist".formatted(jobName));
+    return new ServingException(
+        ErrorCode.JOB_NOT_FOUND, "job=%s does not exist".formatted(jobName));
   }
 
   public static ServingException ofUpdateConflict(JobPlan current, int expectedVersion) {
     return new ServingException(
-        Kind.CONFLICT,
+        ErrorCode.CONFLICT,
         ("job=%s has version=%d, not %d, because another update came first; compare the file with"
                 + " the job's definition, and send it again")
             .formatted(current.name(), current.getVersion(), expectedVersion));
@@ -42,10 +31,10 @@ public final class ServingException extends RuntimeException {
     return cause instanceof ServingException exception
         ? exception
         : new ServingException(
-            Kind.UNAVAILABLE, "the gateway cannot reach the log: " + cause.getMessage());
+            ErrorCode.UNAVAILABLE, "the gateway cannot reach the log: " + cause.getMessage());
   }
 
-  public Kind getKind() {
-    return kind;
+  public ErrorCode getCode() {
+    return code;
   }
 }

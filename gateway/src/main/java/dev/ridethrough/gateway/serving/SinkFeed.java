@@ -75,7 +75,7 @@ public final class SinkFeed {
                   && hasUnknownLegacyPosition(topicState))) {
             callback.handleFailure(
                 new ServingException(
-                    ServingException.Kind.CONFLICT,
+                    ErrorCode.CONFLICT,
                     "the topic has results that a restore from a backup has discarded, and new"
                         + " results would contradict them; set results.kafka.topic to a new topic"
                         + " with `job update`, or delete the topic, and reset its consumers"));

@@ -45,7 +45,7 @@ public record StreamPosition(
     Matcher matcher = EVENT_ID.matcher(eventId);
     if (!matcher.matches()) {
       throw new ServingException(
-          ServingException.Kind.INVALID,
+          ErrorCode.INVALID_ARGUMENT,
           "Last-Event-ID=%s is not the id of an event of a result stream".formatted(eventId));
     }
     return new StreamPosition(

@@ -13,7 +13,7 @@ import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.NodeConfig;
-import dev.ridethrough.runtime.http.NodeRouting;
+import dev.ridethrough.runtime.http.server.NodeRouting;
 import dev.ridethrough.runtime.node.EventLoop;
 import dev.ridethrough.runtime.node.HttpServers;
 import dev.ridethrough.runtime.node.SystemClock;

@@ -12,7 +12,7 @@ import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Routes every read of a chunked request body through a {@link ChunkedInputStream}. */
-final class ChunkedBodyFilter implements Filter {
+public final class ChunkedBodyFilter implements Filter {
   @Override
   public void filter(FilterChain chain, RoutingRequest request, RoutingResponse response) {
     if (!request.headers().contains(HeaderNames.TRANSFER_ENCODING)) {

@@ -11,8 +11,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 
 /** Answers HEAD as GET without the body, which Helidon does not do by itself. */
-final class HeadFilter implements Filter {
-  static boolean isHeadRequest(ServerRequest request) {
+public final class HeadFilter implements Filter {
+  public static boolean isHeadRequest(ServerRequest request) {
     return request.context().get(HeadFilter.class).isPresent();
   }
 

@@ -3,7 +3,7 @@ package dev.ridethrough.runtime.http;
 import static dev.ridethrough.runtime.http.HelidonFields.findField;
 import static dev.ridethrough.runtime.http.HelidonFields.readField;
 
-import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.runtime.api.JobIdentityCheck;
 import io.helidon.common.buffers.DataReader;
 import io.helidon.common.socket.NioSocket;
 import io.helidon.http.HeaderName;
@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expectedId the value of {@code Job-Id}, or null if the request has none
  */
-public record JobPrecondition(ServerRequest request, @Nullable UUID expectedId) {
-  static final HeaderName JOB_ID = HeaderNames.create("Job-Id");
+public record JobPrecondition(ServerRequest request, @Nullable UUID expectedId)
+    implements JobIdentityCheck {
+  public static final HeaderName JOB_ID = HeaderNames.create("Job-Id");
   private static final Field CHANNEL_FIELD = findField(NioSocket.class.getName(), "delegate");
 
   public static JobPrecondition fromRequest(ServerRequest request) {
@@ -40,30 +41,7 @@ public record JobPrecondition(ServerRequest request, @Nullable UUID expectedId) 
     }
   }
 
-  /** Makes both checks. Requires that the body has been read. */
-  public void checkJob(JobState job) {
-    checkJobId(job);
-    checkConnection(job.isNameReused());
-  }
-
-  public boolean matchesJob(JobState job) {
-    return expectedId == null || expectedId.equals(job.getId());
-  }
-
-  /** Requires that {@code job} was found after a control barrier. */
-  public void checkJobId(JobState job) {
-    if (!matchesJob(job)) {
-      throw new ProblemException(
-          Status.NOT_FOUND_404,
-          "job=%s with Job-Id=%s does not exist; another job has that name now"
-              .formatted(job.getPlan().name(), expectedId));
-    }
-  }
-
-  /**
-   * Requires that the body has been read and the name resolved: a client that is still connected
-   * then was waiting for its answer while that job existed.
-   */
+  @Override
   public void checkConnection(boolean isNameReused) {
     if (expectedId == null && isNameReused && hasClientClosed()) {
       throw new ProblemException(

@@ -1,25 +1,16 @@
 package dev.ridethrough.runtime.http;
 
+import dev.ridethrough.runtime.result.ApiJson;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
 import java.io.OutputStream;
-import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.cfg.EnumFeature;
-import tools.jackson.databind.json.JsonMapper;
 
-/** Writes the API's JSON: snake_case names, lowercase enum constants and ISO 8601 times. */
+/** Sends JSON bodies and problem documents. */
 public final class JsonResponses {
-  public static final JsonMapper MAPPER =
-      JsonMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-          .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
-          .build();
 
-  static final String PROBLEM_TYPE = "application/problem+json";
+  public static final String PROBLEM_TYPE = "application/problem+json";
 
   private record Problem(String type, String title, int status, String detail) {}
 
@@ -27,7 +18,7 @@ public final class JsonResponses {
 
   public static void sendJson(ServerResponse response, Status status, Object body) {
     response.status(status).header(HeaderNames.CONTENT_TYPE, "application/json");
-    response.send(MAPPER.writeValueAsBytes(body));
+    response.send(ApiJson.MAPPER.writeValueAsBytes(body));
   }
 
   /** Sends a body that may be large without buffering it, and disconnects a stalled client. */
@@ -35,7 +26,7 @@ public final class JsonResponses {
       throws IOException {
     response.status(status).header(HeaderNames.CONTENT_TYPE, "application/json");
     try (OutputStream output = new TimedOutputStream(response)) {
-      MAPPER.writeValue(output, body);
+      ApiJson.MAPPER.writeValue(output, body);
     }
   }
 
@@ -49,8 +40,8 @@ public final class JsonResponses {
     response.send(encodeProblem(status, detail));
   }
 
-  static byte[] encodeProblem(Status status, String detail) {
-    return MAPPER.writeValueAsBytes(
+  public static byte[] encodeProblem(Status status, String detail) {
+    return ApiJson.MAPPER.writeValueAsBytes(
         new Problem("about:blank", status.reasonPhrase(), status.code(), detail));
   }
 }

@@ -1,5 +1,8 @@
 package dev.ridethrough.runtime.http;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.ridethrough.runtime.api.WindowSelection;
 import io.helidon.common.uri.UriQuery;
 import io.helidon.http.Status;
 import java.util.List;
@@ -28,12 +31,20 @@ public record QueryParameters(Map<String, List<String>> values) {
     return texts == null || texts.getLast().isEmpty() ? null : texts.getLast();
   }
 
-  @Nullable Long findTimeMillis(String name) {
+  public @Nullable Long findTimeMillis(String name) {
     String text = findText(name);
     return text == null ? null : TimeParameters.parseTime(name, text);
   }
 
-  @Nullable Integer findCount(String name, int maxCount) {
+  public WindowSelection parseWindowSelection() {
+    return new WindowSelection(
+        requireNonNullElse(findTimeMillis("from"), Long.MIN_VALUE),
+        requireNonNullElse(findTimeMillis("to"), Long.MAX_VALUE),
+        requireNonNullElse(
+            findCount("limit", WindowSelection.MAX_LIMIT), WindowSelection.MAX_LIMIT));
+  }
+
+  private @Nullable Integer findCount(String name, int maxCount) {
     String text = findText(name);
     if (text == null) {
       return null;

@@ -4,6 +4,7 @@ import static dev.ridethrough.runtime.http.HelidonFields.findField;
 import static dev.ridethrough.runtime.http.HelidonFields.readField;
 
 import dev.ridethrough.runtime.node.HttpServers;
+import dev.ridethrough.runtime.result.ResultStreamer;
 import io.helidon.common.socket.NioSocket;
 import io.helidon.webserver.ConnectionContext;
 import io.helidon.webserver.http.ServerResponse;
@@ -26,9 +27,9 @@ import org.slf4j.LoggerFactory;
  * small chunk at a time, the kernel's send buffer grows only as the client accepts data, and a
  * connection that accepts no chunk within the timeout is reset. See {@code journal/subscribers.md}.
  */
-final class TimedOutputStream extends OutputStream {
+public final class TimedOutputStream extends OutputStream {
   /** With its HTTP framing, a chunk fills the server's socket buffer, and takes one system call. */
-  static final int MAX_CHUNK_BYTES = (8 << 10) - 8;
+  static final int MAX_CHUNK_BYTES = ResultStreamer.MAX_CHUNK_BYTES;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TimedOutputStream.class);
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(50).toNanos();
@@ -75,7 +76,7 @@ final class TimedOutputStream extends OutputStream {
   }
 
   /** Disconnects a blocked client before the timeout if {@code isMemoryExhausted} returns true. */
-  TimedOutputStream(ServerResponse response, BooleanSupplier isMemoryExhausted) {
+  public TimedOutputStream(ServerResponse response, BooleanSupplier isMemoryExhausted) {
     this.isMemoryExhausted = isMemoryExhausted;
     ConnectionContext connection = (ConnectionContext) readField(CONNECTION_FIELD, response);
     channel = (SocketChannel) readField(CHANNEL_FIELD, connection.serverSocket());

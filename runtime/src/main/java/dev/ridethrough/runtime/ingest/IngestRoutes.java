@@ -6,13 +6,15 @@ import dev.ridethrough.gateway.batch.RejectedRecord;
 import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.gateway.ingest.IngestStatus;
 import dev.ridethrough.gateway.rejection.RejectedPage;
+import dev.ridethrough.runtime.api.RequestMemory;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
+import dev.ridethrough.runtime.http.LoadSheddingHandler;
 import dev.ridethrough.runtime.http.ProblemException;
-import dev.ridethrough.runtime.http.RequestMemory;
 import dev.ridethrough.runtime.http.TimeParameters;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.NodeRuntime;
+import dev.ridethrough.runtime.result.ApiJson;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.HttpRules;
 import io.helidon.webserver.http.HttpService;
@@ -80,7 +82,9 @@ public final class IngestRoutes implements HttpService {
         .post("/{job}/watermark", this::closeWindows)
         .post("/{job}/source/reset", sourceResets)
         .delete("/{job}/producers/{+id}", this::deleteProducer)
-        .get("/{job}/rejected", REJECTED_READS.wrapHandler(pool, this::sendRejectedPage));
+        .get(
+            "/{job}/rejected",
+            LoadSheddingHandler.wrapWithReservation(REJECTED_READS, pool, this::sendRejectedPage));
   }
 
   @Override
@@ -137,7 +141,7 @@ public final class IngestRoutes implements HttpService {
   private static long parseWatermark(byte[] body) {
     String problem = "the body must be a JSON object with a `timestamp`";
     try {
-      JsonNode timestamp = JsonResponses.MAPPER.readTree(body).path("timestamp");
+      JsonNode timestamp = ApiJson.MAPPER.readTree(body).path("timestamp");
       if (timestamp.isString() || timestamp.isNumber()) {
         return TimeParameters.parseTime("timestamp", timestamp.asString());
       }

@@ -8,9 +8,10 @@ import dev.ridethrough.gateway.deduplication.StoredLoad;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LoadSummary;
 import dev.ridethrough.gateway.ingest.IngestStatus;
+import dev.ridethrough.runtime.api.RequestMemory;
 import dev.ridethrough.runtime.http.JsonResponses;
+import dev.ridethrough.runtime.http.LoadSheddingHandler;
 import dev.ridethrough.runtime.http.ProblemException;
-import dev.ridethrough.runtime.http.RequestMemory;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.HttpRules;
 import io.helidon.webserver.http.ServerRequest;
@@ -29,7 +30,10 @@ record LoadRoutes(
   void addRoutes(HttpRules rules) {
     rules
         .get("/{job}/load", this::sendLoad)
-        .get("/{job}/loads", SUMMARY_MEMORY.wrapHandler(pool, this::sendRegisteredLoads))
+        .get(
+            "/{job}/loads",
+            LoadSheddingHandler.wrapWithReservation(
+                SUMMARY_MEMORY, pool, this::sendRegisteredLoads))
         .post("/{job}/loads", this::registerLoad);
   }
 

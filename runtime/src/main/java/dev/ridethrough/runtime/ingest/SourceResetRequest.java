@@ -1,8 +1,8 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.plan.KafkaStart;
-import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.result.ApiJson;
 import io.helidon.http.Status;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -33,7 +33,7 @@ record SourceResetRequest(
   static SourceResetRequest parseBody(byte[] body) {
     JsonNode json;
     try {
-      json = JsonResponses.MAPPER.readTree(body);
+      json = ApiJson.MAPPER.readTree(body);
     } catch (JacksonException e) {
       throw createError("the body is not JSON: " + e.getOriginalMessage());
     }

@@ -24,7 +24,6 @@ import java.util.Set;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
-import org.jspecify.annotations.Nullable;
 
 /** A cluster's TLS identity and bearer tokens, loaded from a credentials directory. */
 public final class Credentials {
@@ -36,7 +35,6 @@ public final class Credentials {
   /** PKCS #12 requires a password. It is not a secret: file permissions protect the key. */
   static final String KEY_STORE_PASSWORD = "ridethrough";
 
-  private static final String BEARER_PREFIX = "Bearer ";
   private static final int MIN_TOKEN_LENGTH = 32;
 
   private final Path directory;
@@ -77,15 +75,10 @@ public final class Credentials {
     return expiryTime;
   }
 
-  /** Returns the rights that an {@code Authorization} header grants: none for an unknown token. */
-  public Set<AccessRight> resolveRights(@Nullable String authorizationHeader) {
+  /** Returns the rights that {@code presentedToken} grants: none for an unknown one. */
+  public Set<AccessRight> resolveRights(String presentedToken) {
     Set<AccessRight> rights = EnumSet.noneOf(AccessRight.class);
-    if (authorizationHeader == null
-        || !authorizationHeader.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-      return rights;
-    }
-    byte[] presented =
-        authorizationHeader.substring(BEARER_PREFIX.length()).strip().getBytes(UTF_8);
+    byte[] presented = presentedToken.getBytes(UTF_8);
     tokens.forEach(
         (right, token) -> {
           if (MessageDigest.isEqual(presented, token.getBytes(UTF_8))) {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.ridethrough.gateway.serving.PayloadReader;
 import dev.ridethrough.gateway.serving.ServedResult;
-import dev.ridethrough.runtime.http.ResultJsonWriter;
+import dev.ridethrough.runtime.result.ResultJsonWriter;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;

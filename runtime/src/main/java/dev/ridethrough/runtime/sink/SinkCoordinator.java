@@ -6,7 +6,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.entry.EndpointRole;
-import dev.ridethrough.runtime.http.AgentCaller;
+import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import java.util.HashSet;
 import java.util.Objects;
@@ -71,7 +71,7 @@ final class SinkCoordinator {
     setError(
         sink,
         ("cannot write topic=%s from gateway=%s: %.500s; unwritten results do not expire, so repair"
-             + " the sink before they fill the gateways' heap or the brokers' disks")
+                + " the sink before they fill the gateways' heap or the brokers' disks")
             .formatted(sink.endpoint().topic(), identity.id(), cause));
     if (reassignsSink && rotation.gateways().size() > 1) {
       caller.<Long>callAgent(

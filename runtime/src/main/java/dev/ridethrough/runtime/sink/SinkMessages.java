@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServedResult;
-import dev.ridethrough.runtime.http.JsonResponses;
+import dev.ridethrough.runtime.result.ApiJson;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -55,7 +55,7 @@ final class SinkMessages {
   /** Reads the scalar fields, which precede the groups. */
   private static Map<String, String> readLeadingFields(byte[] json) {
     Map<String, String> fields = new HashMap<>();
-    try (JsonParser parser = JsonResponses.MAPPER.createParser(json)) {
+    try (JsonParser parser = ApiJson.MAPPER.createParser(json)) {
       parser.nextToken();
       while (parser.nextName() instanceof String name && parser.nextToken().isScalarValue()) {
         fields.put(name, parser.getString());

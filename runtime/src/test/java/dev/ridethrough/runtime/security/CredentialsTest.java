@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.runtime.http.CertificateMonitor;
+import dev.ridethrough.runtime.http.server.CertificateMonitor;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -30,12 +30,11 @@ class CredentialsTest {
   void grantsEachTokenItsRights() throws Exception {
     Credentials credentials = Credentials.loadCredentials(directory);
 
-    assertThat(credentials.resolveRights(readHeader("ingest"))).containsExactly(AccessRight.INGEST);
-    assertThat(credentials.resolveRights(readHeader("read"))).containsExactly(AccessRight.READ);
-    assertThat(credentials.resolveRights(readHeader("admin"))).containsOnly(AccessRight.values());
-    assertThat(credentials.resolveRights(readHeader("admin") + "0")).isEmpty();
-    assertThat(credentials.resolveRights("Bearer ")).isEmpty();
-    assertThat(credentials.resolveRights(null)).isEmpty();
+    assertThat(credentials.resolveRights(readToken("ingest"))).containsExactly(AccessRight.INGEST);
+    assertThat(credentials.resolveRights(readToken("read"))).containsExactly(AccessRight.READ);
+    assertThat(credentials.resolveRights(readToken("admin"))).containsOnly(AccessRight.values());
+    assertThat(credentials.resolveRights(readToken("admin") + "0")).isEmpty();
+    assertThat(credentials.resolveRights("")).isEmpty();
   }
 
   @Test
@@ -91,8 +90,8 @@ class CredentialsTest {
         .hasMessageContaining("host=a b");
   }
 
-  private static String readHeader(String right) throws Exception {
-    return "Bearer " + Files.readString(directory.resolve(right + ".token")).strip();
+  private static String readToken(String right) throws Exception {
+    return Files.readString(directory.resolve(right + ".token")).strip();
   }
 
   @Test
@@ -103,7 +102,7 @@ class CredentialsTest {
     Files.writeString(
         editedDirectory.resolve("read.token"), Character.toString(0xFEFF) + token + "\r\n");
 
-    assertThat(Credentials.loadCredentials(editedDirectory).resolveRights("Bearer " + token))
+    assertThat(Credentials.loadCredentials(editedDirectory).resolveRights(token))
         .containsExactly(AccessRight.READ);
   }
 }

@@ -1,11 +1,11 @@
 package dev.ridethrough.runtime.sink;
 
-import static dev.ridethrough.runtime.http.JsonResponses.MAPPER;
+import static dev.ridethrough.runtime.result.ApiJson.MAPPER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.gateway.serving.ServedResult;
-import dev.ridethrough.runtime.http.SampleResult;
+import dev.ridethrough.runtime.result.SampleResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,6 +3,7 @@ package dev.ridethrough.simulation.client;
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultPage;
 import dev.ridethrough.gateway.serving.ServedResult;
@@ -78,7 +79,8 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
 
   private static boolean isNotFound(Exception cause) {
     return cause instanceof ServingException refusal
-        && refusal.getKind() == ServingException.Kind.NOT_FOUND;
+        && (refusal.getCode() == ErrorCode.JOB_NOT_FOUND
+            || refusal.getCode() == ErrorCode.QUERY_NOT_FOUND);
   }
 
   private void handlePage(ResultPage page, long fromMillis, long requestMicros) {

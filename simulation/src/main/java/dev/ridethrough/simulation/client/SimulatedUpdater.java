@@ -11,6 +11,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.simulation.check.RunReport;
 import dev.ridethrough.simulation.workload.Draws;
@@ -107,7 +108,7 @@ final class SimulatedUpdater {
                     appliedTexts.contains(text), "update: confirmed but not applied: %s", text),
             cause -> {
               if (cause instanceof ServingException refusal
-                  && refusal.getKind() == ServingException.Kind.CONFLICT) {
+                  && refusal.getCode() == ErrorCode.CONFLICT) {
                 refusedTexts.add(text);
                 checkPromise(!appliedTexts.contains(text), "update: applied but refused: %s", text);
               }

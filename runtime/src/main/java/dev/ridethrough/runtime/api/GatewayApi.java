@@ -1,0 +1,36 @@
+package dev.ridethrough.runtime.api;
+
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.kafka.EndpointSettings;
+import dev.ridethrough.runtime.node.AgentCaller;
+import dev.ridethrough.runtime.node.NodeRuntime;
+
+/**
+ * The operations of a gateway, for the adapter of any protocol.
+ *
+ * <p>Every operation checks the rights of its {@link Principal}, and passes the barriers that make
+ * it linearizable. Reads of results also reserve their memory. A refusal is a {@code
+ * ServingException} with an {@code ErrorCode}. Calls block, so an adapter makes them on a virtual
+ * thread, and never on the event loop.
+ */
+public record GatewayApi(JobApi jobs, StatusApi status, ResultApi results, ClusterApi cluster) {
+  public static GatewayApi createApi(
+      NodeConfig config,
+      NodeRuntime runtime,
+      GatewayNode gateway,
+      EndpointSettings endpointSettings,
+      ResultApi.StreamLimits streamLimits) {
+    AgentCaller caller = new AgentCaller(runtime);
+    NodeEnvironment environment = runtime.getEnvironment();
+    return new GatewayApi(
+        new JobApi(
+            caller,
+            gateway,
+            new JobSubmitter(caller, gateway, environment.log(), endpointSettings)),
+        new StatusApi(caller, gateway),
+        new ResultApi(caller, gateway, environment.memory(), streamLimits),
+        new ClusterApi(config, runtime, gateway));
+  }
+}

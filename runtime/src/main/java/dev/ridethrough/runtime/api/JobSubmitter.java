@@ -1,0 +1,150 @@
+package dev.ridethrough.runtime.api;
+
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEnd;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.KafkaStart;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.ingest.SourceIngest;
+import dev.ridethrough.gateway.serving.ErrorCode;
+import dev.ridethrough.gateway.serving.ServingException;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.kafka.EndpointSettings;
+import dev.ridethrough.runtime.node.AgentCaller;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobFileException;
+import dev.ridethrough.sql.JobPlanner;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Plans and creates jobs, and waits until their Kafka sources have their start offsets. */
+record JobSubmitter(
+    AgentCaller caller, GatewayNode gateway, Log log, EndpointSettings endpointSettings) {
+  static final Duration TOPIC_CHANGE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration SOURCE_START_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * Below the Java client's default request timeout, so that it receives the reason for a delay.
+   */
+  private static final Duration REPEATED_SOURCE_START_TIMEOUT = Duration.ofSeconds(2);
+
+  JobApi.Submission submitJob(String sourceText, JobIdentityCheck identityCheck) {
+    JobPlan plan = planJob(sourceText);
+    if (identityCheck.expectedId() instanceof UUID jobId) {
+      // The retry of a submission must not create its job again after a deletion.
+      if (!jobId.equals(findSubmittedJobId(plan, sourceText))) {
+        throw new ServingException(
+            ErrorCode.JOB_NOT_FOUND,
+            "job=%s with Job-Id=%s and this job file does not exist; omit Job-Id to create a job"
+                .formatted(plan.name(), jobId));
+      }
+      return waitForSourceStart(jobId, plan, REPEATED_SOURCE_START_TIMEOUT);
+    }
+    identityCheck.checkConnection(
+        caller.callAndRead(
+            gateway::readClusterState, (ClusterState state) -> state.hasDeletedJob(plan.name())));
+    return createJob(sourceText, plan);
+  }
+
+  private JobPlan planJob(String sourceText) {
+    int workerCount = caller.callAndRead(gateway::readClusterState, JobSubmitter::countWorkers);
+    int brokerCount = caller.callAgent(TOPIC_CHANGE_TIMEOUT, log::getBrokerCount);
+    try {
+      JobPlan plan =
+          JobPlanner.planJob(sourceText, new ClusterSize(brokerCount, Math.max(1, workerCount)));
+      Optional.ofNullable(plan.source().kafka()).ifPresent(endpointSettings::chooseSettings);
+      Optional.ofNullable(plan.source().kafka())
+          .map(KafkaEndpoint::end)
+          .ifPresent(JobSubmitter::checkSourceEnd);
+      Optional.ofNullable(plan.resultSink()).ifPresent(endpointSettings::chooseSettings);
+      return plan;
+    } catch (JobFileException | ConfigurationException e) {
+      throw new ServingException(ErrorCode.INVALID_JOB_DEFINITION, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The stop offsets are fixed when the job starts, so they would precede a future time. */
+  private static void checkSourceEnd(KafkaEnd end) {
+    if (end.timeMillis() instanceof Long timeMillis && timeMillis > System.currentTimeMillis()) {
+      throw new ConfigurationException(
+          "source.kafka.end=%s is in the future; submit the job after that time"
+              .formatted(Instant.ofEpochMilli(timeMillis)));
+    }
+  }
+
+  private JobApi.Submission createJob(String sourceText, JobPlan plan) {
+    UUID jobId;
+    try {
+      jobId =
+          caller.callAgent(
+              TOPIC_CHANGE_TIMEOUT, callback -> gateway.submitJob(sourceText, plan, callback));
+    } catch (ServingException e) {
+      // A client that repeats an unanswered submission treats the conflict as success.
+      if (e.getCode() == ErrorCode.JOB_EXISTS
+          && findSubmittedJobId(plan, sourceText) instanceof UUID existingId) {
+        JobApi.Submission existing =
+            waitForSourceStart(existingId, plan, REPEATED_SOURCE_START_TIMEOUT);
+        if (existing.pendingReason() != null) {
+          return existing;
+        }
+      }
+      throw e;
+    }
+    return waitForSourceStart(jobId, plan, SOURCE_START_TIMEOUT);
+  }
+
+  /** Returns null unless the job of that name was submitted or updated with {@code sourceText}. */
+  private @Nullable UUID findSubmittedJobId(JobPlan plan, String sourceText) {
+    return caller
+        .callAndRead(
+            gateway::readClusterState,
+            (ClusterState state) ->
+                Optional.ofNullable(state.findJob(plan.name()))
+                    .filter(
+                        job ->
+                            sourceText.equals(job.getSubmittedText())
+                                || sourceText.equals(job.getSourceText()))
+                    .map(JobState::getId))
+        .orElse(null);
+  }
+
+  /** With {@code start: latest}, a message that is produced after the submission must be read. */
+  private JobApi.Submission waitForSourceStart(UUID jobId, JobPlan plan, Duration timeout) {
+    JobApi.Submission started = new JobApi.Submission(plan.name(), jobId, null);
+    KafkaEndpoint endpoint = plan.source().kafka();
+    if (endpoint == null || (endpoint.start() == null && endpoint.end() == null)) {
+      return started;
+    }
+    boolean isLatest = KafkaStart.LATEST.equals(endpoint.start());
+    Supplier<Boolean> isStartedOrDeleted =
+        () ->
+            gateway.getMember().getControlClient().getState().findJob(jobId) == null
+                || gateway
+                    .getIngestService()
+                    .findSource(jobId)
+                    .filter(isLatest ? SourceIngest::hasStarted : SourceIngest::hasStartedOrFailed)
+                    .isPresent();
+
+    return caller.waitUntil(timeout, isStartedOrDeleted) || !isLatest
+        ? started
+        : new JobApi.Submission(
+            plan.name(),
+            jobId,
+            ("job=%s exists, but has not fetched the end offsets of topic=%s, so start: latest may"
+                    + " skip messages that are produced now; see source_error in its status, and"
+                    + " repeat the submission or cancel the job")
+                .formatted(plan.name(), endpoint.topic()));
+  }
+
+  private static int countWorkers(ClusterState state) {
+    return state.listMembers(NodeIdentity.Role.WORKER).size();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.ridethrough.runtime.api;
+
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.serving.ErrorCode;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ResultService;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.ServingException;
+import dev.ridethrough.runtime.node.AgentCaller;
+import dev.ridethrough.runtime.result.RecordLoader;
+import dev.ridethrough.runtime.security.AccessRight;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * Opens reads and streams of a query's results, within the gateway's memory. See {@link
+ * GatewayApi}.
+ */
+public final class ResultApi {
+  public static final double STREAM_POOL_SHARE = 0.5;
+
+  /**
+   * What the protocol servers can afford.
+   *
+   * @param idleStreamBytes the memory of a stream that waits for its next version
+   */
+  public record StreamLimits(long idleStreamBytes, int maxStreamCount) {}
+
+  private final AgentCaller caller;
+  private final GatewayNode gateway;
+  private final MemoryPool pool;
+  private final RequestMemory streams;
+  private final int maxStreamCount;
+
+  ResultApi(AgentCaller caller, GatewayNode gateway, MemoryPool pool, StreamLimits limits) {
+    this.caller = caller;
+    this.gateway = gateway;
+    this.pool = pool;
+    this.streams = new RequestMemory("result streams", STREAM_POOL_SHARE, limits.idleStreamBytes);
+    this.maxStreamCount = limits.maxStreamCount;
+  }
+
+  /** Holds the memory of one page while {@code reader} runs, so it must also write its response. */
+  public void runRead(
+      Principal principal, String jobName, String queryName, Consumer<ResultRead> reader) {
+    principal.checkRight(AccessRight.READ);
+    try (MemoryPool.Reservation _ = ResultRead.MEMORY.reserveMemory(pool)) {
+      reader.accept(new ResultRead(resolveQuery(jobName, queryName)));
+    }
+  }
+
+  /** Holds the memory of one stream while {@code subscriber} runs. */
+  public void runStream(
+      Principal principal, String jobName, String queryName, Consumer<ResultStream> subscriber) {
+    principal.checkRight(AccessRight.READ);
+    try (MemoryPool.Reservation _ = streams.reserveMemory(pool)) {
+      if (getStreamCount() > maxStreamCount) {
+        throw new ServingException(
+            ErrorCode.RESOURCE_EXHAUSTED,
+            "the gateway has its limit of %d result streams; use another gateway, or raise its limit of open files"
+                .formatted(maxStreamCount));
+      }
+      subscriber.accept(new ResultStream(resolveQuery(jobName, queryName)));
+    }
+  }
+
+  /**
+   * Returns the input of a {@code PayloadReader}, for a version that a read or stream has returned.
+   */
+  public IntFunction<byte[]> createRecordSource(ServedResult result) {
+    return new RecordLoader(caller, gateway.getResultService(), result);
+  }
+
+  public int getStreamCount() {
+    return streams.countRequests(pool);
+  }
+
+  private QueryContext resolveQuery(String jobName, String queryName) {
+    long startNanos = System.nanoTime();
+    Duration timeout = Duration.ofMillis(ResultService.BARRIER_TIMEOUT_MILLIS);
+    QueryHandle query =
+        caller.callAgent(timeout, callback -> gateway.findQuery(jobName, queryName, callback));
+    long remainingMillis = timeout.minusNanos(System.nanoTime() - startNanos).toMillis();
+    return new QueryContext(caller, gateway.getResultService(), pool, query, remainingMillis);
+  }
+}

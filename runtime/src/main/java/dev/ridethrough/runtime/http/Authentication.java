@@ -1,0 +1,33 @@
+package dev.ridethrough.runtime.http;
+
+import dev.ridethrough.runtime.api.Principal;
+import dev.ridethrough.runtime.security.Credentials;
+import io.helidon.http.HeaderNames;
+import io.helidon.webserver.http.ServerRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a request's {@link Principal} from its bearer token. */
+public final class Authentication {
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  private Authentication() {}
+
+  /** Also stores the principal for {@link #getPrincipal}. */
+  public static Principal authenticateRequest(
+      @Nullable Credentials credentials, ServerRequest request) {
+    String token = findBearerToken(request.headers().first(HeaderNames.AUTHORIZATION).orElse(""));
+    Principal principal = Principal.fromToken(credentials, token);
+    request.context().register(principal);
+    return principal;
+  }
+
+  public static Principal getPrincipal(ServerRequest request) {
+    return request.context().get(Principal.class).orElseThrow();
+  }
+
+  static @Nullable String findBearerToken(String header) {
+    return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        ? header.substring(BEARER_PREFIX.length()).strip()
+        : null;
+  }
+}

@@ -1,0 +1,80 @@
+package dev.ridethrough.runtime.http.routes;
+
+import static dev.ridethrough.runtime.http.Authentication.getPrincipal;
+import static dev.ridethrough.runtime.http.routes.ResultResponses.PATH;
+import static dev.ridethrough.runtime.http.routes.ResultResponses.writeText;
+
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ResultPage;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.runtime.api.ResultApi;
+import dev.ridethrough.runtime.api.ResultRead;
+import dev.ridethrough.runtime.http.LoadSheddingHandler;
+import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.http.QueryParameters;
+import dev.ridethrough.runtime.result.KeyFilter;
+import dev.ridethrough.runtime.result.ResultStreamer;
+import io.helidon.http.Status;
+import io.helidon.webserver.http.Handler;
+import io.helidon.webserver.http.HttpRules;
+import io.helidon.webserver.http.HttpService;
+import java.util.function.BiFunction;
+
+/** Pages of results and the latest result, under {@code /v1/jobs}. */
+public record ResultRoutes(ResultApi api, ResultStreamer streamer) implements HttpService {
+  @Override
+  public void routing(HttpRules rules) {
+    rules
+        .get(PATH, createHandler(this::readPage))
+        .get(PATH + "/latest", createHandler(this::readLatest));
+  }
+
+  private Handler createHandler(
+      BiFunction<ResultRead, QueryParameters, ResultResponses.BodyWriter> reader) {
+    return new LoadSheddingHandler(
+        (request, response) -> {
+          var path = request.path().pathParameters();
+          api.runRead(
+              getPrincipal(request),
+              path.get("job"),
+              path.get("query"),
+              read -> {
+                ResultResponses.setQueryId(response, read.getQuery());
+                var writer = reader.apply(read, QueryParameters.fromQuery(request.query()));
+                ResultResponses.sendBody(
+                    response, read::isNearMemoryLimit, "application/json", writer);
+              });
+        });
+  }
+
+  private ResultResponses.BodyWriter readPage(ResultRead read, QueryParameters requestParameters) {
+    QueryHandle query = read.getQuery();
+    QueryParameters parameters = PageCursor.applyCursor(query, requestParameters);
+    KeyFilter filter = KeyParameters.parseFilter(query.getQuery(), parameters);
+    ResultPage page = read.readPage(parameters.parseWindowSelection());
+    Long nextFromMillis = page.nextFromMillis();
+    String next =
+        nextFromMillis == null
+            ? "null"
+            : '"' + PageCursor.encodeCursor(query, parameters, nextFromMillis) + '"';
+    return output -> {
+      writeText(output, "{\"results\":[");
+      streamer.writeResults(output, page.results(), filter);
+      writeText(output, "],\"next\":" + next + "}");
+    };
+  }
+
+  private ResultResponses.BodyWriter readLatest(ResultRead read, QueryParameters parameters) {
+    QueryPlan query = read.getQuery().getQuery();
+    KeyFilter filter = KeyParameters.parseFilter(query, parameters);
+    ServedResult latest =
+        read.readLatest()
+            .orElseThrow(
+                () ->
+                    new ProblemException(
+                        Status.NOT_FOUND_404,
+                        "query=%s has no result yet".formatted(query.name())));
+    return output -> streamer.writeResult(output, latest, filter);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.ridethrough.runtime.result;
+
+import dev.ridethrough.gateway.serving.PayloadReader;
+import dev.ridethrough.gateway.serving.ServedResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bounded part of a version's JSON, which ends after a row. It is immutable, and a function of
+ * the version and the start position. Readers with different key filters copy spans of it.
+ *
+ * @param nextPosition where the next segment starts; null in the last
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record RenderedSegment(
+    byte[] json,
+    List<Span> spans,
+    PayloadReader.@Nullable Position nextPosition,
+    long retainedBytes) {
+  private static final int TARGET_RETAINED_BYTES = 512 << 10;
+  private static final int SPAN_BYTES = 96;
+  private static final int KEY_VALUE_BYTES = 48;
+
+  /**
+   * A range of {@code json}.
+   *
+   * @param key the key of its group; null for the text before and after the groups
+   * @param startsGroup whether it starts its group, and so has a leading comma
+   */
+  record Span(
+      int startIndex, int endIndex, @Nullable List<@Nullable Object> key, boolean startsGroup) {}
+
+  /** Renders the segment that starts at {@code position}, or the first if that is null. */
+  public static RenderedSegment renderSegment(
+      ServedResult result,
+      IntFunction<byte[]> recordSource,
+      PayloadReader.@Nullable Position position) {
+    PayloadReader reader = new PayloadReader(result, recordSource, position);
+    List<Span> spans = new ArrayList<>();
+    long spanBytes = 4 * SPAN_BYTES;
+    try (ResultJsonWriter writer = new ResultJsonWriter(result)) {
+      if (position == null) {
+        writer.writeResultStart(reader.getReason());
+        spans.add(new Span(0, writer.getSizeBytes(), null, false));
+      }
+      while (hasMore(reader) && writer.getSizeBytes() + spanBytes < TARGET_RETAINED_BYTES) {
+        spans.add(renderSpan(reader, writer));
+        spanBytes += estimateSpanBytes(reader.getCurrentGroup().key());
+      }
+      if (!hasMore(reader)) {
+        int startIndex = writer.getSizeBytes();
+        writer.writeEnd();
+        spans.add(new Span(startIndex, writer.getSizeBytes(), null, false));
+      }
+      byte[] json = writer.takeBytes();
+      return new RenderedSegment(
+          json, spans, hasMore(reader) ? reader.getPosition() : null, json.length + spanBytes);
+    }
+  }
+
+  private static boolean hasMore(PayloadReader reader) {
+    return reader.hasNextRow() || reader.hasNextGroup();
+  }
+
+  private static Span renderSpan(PayloadReader reader, ResultJsonWriter writer) {
+    int startIndex = writer.getSizeBytes();
+    boolean startsGroup = !reader.hasNextRow();
+    if (startsGroup) {
+      writer.writeComma().writeGroupStart(reader.readGroup());
+    }
+    while (reader.hasNextRow() && writer.getSizeBytes() < TARGET_RETAINED_BYTES) {
+      if (reader.getNextRowIndex() > 0) {
+        writer.writeComma();
+      }
+      writer.writeRow(reader.readRow());
+    }
+    if (!reader.hasNextRow()) {
+      writer.writeEnd();
+    }
+    return new Span(startIndex, writer.getSizeBytes(), reader.getCurrentGroup().key(), startsGroup);
+  }
+
+  private static long estimateSpanBytes(List<@Nullable Object> key) {
+    long byteCount = SPAN_BYTES;
+    for (Object value : key) {
+      byteCount += KEY_VALUE_BYTES + (value instanceof String text ? 2L * text.length() : 0);
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,144 @@
+package dev.ridethrough.runtime.result;
+
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ResultSchema;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.result.codec.GroupHeader;
+import dev.ridethrough.gateway.serving.ResultVersion;
+import dev.ridethrough.gateway.serving.ServedResult;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.ObjectWriter;
+
+/**
+ * Buffers the elements of one version's JSON. Each is a root value of the generator, so that a
+ * caller can begin and end at any row. The caller writes the commas between groups and rows.
+ */
+public final class ResultJsonWriter implements AutoCloseable {
+  /** Ends a group or a result. */
+  public static final String END = "]}";
+
+  private static final ObjectWriter WRITER = ApiJson.MAPPER.writer().withRootValueSeparator("");
+
+  /** The text between a group's key and its first row, by its status. */
+  private static final Map<ResultStatus, String> GROUP_INFIXES =
+      Stream.of(ResultStatus.values())
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  status -> status,
+                  status -> ",\"status\":" + WRITER.writeValueAsString(status) + ",\"rows\":["));
+
+  private final ServedResult result;
+  private final ResultSchema schema;
+  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private final JsonGenerator generator = WRITER.createGenerator(buffer);
+
+  public ResultJsonWriter(ServedResult result) {
+    this.result = result;
+    this.schema = result.query().getQuery().resultSchema();
+  }
+
+  /** Writes the text before the first group. */
+  public ResultJsonWriter writeResultStart(@Nullable String reason) {
+    ResultVersion version = result.version();
+    generator.writeRaw("{\"query\":").writeString(result.query().getQuery().name());
+    generator.writeRaw(",\"window_start\":").writeString(formatTime(result.getWindowStartMillis()));
+    generator.writeRaw(",\"window_end\":").writeString(formatTime(version.windowEndMillis()));
+    generator.writeRaw(",\"version\":").writeNumber(version.version());
+    generator.writeRaw(",\"status\":").writePOJO(version.status());
+    generator.writeRaw(",\"revision\":").writeNumber(version.revision().number());
+    generator.writeRaw(",\"final\":").writeBoolean(version.revision().isFinal());
+    // The field is required, so an open window has its publication time there.
+    long closedAtMillis = version.isOpen() ? version.publishedAtMillis() : version.closedAtMillis();
+    generator.writeRaw(",\"closed_at\":").writeString(formatTime(closedAtMillis));
+    if (version.isOpen()) {
+      generator.writeRaw(",\"open\":true");
+    }
+    if (reason != null) {
+      generator.writeRaw(",\"reason\":").writeString(reason);
+    }
+    generator.writeRaw(",\"groups\":[");
+    return this;
+  }
+
+  /** Writes the text before a group's first row. */
+  public ResultJsonWriter writeGroupStart(GroupHeader group) {
+    generator.writeRaw("{\"key\":").writeStartObject();
+    writeValues(schema.keyColumns(), group.key());
+    generator.writeEndObject().writeRaw(GROUP_INFIXES.get(group.status()));
+    return this;
+  }
+
+  public ResultJsonWriter writeRow(WindowResult.Row row) {
+    generator.writeStartObject();
+    writeValues(schema.rowColumns(), row.values());
+    if (!row.bounds().isEmpty()) {
+      writeBounds(schema.rowColumns(), row.bounds());
+    }
+    generator.writeEndObject();
+    return this;
+  }
+
+  /** Returns the buffered text, and clears the buffer. */
+  public byte[] takeBytes() {
+    generator.flush();
+    byte[] bytes = buffer.toByteArray();
+    buffer.reset();
+    return bytes;
+  }
+
+  @Override
+  public void close() {
+    generator.close();
+  }
+
+  ResultJsonWriter writeComma() {
+    generator.writeRaw(',');
+    return this;
+  }
+
+  void writeEnd() {
+    generator.writeRaw(END);
+  }
+
+  int getSizeBytes() {
+    return buffer.size() + generator.streamWriteOutputBuffered();
+  }
+
+  private void writeValues(List<Column> columns, List<@Nullable Object> values) {
+    for (int index = 0; index < columns.size(); index++) {
+      generator.writeName(columns.get(index).name());
+      switch (values.get(index)) {
+        case null -> generator.writeNull();
+        case BigDecimal number -> generator.writeNumber(number);
+        case Boolean flag -> generator.writeBoolean(flag);
+        case Object textOrInstant -> generator.writeString(textOrInstant.toString());
+      }
+    }
+  }
+
+  private void writeBounds(List<Column> columns, List<WindowResult.@Nullable Bounds> bounds) {
+    generator.writeObjectPropertyStart("bounds");
+    for (int index = 0; index < columns.size(); index++) {
+      WindowResult.Bounds columnBounds = bounds.get(index);
+      if (columnBounds != null) {
+        generator.writeArrayPropertyStart(columns.get(index).name());
+        generator.writeNumber(columnBounds.lower()).writeNumber(columnBounds.upper());
+        generator.writeEndArray();
+      }
+    }
+    generator.writeEndObject();
+  }
+
+  private static String formatTime(long epochMillis) {
+    return Instant.ofEpochMilli(epochMillis).toString();
+  }
+}

@@ -1,0 +1,156 @@
+package dev.ridethrough.runtime.server;
+
+import dev.ridethrough.core.control.NodeState;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.runtime.api.GatewayApi;
+import dev.ridethrough.runtime.api.ResultApi;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.http.routes.ClusterRoutes;
+import dev.ridethrough.runtime.http.routes.JobRoutes;
+import dev.ridethrough.runtime.http.routes.ResultRoutes;
+import dev.ridethrough.runtime.http.routes.StaticRoutes;
+import dev.ridethrough.runtime.http.routes.StreamRoutes;
+import dev.ridethrough.runtime.http.server.NodeRouting;
+import dev.ridethrough.runtime.ingest.AcceptQueueMonitor;
+import dev.ridethrough.runtime.ingest.IngestRoutes;
+import dev.ridethrough.runtime.kafka.EndpointSettings;
+import dev.ridethrough.runtime.node.AgentCaller;
+import dev.ridethrough.runtime.node.HttpServers;
+import dev.ridethrough.runtime.node.NodeDrain;
+import dev.ridethrough.runtime.node.NodeRuntime;
+import dev.ridethrough.runtime.result.ResultStreamer;
+import dev.ridethrough.runtime.sink.ResultSinks;
+import io.helidon.webserver.WebServer;
+import io.helidon.webserver.http.HttpRouting;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Future;
+
+/** Runs a {@link GatewayNode} and serves the HTTP API. */
+public final class GatewayServer {
+  /** A connection's thread and buffers, with the request of an idle stream. */
+  private static final long CONNECTION_BYTES = 32 << 10;
+
+  /** Four TLS records. */
+  private static final long TLS_BUFFER_BYTES = 64 << 10;
+
+  /** More than streams may reserve, so that they leave connections for other requests. */
+  private static final double CONNECTION_POOL_SHARE = 0.7;
+
+  private final NodeConfig config;
+  private final EndpointSettings endpointSettings;
+  private final NodeRuntime runtime;
+  private final GatewayNode gateway;
+  private final AgentCaller caller;
+
+  private final Future<?> warmUp;
+
+  private GatewayServer(NodeConfig config, List<Path> externalKafkaConfigFiles, Future<?> warmUp) {
+    this.config = config;
+    this.runtime = new NodeRuntime(config, NodeIdentity.Role.GATEWAY);
+    this.endpointSettings =
+        new EndpointSettings(config.bootstrapServers(), externalKafkaConfigFiles);
+    this.gateway = new GatewayNode(runtime.getEnvironment());
+    this.caller = new AgentCaller(runtime);
+
+    this.warmUp = warmUp;
+    gateway.getIngestService().setWarmUpCheck(warmUp::isDone);
+  }
+
+  /**
+   * Returns once the server is listening. The gateway then runs until the process exits, and is not
+   * ready before {@code warmUp} is done.
+   */
+  public static void startGateway(
+      NodeConfig config, List<Path> externalKafkaConfigFiles, Future<?> warmUp) {
+    new GatewayServer(config, externalKafkaConfigFiles, warmUp).startServer();
+  }
+
+  private void startServer() {
+    NodeRouting routing = new NodeRouting(config, this::checkReadiness, this::listGatewayUrls);
+
+    WebServer server =
+        HttpServers.startServer(
+            config,
+            builder ->
+                routing.configureServer(
+                    builder.maxTcpConnections(getMaxConnectionCount()), this::addRoutes));
+    runtime.startAgent(gateway);
+    AcceptQueueMonitor.startMonitor(config.listen().resolveAddress(), this::renewAllProducers);
+    new ResultSinks(endpointSettings, runtime, gateway).startSinks();
+    NodeDrain.installShutdownHook(runtime, gateway.getMember(), server::stop);
+  }
+
+  private void renewAllProducers() {
+    var _ =
+        runtime.supplyAsync(
+            () -> {
+              gateway.getIngestService().renewAllProducers();
+              return true;
+            });
+  }
+
+  private void addRoutes(HttpRouting.Builder routing) {
+    IngestRoutes ingestRoutes =
+        new IngestRoutes(
+            runtime,
+            endpointSettings,
+            gateway.getIngestService(),
+            name -> caller.callAgent(callback -> gateway.findJob(name, callback)));
+    int maxStreamCount =
+        (int) (getMaxConnectionCount() * ResultApi.STREAM_POOL_SHARE / CONNECTION_POOL_SHARE);
+    GatewayApi api =
+        GatewayApi.createApi(
+            config,
+            runtime,
+            gateway,
+            endpointSettings,
+            new ResultApi.StreamLimits(getConnectionBytes(), maxStreamCount));
+    ResultStreamer streamer =
+        new ResultStreamer(runtime.getEnvironment().memory(), api.results()::createRecordSource);
+    PrometheusRegistry.defaultRegistry.register(
+        new GatewayMetrics(
+            caller, gateway, ingestRoutes.getCounters(), api.results()::getStreamCount));
+    routing
+        .register(
+            "/v1/jobs",
+            ingestRoutes,
+            new ResultRoutes(api.results(), streamer),
+            new StreamRoutes(api.results(), streamer),
+            new JobRoutes(api.jobs(), api.status()))
+        .register("/v1", new ClusterRoutes(api.cluster()))
+        .register(new StaticRoutes());
+  }
+
+  private int getMaxConnectionCount() {
+    long capacityBytes = runtime.getEnvironment().memory().getCapacityBytes();
+    return (int)
+        Math.min(
+            HttpServers.getConnectionLimit(),
+            capacityBytes * CONNECTION_POOL_SHARE / getConnectionBytes());
+  }
+
+  private long getConnectionBytes() {
+    return CONNECTION_BYTES + (config.credentials() == null ? 0 : TLS_BUFFER_BYTES);
+  }
+
+  /** The barrier fails the probe of a gateway that is cut off from the log. */
+  private boolean checkReadiness() {
+    return warmUp.isDone()
+        && caller.readState(() -> gateway.getMember().isReady())
+        && caller.callAndRead(gateway::readClusterState, _ -> gateway.getIngestService().isReady());
+  }
+
+  /** Includes failed gateways, whose dashboard pages are still open. */
+  private List<String> listGatewayUrls() {
+    return caller.readState(
+        () ->
+            gateway.getMember().getControlClient().getState().listNodes().stream()
+                .map(NodeState::identity)
+                .filter(node -> node.role() == NodeIdentity.Role.GATEWAY)
+                .map(NodeIdentity::url)
+                .toList());
+  }
+}
