@@ -140,6 +140,10 @@ paths:
           in: header
           description: Apart from this request, the producer has no earlier record to send.
           schema: {type: string}
+        - name: rejection_status
+          in: query
+          description: The status of a response that lists rejected records. Use 200 for an agent that retries every error.
+          schema: {type: integer, enum: [200, 422], default: 422}
         - name: Prefer
           in: header
           description: With `rejection-ranges`, consecutive records with one message share an entry of `rejected`.
@@ -152,7 +156,7 @@ paths:
           application/vnd.apache.arrow.stream: {}
       responses:
         "200":
-          description: Every record is acknowledged.
+          description: Every record is acknowledged, unless `rejection_status` is 200 and it is listed.
           content: {application/json: {schema: {$ref: "#/components/schemas/IngestReply"}}}
         "422":
           description: The listed records are rejected, and all others are acknowledged.
@@ -512,6 +516,7 @@ components:
       properties:
         index: {type: integer}
         count: {type: integer, description: "The number of records from `index` on. Only with `Prefer: rejection-ranges`."}
+        unconfirmed: {type: boolean, description: Present if an earlier attempt at the batch may have counted this late record.}
         reason: {type: string, enum: [late, future, invalid]}
         message: {type: string}
     LateWindow:
@@ -588,6 +593,7 @@ components:
             properties:
               reason: {type: string, enum: [late, future, invalid]}
               record_count: {type: integer, format: int64}
+              unconfirmed_count: {type: integer, format: int64}
               last_rejected_at: {$ref: "#/components/schemas/OptionalTime"}
         missing_input:
           type: array
