@@ -1,7 +1,6 @@
 package dev.ridethrough.simulation.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.block.RowBatch;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Repeats batches of a sample with ledger format 2, all with sequence 0. Producer {@code restarted}
@@ -27,31 +25,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class RepeatAcrossUpgradeTest {
   @Test
-  @ExpectedToFail(
-      value = "The repeat is refused if another body with its sequence had an invalid row",
-      withExceptions = AssertionError.class)
-  void repeatsResponseOfRestartedProducer() throws IOException {
+  void refusesRepeatWhoseSequenceAlsoHadABodyWithAnInvalidRow() throws IOException {
     SampleCluster sample = loadSample();
 
-    assertThatCode(
-            () ->
-                assertThat(postBatch(sample, "restarted", 2, _ -> false).acceptedCount())
-                    .isEqualTo(2))
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The repeat is refused if its listed rejections may be incomplete",
-      withExceptions = AssertionError.class)
-  void repeatsResponseForRowAfterOneHundredRejections() throws IOException {
-    SampleCluster sample = loadSample();
-
-    assertThatCode(
-            () ->
-                assertThat(postBatch(sample, "large", 102, row -> row != 100).acceptedCount())
-                    .isEqualTo(2))
-        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> postBatch(sample, "restarted", 2, _ -> false))
+        .hasCauseInstanceOf(IngestRefusedException.class)
+        .hasMessageContaining("The first response stands");
   }
 
   @Test

@@ -8,11 +8,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
+import dev.ridethrough.verification.http.ApiResponse;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,54 @@ class ProducerRequestsIT {
     job.addColumn("amounts: BIGINT", TIMEOUT_SETTING);
 
     assertThat(attempt.get()).isEqualTo(rejections);
+  }
+
+  @Test
+  void countsAnonymousBodyOnceWhenIts422IsRetriedOnAnotherGateway() {
+    String body = formatHistory(0) + "7,yesterday,1\n";
+    JsonNode first = job.postCsv(body).requireStatus(422).parseJson();
+
+    JsonNode retry =
+        job.selectGateway(SharedCluster.getCluster().getGateway(1))
+            .postCsv(body)
+            .requireStatus(422)
+            .parseJson();
+    job.closeWindows(HISTORY_MILLIS + 2_000);
+
+    assertThat(retry.get("rejected")).isEqualTo(first.get("rejected"));
+    assertThat(retry.at("/warnings/0").asString()).contains("not counted again");
+    assertThat(job.waitForRowCount(HISTORY_MILLIS)).isOne();
+  }
+
+  @Test
+  void listsRejectionsWithTheRequestedStatusAndThenCountsEqualBodiesSeparately() {
+    String body = formatHistory(0) + "7,yesterday,1\n";
+    String path = job.getPath("/records?rejection_status=");
+
+    job.gateway().sendPost(path + 204, "text/csv", body).requireStatus(400);
+    for (int index = 0; index < 2; index++) {
+      JsonNode reply =
+          job.gateway().sendPost(path + 200, "text/csv", body).requireStatus(200).parseJson();
+      assertThat(reply.at("/rejected/0/index").asInt()).isOne();
+    }
+    job.closeWindows(HISTORY_MILLIS + 2_000);
+
+    assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(2);
+  }
+
+  @Test
+  void repeatsResponseAfterAddedColumnHasMadeTheBodyUnacceptable() {
+    String body = CountingJob.formatCsv(HISTORY_MILLIS, System.currentTimeMillis() + 3_600_000);
+    String contentType = "text/csv; source-columns=3";
+    IntFunction<ApiResponse> attempt =
+        sequence ->
+            job.gateway().postRecords(job.name(), contentType, body, createHeaders("p", sequence));
+    String firstBody = attempt.apply(0).requireStatus(422).body();
+
+    job.addColumn("region: BIGINT", TIMEOUT_SETTING);
+
+    attempt.apply(1).requireStatus(412);
+    assertThat(attempt.apply(0).requireStatus(422).body()).isEqualTo(firstBody);
   }
 
   @Test
