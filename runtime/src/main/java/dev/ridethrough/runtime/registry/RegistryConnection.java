@@ -111,13 +111,17 @@ public final class RegistryConnection {
           return response;
         }
       } catch (IOException e) {
-        if (!(e.getCause() instanceof ExecutionException failure)
-            || failure.getCause() instanceof HttpTimeoutException) {
+        if (!isBrokenConnection(e)) {
           throw e;
         }
       }
     }
     return sendAttempt(uri);
+  }
+
+  static boolean isBrokenConnection(IOException error) {
+    return error.getCause() instanceof ExecutionException failure
+        && !(failure.getCause() instanceof HttpTimeoutException);
   }
 
   /** Returns whether the credentials have changed. */

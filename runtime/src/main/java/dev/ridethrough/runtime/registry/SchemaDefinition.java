@@ -7,7 +7,7 @@ import dev.ridethrough.formats.WriterSchema.Document;
 import java.util.List;
 
 /** The text of a schema, after that of its references. */
-record SchemaDefinition(String type, List<Document> documents) {
+record SchemaDefinition(String type, String contextPrefix, List<Document> documents) {
   /** Throws IllegalArgumentException if the type is not supported or a document is invalid. */
   WriterSchema parseSchema() {
     return switch (type) {

@@ -40,18 +40,22 @@ final class SchemaFetcher {
     this.ruleCheck = ruleCheck;
   }
 
-  /** Returns null if the registry has no such schema. */
-  @Nullable SchemaDefinition fetchDefinition(SchemaId id) throws IOException {
+  /**
+   * Returns null if the registry has no such schema. {@code knownPrefix} is from an earlier call.
+   */
+  @Nullable SchemaDefinition fetchDefinition(SchemaId id, @Nullable String knownPrefix)
+      throws IOException {
     JsonNode schema = api.findSchema(formatPath(id));
     if (schema == null) {
       return null;
     }
-    String contextPrefix = resolveContextPrefix(id, schema);
+    String contextPrefix = knownPrefix != null ? knownPrefix : resolveContextPrefix(id, schema);
     if (schema.hasNonNull("ruleSet")) {
       ruleCheck.checkRules(api.fetchSchema(addParameter(formatPath(id), "findTags=*")));
     }
     var definition =
-        new SchemaDefinition(schema.path("schemaType").asString("AVRO"), new ArrayList<>());
+        new SchemaDefinition(
+            schema.path("schemaType").asString("AVRO"), contextPrefix, new ArrayList<>());
     if (definition.type().equals("PROTOBUF")) {
       schema = api.fetchSchema(addFormat(formatPath(id), definition));
     }
@@ -80,7 +84,7 @@ final class SchemaFetcher {
       return getContextPrefix(subject);
     }
     String foundSubject = schema.path("subject").asString("");
-    if (isOwnSubject(foundSubject) || api.fetchList("/contexts").size() <= 1) {
+    if (isOwnSubject(foundSubject) || !hasSeveralContexts(id, schema)) {
       return getContextPrefix(foundSubject);
     }
     String path = "/schemas/ids/" + value + "/versions?deleted=true&subject=";
@@ -96,6 +100,22 @@ final class SchemaFetcher {
                             + " source.kafka.subject to the producer's subject, or to its context,"
                             + " such as ':.east:', or ':.:' for the default one")
                         .formatted(subject)));
+  }
+
+  /**
+   * A proxy may refuse a route by closing every connection, while it still serves the schema. A
+   * registry that names subjects in its responses is known to have the route.
+   */
+  private boolean hasSeveralContexts(SchemaId id, JsonNode schema) throws IOException {
+    try {
+      return api.fetchList("/contexts").size() > 1;
+    } catch (IOException e) {
+      if (schema.has("subject") || !RegistryConnection.isBrokenConnection(e)) {
+        throw e;
+      }
+      api.fetchSchema(formatPath(id));
+      return false;
+    }
   }
 
   private boolean isOwnSubject(String qualifiedSubject) {

@@ -93,7 +93,7 @@ public final class SchemaRegistry implements SchemaResolver {
       throw new SchemaUnavailableException(failure);
     }
     try {
-      SchemaDefinition definition = fetcher.fetchDefinition(id);
+      SchemaDefinition definition = fetcher.fetchDefinition(id, null);
       if (definition != null) {
         return cacheSchema(id, definition);
       }
@@ -125,7 +125,10 @@ public final class SchemaRegistry implements SchemaResolver {
     schemas.put(
         id,
         new CachedSchema(
-            schema, definition, () -> fetcher.fetchDefinition(id), nanoClock.getAsLong()));
+            schema,
+            definition,
+            () -> fetcher.fetchDefinition(id, definition.contextPrefix()),
+            nanoClock.getAsLong()));
     return schema;
   }
 }

@@ -199,6 +199,26 @@ class SchemaRegistryTest extends RegistryFixture {
   }
 
   @Test
+  void takesClosedConnectionsButNoOutageForAnUnsupportedListOfContexts() {
+    servers
+        .getFirst()
+        .createContext(
+            "/contexts",
+            exchange -> {
+              try (exchange) {
+                if (failureStatus == 503) {
+                  exchange.sendResponseHeaders(failureStatus, -1);
+                }
+              }
+            });
+    bodiesByTarget.put("/schemas/ids/2", Map.of("schema", "\"long\""));
+
+    assertThat(findSchema(2)).isNotNull();
+    failureStatus = 503;
+    assertThatThrownBy(() -> findSchema(2)).hasMessageContaining("/contexts has status=503");
+  }
+
+  @Test
   void readsASchemaByItsGuid() {
     addContexts();
     UUID guid = new UUID(1, 2);
