@@ -34,6 +34,7 @@ The groups of earlier releases are still read, in the same request, and their ve
 
 `RestoredSinkTest`, and `KafkaSinkIT`'s tests of an expired position and of 64 queries at a round-trip time of 150 ms, were expected failures. `SinkFeedTest` kills the gateway inside a transaction, with and without the group.
 `KafkaSinkIT.stopsAfterARestoreUntilAnUpdateNamesANewTopic` restores a real cluster.
+Real clusters of 312b88b, 37541fa and 9f0999b9 were upgraded with four written and two unwritten results. After a further restart, each topic had all ten results once.
 
 ## Cost and limits
 

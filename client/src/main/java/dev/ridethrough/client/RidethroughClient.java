@@ -97,10 +97,18 @@ public final class RidethroughClient {
    * @param discardedQueries removed or redefined queries to stop at once; their results are deleted
    */
   public JsonNode updateJob(String job, String jobFileText, List<String> discardedQueries) {
+    return updateJob(job, jobFileText, discardedQueries, null);
+  }
+
+  /** Also accepts that a record far ahead delays the update until {@code effectiveAt}. */
+  public JsonNode updateJob(String job, String jobFileText, List<String> discardedQueries, @Nullable Instant effectiveAt) {
     StringBuilder path = new StringBuilder(ApiRequest.formatJobPath(job));
     JobFile current = getJobFile(job);
     path.append("?expected_version=").append(current.version());
-    discardedQueries.forEach(
+    if (effectiveAt != null) {
+path.append("&effective_at=").append(ApiRequest.encodeComponent(effectiveAt.toString()));
+}
+discardedQueries.forEach(
         name -> path.append("&discard=").append(ApiRequest.encodeComponent(name)));
     ApiRequest request =
         new ApiRequest(

@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.job;
 
+import java.time.Instant;
 import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.runtime.config.ConfigurationException;
@@ -60,12 +61,12 @@ public final class JobCommand {
                   "Stop a query that the file removes or redefines at once, and delete its"
                       + " results.")
           @Nullable List<String> discardedQueries,
-      @Mixin GatewayOptions gateways) {
+@Option(names = "--effective-at", paramLabel = "TIME", description = "Accept that a record far ahead delays the update until this ISO 8601 time.") @Nullable Instant effectiveAt, @Mixin GatewayOptions gateways) {
     String text = GatewayOptions.readTextFile(file);
     String name = planJob(file.toString(), text).name();
     JsonNode reply =
         createTopicClient(gateways)
-            .updateJob(name, text, Objects.requireNonNullElse(discardedQueries, List.of()));
+            .updateJob(name, text, Objects.requireNonNullElse(discardedQueries, List.of()), effectiveAt);
     printLine(
         (reply.path("updates").isEmpty()
                 ? "Job %s already runs this file, as version %s."

@@ -101,21 +101,7 @@ public final class ClusterState {
     return jobList.stream().filter(job -> gateway.equals(findOwner(job, gateways))).toList();
   }
 
-  /**
-   * Returns the gateway that writes the job's sink while its owner cannot. It is in another rack
-   * than the owner if possible, and null without a second gateway.
-   */
-  public @Nullable NodeIdentity findStandbyGateway(JobState job) {
-    List<NodeIdentity> gateways = listMembers(NodeIdentity.Role.GATEWAY);
-    NodeIdentity owner = findOwner(job, gateways);
-    if (owner == null) {
-      return null;
-    }
-    List<NodeIdentity> others = gateways.stream().filter(node -> !node.equals(owner)).toList();
-    List<NodeIdentity> inOtherRacks =
-        others.stream().filter(node -> !node.rack().equals(owner.rack())).toList();
-    return findOwner(job, inOtherRacks.isEmpty() ? others : inOtherRacks);
-  }
+  
 
   private static @Nullable NodeIdentity findOwner(JobState job, List<NodeIdentity> gateways) {
     return gateways.stream()

@@ -151,23 +151,7 @@ class ClusterStateTest {
                 startMillis, startMillis + 1_000, List.of("worker-0", "worker-3"), List.of()));
   }
 
-  @Test
-  void choosesAStandbyGatewayBesideTheOwnerAndPrefersAnotherRack() {
-    ControlTopic topic = new ControlTopic();
-    topic.joinWorker(0, 1);
-    for (int index = 0; index < 20; index++) {
-      assertThat(topic.state.findStandbyGateway(topic.submitJob("job-" + index, 1, 1))).isNull();
-    }
-    NodeIdentity owner = joinGateway(topic, "gateway-0", "rack-0");
-    assertThat(topic.state.listJobs()).map(topic.state::findStandbyGateway).containsOnlyNulls();
-
-    for (int index = 1; index <= 2; index++) {
-      NodeIdentity standby = joinGateway(topic, "gateway-" + index, "rack-" + (index - 1));
-      assertThat(topic.state.listOwnedJobs(owner))
-          .map(topic.state::findStandbyGateway)
-          .containsOnly(standby);
-    }
-  }
+  
 
   @Test
   void compressesSnapshotOf600WorkersToAFewFragments() {
@@ -220,12 +204,7 @@ class ClusterStateTest {
     }
   }
 
-  private static NodeIdentity joinGateway(ControlTopic topic, String id, String rack) {
-    var gateway =
-        new NodeIdentity(id, topic.records.size(), NodeIdentity.Role.GATEWAY, rack, id, id);
-    topic.appendRecord(new ControlRecord.NodeJoined(gateway, topic.records.size()));
-    return gateway;
-  }
+  
 
   private static void appendCopy(ControlTopic topic, int offset) {
     topic.appendRecord(ControlRecord.decodeRecord(topic.records.get(offset).value()));

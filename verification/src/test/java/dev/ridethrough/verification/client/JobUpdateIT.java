@@ -56,6 +56,21 @@ class JobUpdateIT {
   }
 
   @Test
+  void acceptsABoundaryAfterARecordFarAheadOnlyWithEffectiveAt() throws Exception {
+    gateway.submitJob(settings + totals).requireStatus(201);
+    postBatch(gateway, 0, HEADER + formatRow(1, "5") + formatRow(7_201, "5")).requireStatus(200);
+    String yaml = settings + totals + formatQuery("counts", "COUNT(*)", 60, "");
+    String file = Files.writeString(directory.resolve("job.yaml"), yaml).toString();
+    String boundary = formatTime(7_260);
+
+    assertThat(gateway.updateJob(job, "", yaml).requireStatus(409).body()).contains("effective_at=" + boundary);
+    gateway.updateJob(job, "?effective_at=soon", yaml).requireStatus(400);
+
+    assertThat(runCli("job", "update", file, "--effective-at", boundary).requireSuccess().stdout())
+        .containsPattern("query added: counts +first window starts " + boundary);
+  }
+
+  @Test
   void addsColumnAndQueryThroughCliAndKeepsOpenWindow() throws Exception {
     String ratios = formatQuery("ratios", "SUM(100 / amount)", 10, "");
     String sink = "results: {kafka: {topic: %s}}\n".formatted(job);
