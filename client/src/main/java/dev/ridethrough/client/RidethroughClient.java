@@ -101,14 +101,18 @@ public final class RidethroughClient {
   }
 
   /** Also accepts that a record far ahead delays the update until {@code effectiveAt}. */
-  public JsonNode updateJob(String job, String jobFileText, List<String> discardedQueries, @Nullable Instant effectiveAt) {
+  public JsonNode updateJob(
+      String job,
+      String jobFileText,
+      List<String> discardedQueries,
+      @Nullable Instant effectiveAt) {
     StringBuilder path = new StringBuilder(ApiRequest.formatJobPath(job));
     JobFile current = getJobFile(job);
     path.append("?expected_version=").append(current.version());
     if (effectiveAt != null) {
-path.append("&effective_at=").append(ApiRequest.encodeComponent(effectiveAt.toString()));
-}
-discardedQueries.forEach(
+      path.append("&effective_at=").append(ApiRequest.encodeComponent(effectiveAt.toString()));
+    }
+    discardedQueries.forEach(
         name -> path.append("&discard=").append(ApiRequest.encodeComponent(name)));
     ApiRequest request =
         new ApiRequest(

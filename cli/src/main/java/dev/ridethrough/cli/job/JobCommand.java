@@ -1,6 +1,5 @@
 package dev.ridethrough.cli.job;
 
-import java.time.Instant;
 import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.runtime.config.ConfigurationException;
@@ -11,6 +10,7 @@ import dev.ridethrough.sql.PlanExplainer;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -61,12 +61,19 @@ public final class JobCommand {
                   "Stop a query that the file removes or redefines at once, and delete its"
                       + " results.")
           @Nullable List<String> discardedQueries,
-@Option(names = "--effective-at", paramLabel = "TIME", description = "Accept that a record far ahead delays the update until this ISO 8601 time.") @Nullable Instant effectiveAt, @Mixin GatewayOptions gateways) {
+      @Option(
+              names = "--effective-at",
+              paramLabel = "TIME",
+              description =
+                  "Accept that a record far ahead delays the update until this ISO 8601 time.")
+          @Nullable Instant effectiveAt,
+      @Mixin GatewayOptions gateways) {
     String text = GatewayOptions.readTextFile(file);
     String name = planJob(file.toString(), text).name();
     JsonNode reply =
         createTopicClient(gateways)
-            .updateJob(name, text, Objects.requireNonNullElse(discardedQueries, List.of()), effectiveAt);
+            .updateJob(
+                name, text, Objects.requireNonNullElse(discardedQueries, List.of()), effectiveAt);
     printLine(
         (reply.path("updates").isEmpty()
                 ? "Job %s already runs this file, as version %s."

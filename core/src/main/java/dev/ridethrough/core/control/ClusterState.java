@@ -101,8 +101,6 @@ public final class ClusterState {
     return jobList.stream().filter(job -> gateway.equals(findOwner(job, gateways))).toList();
   }
 
-  
-
   private static @Nullable NodeIdentity findOwner(JobState job, List<NodeIdentity> gateways) {
     return gateways.stream()
         .max(

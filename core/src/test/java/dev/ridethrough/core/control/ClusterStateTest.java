@@ -151,8 +151,6 @@ class ClusterStateTest {
                 startMillis, startMillis + 1_000, List.of("worker-0", "worker-3"), List.of()));
   }
 
-  
-
   @Test
   void compressesSnapshotOf600WorkersToAFewFragments() {
     ControlTopic topic = new ControlTopic();
@@ -203,8 +201,6 @@ class ClusterStateTest {
       topic.state.listJobs().forEach(job -> assertValidAssignments(topic.state, job));
     }
   }
-
-  
 
   private static void appendCopy(ControlTopic topic, int offset) {
     topic.appendRecord(ControlRecord.decodeRecord(topic.records.get(offset).value()));

@@ -63,7 +63,8 @@ class JobUpdateIT {
     String file = Files.writeString(directory.resolve("job.yaml"), yaml).toString();
     String boundary = formatTime(7_260);
 
-    assertThat(gateway.updateJob(job, "", yaml).requireStatus(409).body()).contains("effective_at=" + boundary);
+    assertThat(gateway.updateJob(job, "", yaml).requireStatus(409).body())
+        .contains("effective_at=" + boundary);
     gateway.updateJob(job, "?effective_at=soon", yaml).requireStatus(400);
 
     assertThat(runCli("job", "update", file, "--effective-at", boundary).requireSuccess().stdout())
