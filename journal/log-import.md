@@ -46,4 +46,6 @@ These are single runs, onto three brokers on a busy machine.
 - A batch that Kafka lost from both the ledger and the input before the import is not detected. It was already lost.
 - A gateway that the importing machine cannot reach is not detected while it is idle. If it writes later, repeating the import reports that.
 
-The outside scripts in `repro/kafka-log` start nodes on Kafka, which are now refused. `verification/run faults --kafka` is gone, and its recorded runs are in `benchmarks/results/faults.jsonl` at 9f0999b9. `--source kafka` remains.
+These outside scripts keep the log in Kafka, and are now refused on purpose: `own-kafka-backlog-deadlock`, `one-kafka-clock`, `trimmed-input-counts-towards-limit`, `single-replica-topics`,
+`replica-removal-loses-log`, `two-replicas-on-kafka-3` and `node-exits-during-reassignment`.
+`verification/run faults --kafka` is gone, and its recorded runs are in `benchmarks/results/faults.jsonl` at 9f0999b9. `--source kafka` remains.
