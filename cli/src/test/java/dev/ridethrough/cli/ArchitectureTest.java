@@ -67,11 +67,7 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    slices()
-        .matching("dev.ridethrough.(core|gateway|worker).(**)")
-        .should()
-        .beFreeOfCycles()
-        .check(CLASSES);
+    slices().matching("dev.ridethrough.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -9,7 +9,7 @@ import dev.ridethrough.migration.PeerCalls.Reply;
 import dev.ridethrough.migration.PeerCalls.Request;
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -64,7 +64,7 @@ final class LogCopy {
       // deleted.
       copy.target.createTopic(Migration.START_TOPIC, 1);
       if (!copy.target.listTopics().contains(Migration.CUT_OVER_TOPIC)) {
-        copy.copyUntilComplete(BrokerPorts.listTransportAddresses(broker));
+        copy.copyUntilComplete(BrokerPorts.listTransportAddresses(broker.bootstrapServers()));
       }
     } catch (CancellationException _) {
       LOGGER.info("Another broker reports that the log has already been copied");

@@ -12,7 +12,7 @@ import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.config.JsonFiles;
-import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.ProcessExit;
 import dev.ridethrough.runtime.node.ServerProbe;
 import dev.ridethrough.runtime.security.Credentials;
@@ -201,7 +201,7 @@ public final class Migration implements SenderFilter {
             finishMigration();
           }
         });
-    BrokerPorts.listTransportAddresses(config)
+    BrokerPorts.listTransportAddresses(config.bootstrapServers())
         .forEach(address -> startTask(() -> pollBroker(address)));
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.Endpoint;
-import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,7 +1,7 @@
 package dev.ridethrough.cli.cluster;
 
 import dev.ridethrough.runtime.config.Endpoint;
-import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.node.NodeConfig;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;

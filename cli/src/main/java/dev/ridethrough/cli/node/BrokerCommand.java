@@ -5,7 +5,7 @@ import dev.ridethrough.runtime.broker.BrokerFiles;
 import dev.ridethrough.runtime.broker.BrokerServer;
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.node.NodeConfig;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

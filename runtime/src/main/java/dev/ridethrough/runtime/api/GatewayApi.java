@@ -2,9 +2,9 @@ package dev.ridethrough.runtime.api;
 
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.gateway.GatewayNode;
-import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.AgentCaller;
+import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.NodeRuntime;
 
 /**

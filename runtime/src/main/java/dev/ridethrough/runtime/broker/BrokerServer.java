@@ -12,10 +12,10 @@ import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.server.NodeRouting;
 import dev.ridethrough.runtime.node.EventLoop;
 import dev.ridethrough.runtime.node.HttpServers;
+import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.SystemClock;
 import dev.ridethrough.runtime.transport.NettyTransport;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -119,7 +119,7 @@ public final class BrokerServer {
             config.id(),
             transport.getAddress(),
             config.rack(),
-            BrokerPorts.listTransportAddresses(config),
+            BrokerPorts.listTransportAddresses(config.bootstrapServers()),
             files.trustsDisk()),
         new SystemClock(),
         createRandom(),
@@ -136,7 +136,7 @@ public final class BrokerServer {
     Disk disk = new FileDisk(files.dataDirectory().resolve("blocks"));
     return new StoreServer(
         BlockStore.Config.createDefault(config.id()),
-        BrokerPorts.listTransportAddresses(config),
+        BrokerPorts.listTransportAddresses(config.bootstrapServers()),
         orderedServer::getConfirmedClusterId,
         new SystemClock(),
         createRandom(),

@@ -38,8 +38,8 @@ public final class BrokerPorts {
   }
 
   /** Returns the transport addresses of the bootstrap servers, in their order. */
-  public static List<String> listTransportAddresses(NodeConfig config) {
-    return Endpoint.parseEndpoints(config.bootstrapServers()).stream()
+  public static List<String> listTransportAddresses(String bootstrapServers) {
+    return Endpoint.parseEndpoints(bootstrapServers).stream()
         .map(broker -> getTransportEndpoint(broker).toString())
         .toList();
   }

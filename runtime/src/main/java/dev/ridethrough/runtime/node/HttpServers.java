@@ -2,7 +2,6 @@ package dev.ridethrough.runtime.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.security.Credentials;
 import io.helidon.common.tls.Tls;
 import io.helidon.webserver.WebServer;

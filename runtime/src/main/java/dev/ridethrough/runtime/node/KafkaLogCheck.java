@@ -2,7 +2,6 @@ package dev.ridethrough.runtime.node;
 
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
-import dev.ridethrough.runtime.config.NodeConfig;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;

@@ -8,7 +8,6 @@ import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.runtime.config.BrokerPorts;
-import dev.ridethrough.runtime.config.NodeConfig;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.Locale;
@@ -28,7 +27,7 @@ final class MeteredBrokerLog extends BrokerLog {
   MeteredBrokerLog(
       NodeConfig config, RandomGenerator random, Transport transport, MemoryPool memory) {
     super(
-        BrokerPorts.listTransportAddresses(config),
+        BrokerPorts.listTransportAddresses(config.bootstrapServers()),
         config.rack(),
         new SystemClock(),
         random,

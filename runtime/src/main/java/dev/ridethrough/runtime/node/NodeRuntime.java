@@ -6,7 +6,6 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.transport.NettyTransport;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;

@@ -4,7 +4,7 @@ import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.Endpoint;
-import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.node.NodeConfig;
 import java.util.Comparator;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package dev.ridethrough.runtime.http.server;
 
 import dev.ridethrough.runtime.api.Principal;
-import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.Authentication;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.security.AccessRight;
 import dev.ridethrough.runtime.security.Credentials;
 import io.helidon.http.HeaderName;

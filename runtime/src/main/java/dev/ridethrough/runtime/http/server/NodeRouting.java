@@ -1,10 +1,10 @@
 package dev.ridethrough.runtime.http.server;
 
-import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.ChunkedBodyFilter;
 import dev.ridethrough.runtime.http.HeadFilter;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.node.NodeConfig;
 import io.helidon.http.DirectHandler;
 import io.helidon.http.Status;
 import io.helidon.webserver.WebServerConfig;

@@ -1,8 +1,10 @@
-package dev.ridethrough.runtime.config;
+package dev.ridethrough.runtime.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.Endpoint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,5 +1,7 @@
-package dev.ridethrough.runtime.config;
+package dev.ridethrough.runtime.node;
 
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.security.Credentials;
 import org.jspecify.annotations.Nullable;
 
