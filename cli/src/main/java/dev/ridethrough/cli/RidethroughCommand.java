@@ -27,7 +27,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "ridethrough",
     description = "A stream processor that serves bounded results through machine failures.",
-    version = "ridethrough 0.2.0",
+    version = "ridethrough 0.3.0",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
