@@ -30,3 +30,8 @@ A running job keeps its value, because its readers may rely on `exact` being fin
 
 A finished load [equals a paused one](idle-timeout-in-backfill.md), so only the user can tell. `source.kafka.end` stores a stop offset for each partition, and all windows become final
 once they are committed. The offsets are fixed when the job starts. So a future time is refused, and a topic that is created later pauses the job: in both, the offsets would cut the load at an arbitrary point.
+
+## Check
+
+`benchmarks/run gridwell --source kafka --rate 20000 --meters 100000 --workers 3 --gateways 3 --long-window 20s --warm-up 20s` ran once with the default, on a busy machine.
+It had no violation and no rejection in 3.3M readings, a p99 delay of 720 ms, and 739 ms when a worker and a gateway were killed.
