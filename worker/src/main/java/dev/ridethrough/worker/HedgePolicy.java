@@ -7,9 +7,9 @@ import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.control.PeerMonitor.ProbeRate;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.time.TokenBucket;
 import dev.ridethrough.worker.backup.WorkerSpeed;
+import dev.ridethrough.worker.backup.policy.BackupPolicy;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,7 +89,7 @@ final class HedgePolicy {
   Set<Integer> selectPartitions(
       JobState job, boolean isNearClose, boolean isOverdue, long sealMillis) {
     long nowMillis = environment.clock().getMonotonicMillis();
-    boolean duplicatesAlways = job.getPlan().recovery().backupMode() == BackupMode.DUPLICATE;
+    boolean duplicatesAlways = BackupPolicy.fromPlan(job.getPlan()).duplicatesPartitions();
     if (!job.isLive()
         || nowMillis < backoffEndMillis
         || MassRecovery.isInProgress(job)

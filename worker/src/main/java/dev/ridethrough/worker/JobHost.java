@@ -98,9 +98,9 @@ final class JobHost {
     planVersion = version;
   }
 
-  /** Drops some of the job's standby state or, if it holds none, suspends the job. */
+  /** Drops some of the job's expendable state or, if it holds none, suspends the job. */
   void releaseMemory(long requiredBytes) {
-    if (runner != null && !latch.computeValue(runner::dropStandbyState, false)) {
+    if (runner != null && !latch.computeValue(runner::dropExpendableState, false)) {
       suspendJob(requiredBytes);
     }
   }

@@ -47,11 +47,12 @@ final class LossReporter {
   /** An earlier primary's report stands until this worker has read the pane. */
   void reportChanges(JobState job, Collection<PartitionState> partitions) {
     long nowMillis = clock.getMonotonicMillis();
-    if (partitions.stream().noneMatch(state -> state.findPanesWithoutManifest().hasAny())) {
+    if (partitions.stream()
+        .noneMatch(state -> state.getBacklog().findPanesWithoutManifest().hasAny())) {
       manifestsCompleteMillis = nowMillis;
     }
     if (nowMillis - manifestsCompleteMillis >= MANIFEST_TIMEOUT_MILLIS) {
-      partitions.forEach(PartitionState::retryPanesWithoutManifest);
+      partitions.forEach(each -> each.getBacklog().retryPanesWithoutManifest());
     }
 
     Map<Integer, TimeRanges> changes = new TreeMap<>();
@@ -59,9 +60,13 @@ final class LossReporter {
     Map<Integer, TimeRanges> lostByPartition = new TreeMap<>();
     for (PartitionState state : partitions) {
       TimeRanges reported = getReportedPanes(job, state.getPartition());
-      TimeRanges lost = state.findLostPanes().subtractRanges(state.findPanesWithoutManifest());
+      TimeRanges lost =
+          state
+              .getBacklog()
+              .findLostPanes()
+              .subtractRanges(state.getBacklog().findPanesWithoutManifest());
       if (reported.hasAny()) {
-        lost = reported.intersectRanges(state.findNeededPanes()).addRanges(lost);
+        lost = reported.intersectRanges(state.getBacklog().findNeededPanes()).addRanges(lost);
       }
       lostByPartition.merge(state.getPartition(), lost, TimeRanges::addRanges);
     }

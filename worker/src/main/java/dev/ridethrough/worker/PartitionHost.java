@@ -138,7 +138,7 @@ final class PartitionHost {
 
   TimeRanges findMissingPanes() {
     return partitions.values().stream()
-        .map(PartitionState::findMissingPanes)
+        .map(each -> each.getBacklog().findMissingPanes())
         .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
   }
 
@@ -169,7 +169,7 @@ final class PartitionHost {
                 environment.identity().id(),
                 assignment.standby() == null ? null : assignment.standby().id(),
                 state.getLiveAssembler().getSealedTimeMillis(),
-                state.findUnreadPanes().sumLengths(),
+                state.getBacklog().findUnreadPanes().sumLengths(),
                 backups.describeOperators(state.getPartition())));
       }
     }
@@ -195,7 +195,7 @@ final class PartitionHost {
       if (primary
           && successorPartitions.remove(partition)
           && standbyStore.holdsCopy(partition)
-          && getPartition(partition).findMissingPanes().hasAny()) {
+          && getPartition(partition).getBacklog().findMissingPanes().hasAny()) {
         stopPartition(partition);
       }
       if (!isRunning(partition)) {
@@ -218,7 +218,9 @@ final class PartitionHost {
    */
   private void releasePartition(JobState job, int partition) {
     PartitionState state = partitions.get(partition);
-    if (state == null || job.isPartitionReady(partition) || state.findMissingPanes().hasAny()) {
+    if (state == null
+        || job.isPartitionReady(partition)
+        || state.getBacklog().findMissingPanes().hasAny()) {
       stopPartition(partition);
     } else {
       successorPartitions.remove(partition);
@@ -283,7 +285,7 @@ final class PartitionHost {
             s ->
                 successorPartitions.contains(s.getPartition())
                     || !job.isPartitionReady(s.getPartition()))
-        .filter(state -> live.hasCaughtUp(state) && !state.findUnreadPanes().hasAny())
+        .filter(state -> live.hasCaughtUp(state) && !state.getBacklog().findUnreadPanes().hasAny())
         .filter(state -> !state.getLiveAssembler().hasApproximatePane())
         .filter(
             state ->
@@ -303,8 +305,12 @@ final class PartitionHost {
     return successorPartitions.stream()
         .map(this::getPartition)
         .filter(state -> state.getLiveAssembler().getSealedTimeMillis() >= minSealedMillis)
-        .filter(state -> !state.findUnreadPanes().intersectRanges(admittedPanes).hasAny())
-        .filter(state -> livePauseMillis != Long.MAX_VALUE || !state.findMissingPanes().hasAny())
+        .filter(
+            state -> !state.getBacklog().findUnreadPanes().intersectRanges(admittedPanes).hasAny())
+        .filter(
+            state ->
+                livePauseMillis != Long.MAX_VALUE
+                    || !state.getBacklog().findMissingPanes().hasAny())
         .map(PartitionState::getPartition)
         .toList();
   }
@@ -314,7 +320,8 @@ final class PartitionHost {
     TimeRanges panes = TimeRanges.of(0, paneStartMillis + 1);
     for (PartitionState state : listAssignedPartitions()) {
       boolean isSealed = state.getLiveAssembler().getSealedTimeMillis() > paneStartMillis;
-      if (state.findUnreadPanes().containsAny(panes) || !(isSealed || live.hasCaughtUp(state))) {
+      if (state.getBacklog().findUnreadPanes().containsAny(panes)
+          || !(isSealed || live.hasCaughtUp(state))) {
         return false;
       }
     }
@@ -429,7 +436,7 @@ final class PartitionHost {
         primary ? "primary" : isHedged(state) ? "hedge" : "successor",
         completed.usesBackups() ? "backups" : "the log",
         state.getLiveAssembler().getSealedTimeMillis(),
-        state.findMissingPanes().sumLengths());
+        state.getBacklog().findMissingPanes().sumLengths());
   }
 
   private void restartLive(PartitionState state, long startMillis) {

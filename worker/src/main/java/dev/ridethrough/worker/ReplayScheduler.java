@@ -185,10 +185,11 @@ final class ReplayScheduler {
     }
     nextPlanningMillis = nowMillis + PLANNING_INTERVAL_MILLIS;
     List<Task> tasks =
-        listTasks(partitions.get(), PartitionState::findUnreadPanes, allowsUrgentScans);
+        listTasks(partitions.get(), each -> each.getBacklog().findUnreadPanes(), allowsUrgentScans);
     List<Task> revisionTasks =
         tasks.isEmpty()
-            ? listTasks(partitions.get(), PartitionState::findUnreadRevisionPanes, false)
+            ? listTasks(
+                partitions.get(), each -> each.getBacklog().findUnreadRevisionPanes(), false)
             : List.of();
     boolean revises = !revisionTasks.isEmpty();
     if (revises) {
@@ -234,7 +235,9 @@ final class ReplayScheduler {
             .toList();
     tasks.forEach(task -> retriedEndMillis.put(task.logPartition(), task.range().endMillis()));
     long lostMillis =
-        partitions.stream().mapToLong(state -> state.findLostPanes().sumLengths()).sum();
+        partitions.stream()
+            .mapToLong(state -> state.getBacklog().findLostPanes().sumLengths())
+            .sum();
     lostPaneDelayMillis =
         tasks.isEmpty() || lostMillis < lostMillisAtRetry
             ? MIN_LOST_PANE_DELAY_MILLIS
@@ -246,7 +249,7 @@ final class ReplayScheduler {
   private TimeRanges findUnretriedPanes(PartitionState state) {
     long endMillis =
         retriedEndMillis.getOrDefault(layout.getLogPartition(state.getPartition()), 0L);
-    return state.findLostPanes().subtractRanges(TimeRanges.of(0, endMillis));
+    return state.getBacklog().findLostPanes().subtractRanges(TimeRanges.of(0, endMillis));
   }
 
   /** Returns the age of the recovery that caused the backlog, perhaps on another worker, or 0. */
@@ -389,7 +392,7 @@ final class ReplayScheduler {
       int logPartition, Map<PartitionState, TimeRanges> unread, boolean allowsUrgent) {
     TimeRanges missing =
         unread.keySet().stream()
-            .map(PartitionState::findMissingPanes)
+            .map(each -> each.getBacklog().findMissingPanes())
             .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
     boolean urgent = allowsUrgent && missing.hasAny();
     TimeRanges candidates =

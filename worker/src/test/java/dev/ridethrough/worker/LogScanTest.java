@@ -200,7 +200,7 @@ class LogScanTest {
             JOB_ID, 2 * PANE_MILLIS, false, List.of((long) RECORDS.size())));
     scheduler.runUntil(() -> scan.getSealedTimeMillis() == 2 * PANE_MILLIS, 120_000);
     assertThat(scan.getSealedTimeMillis()).isEqualTo(2 * PANE_MILLIS);
-    assertThat(state.findLostPanes()).isEqualTo(expectedLostPanes);
+    assertThat(state.getBacklog().findLostPanes()).isEqualTo(expectedLostPanes);
     assertThat(state.countLiveRows()).isEqualTo(expectedRowCount);
   }
 

@@ -63,7 +63,7 @@ class LossReporterTest {
       lostBlocks.addSequences(new Series(startMillis, startMillis + 1_000, 1), sequences);
     }
     state.getLiveAssembler().applyManifest(new Manifest(0, new Seal(END_MILLIS, 0), lostBlocks, 0));
-    assertThat(state.findLostPanes().ranges()).hasSize(4_200);
+    assertThat(state.getBacklog().findLostPanes().ranges()).hasSize(4_200);
     cluster.startProcess("worker", Role.WORKER, "rack-0", this::createReportingAgent);
     scheduler.runFor(500);
 
@@ -75,7 +75,7 @@ class LossReporterTest {
 
     TimeRanges reportedPanes = control.getState().findJob(JOB_ID).findLostPanes();
     assertThat(reportedPanes.ranges()).hasSize(4_096);
-    assertThat(state.findLostPanes().subtractRanges(reportedPanes).ranges()).isEmpty();
+    assertThat(state.getBacklog().findLostPanes().subtractRanges(reportedPanes).ranges()).isEmpty();
   }
 
   private Agent createReportingAgent(NodeEnvironment environment) {

@@ -6,8 +6,8 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.status.OperatorStatus;
+import dev.ridethrough.worker.backup.policy.BackupPolicy;
 import dev.ridethrough.worker.merge.FinishedWindows;
 import dev.ridethrough.worker.merge.MergeService;
 import dev.ridethrough.worker.merge.OperatorPlan;
@@ -75,7 +75,7 @@ public final class BackupScheduler {
             environment.clock(),
             plan.recovery().maxReplayRowsPerSecond() != null,
             job.getClosedTimeMillis() > 0);
-    capped = plan.recovery().backupMode() == RecoveryPlan.BackupMode.ADAPTIVE;
+    capped = BackupPolicy.fromPlan(plan).usesController();
   }
 
   public void addPartition(JobState job, PartitionState state) {

@@ -1,7 +1,7 @@
 package dev.ridethrough.worker.backup;
 
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
+import dev.ridethrough.worker.backup.policy.BackupPolicy;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.partition.Pane;
@@ -16,11 +16,13 @@ import java.util.List;
  */
 final class OpenPaneEncoder {
   private final JobPlan plan;
+  private final BackupPolicy policy;
   private final PartitionState state;
   private final List<OperatorBackups> operators;
 
   OpenPaneEncoder(JobPlan plan, PartitionState state, List<OperatorBackups> operators) {
     this.plan = plan;
+    policy = BackupPolicy.fromPlan(plan);
     this.state = state;
     this.operators = operators;
   }
@@ -33,7 +35,7 @@ final class OpenPaneEncoder {
         operators.stream()
             .anyMatch(operator -> !isOnePane(operator) && !operator.canReplayOpenPane(stream));
     boolean allowsOmission =
-        plan.recovery().backupMode() == BackupMode.ADAPTIVE
+        policy.allowsOmission()
             && pane.getStartMillis() == state.getLiveAssembler().getSealedTimeMillis();
     if (servesLongerWindows && held.omitsLightKeys()) {
       held.discardBackups();
@@ -88,7 +90,7 @@ final class OpenPaneEncoder {
                     reader.chooseCompleteness(
                         coveredMillis, pane.getLossCount() + 1, allowsOmission))
             .toList();
-    if (plan.recovery().backupMode() == BackupMode.FULL || choices.contains(Completeness.EXACT)) {
+    if (!policy.allowsRounding() || choices.contains(Completeness.EXACT)) {
       return Completeness.EXACT;
     }
     Completeness shortest = choices.getFirst();

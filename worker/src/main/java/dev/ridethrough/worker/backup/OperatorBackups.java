@@ -2,11 +2,10 @@ package dev.ridethrough.worker.backup;
 
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.RecoveryPlan;
-import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.status.OperatorStatus;
+import dev.ridethrough.worker.backup.policy.BackupPolicy;
 import dev.ridethrough.worker.merge.MergeService;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.approximation.Completeness;
@@ -143,16 +142,16 @@ final class OperatorBackups {
   }
 
   /** The errors of a hopping window's slices add up, so they share its budget and keep all keys. */
-  Completeness chooseSliceCompleteness(BackupMode mode, long coveredMillis, int lossCount) {
+  Completeness chooseSliceCompleteness(BackupPolicy policy, long coveredMillis, int lossCount) {
     WindowSpec window = getPlan().window();
-    if (mode == BackupMode.FULL || mode == BackupMode.NONE || mode == BackupMode.DUPLICATE) {
+    if (!policy.allowsRounding()) {
       return Completeness.EXACT;
     }
     long sliceCount = window.sizeMillis() / window.slideMillis();
     return chooseCompleteness(
             Math.min(coveredMillis, window.slideMillis()),
             lossCount,
-            mode == BackupMode.ADAPTIVE && sliceCount == 1)
+            policy.allowsOmission() && sliceCount == 1)
         .divideBudget(sliceCount);
   }
 
@@ -172,11 +171,11 @@ final class OperatorBackups {
     long backedMillis = stream == null ? 0 : stream.getBackedMillis(getPlan(), endMillis);
     long unbackedMillis = Math.max(0, sealedMillis - backedMillis);
     long delayMillis =
-        plan.recovery().backupMode() == BackupMode.DUPLICATE
+        BackupPolicy.fromPlan(plan).duplicatesPartitions()
             ? controller.getUsualDelayMillis(load)
             : controller.estimateDelayMillis(
                 load, unbackedMillis, countUnbackedRows(stream), endMillis - eventTimeMillis);
-    OperatorStatus.Policy policy = describePolicy(plan.recovery(), sealedMillis, unbackedMillis);
+    OperatorStatus.Policy policy = describePolicy(plan, sealedMillis, unbackedMillis);
     boolean lossy = stream != null && stream.holdsApproximation(getPlan(), endMillis);
     List<String> queryNames =
         getPlan().queryIndexes().stream().map(i -> plan.queries().get(i).name()).toList();
@@ -198,9 +197,9 @@ final class OperatorBackups {
   }
 
   private OperatorStatus.Policy describePolicy(
-      RecoveryPlan recovery, long sealedMillis, long unbackedMillis) {
-    BackupMode mode = recovery.backupMode();
-    Completeness completeness = chooseSliceCompleteness(mode, sealedMillis, 0);
+      JobPlan plan, long sealedMillis, long unbackedMillis) {
+    BackupPolicy policy = BackupPolicy.fromPlan(plan);
+    Completeness completeness = chooseSliceCompleteness(policy, sealedMillis, 0);
     boolean ranks =
         getPlan().reductions().stream().anyMatch(Reduction.TopMembers.class::isInstance);
     double relativeError =
@@ -211,12 +210,12 @@ final class OperatorBackups {
         completeness.equals(Completeness.EXACT)
             ? "exact"
             : completeness.gains() != null && ranks ? "heavy_keys" : "rounded";
-    if (mode == BackupMode.NONE || mode == BackupMode.DUPLICATE) {
+    if (!policy.sendsBackups()) {
       return new OperatorStatus.Policy("never", null, kept, 0);
     }
-    if (mode != BackupMode.ADAPTIVE) {
+    if (!policy.usesController()) {
       return new OperatorStatus.Policy(
-          "fixed", recovery.backupIntervalMillis(), kept, relativeError);
+          "fixed", plan.recovery().backupIntervalMillis(), kept, relativeError);
     }
     OptionalLong intervalMillis =
         controller.planIntervalMillis(load, unbackedMillis, getNextEnd() - getSealedTimeMillis());

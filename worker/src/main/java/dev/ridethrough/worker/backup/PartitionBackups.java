@@ -5,9 +5,9 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.status.OperatorStatus;
+import dev.ridethrough.worker.backup.policy.BackupPolicy;
 import dev.ridethrough.worker.merge.MergeService;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.approximation.Completeness;
@@ -25,7 +25,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the backup mode and the controllers' decisions for one partition into backup tasks. */
+/** Turns the backup policy and the controllers' decisions for one partition into backup tasks. */
 final class PartitionBackups {
   private static final long POSITION_INTERVAL_MILLIS = 2_000;
   private static final int MAX_OPEN_PANE_COUNT = 8;
@@ -52,7 +52,8 @@ final class PartitionBackups {
 
   private final NodeEnvironment environment;
 
-  private final BackupMode mode;
+  private final BackupPolicy policy;
+  private final FixedBackupSchedule fixedSchedule;
   private final PartitionState state;
   private final List<OperatorBackups> operators = new ArrayList<>();
   private final MergeService mergeService;
@@ -70,9 +71,6 @@ final class PartitionBackups {
   private long liveRowCount;
   private long inputAtMillis;
   private long nextPositionMillis = Long.MIN_VALUE;
-  private long nextFixedBackupMillis;
-  private long rowCountAtFixedBackup;
-  private double divergenceLimitRows;
   private double standbyUtilization;
   private boolean isLive;
 
@@ -90,14 +88,13 @@ final class PartitionBackups {
     this.mergeService = mergeService;
     this.gainsByOperator = gainsByOperator;
     this.state = state;
-    mode = plan.recovery().backupMode();
+    policy = BackupPolicy.fromPlan(plan);
 
     loadPlan(plan, runningOperators, conditions);
     backedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
     sealedAtMillis = environment.clock().getMonotonicMillis();
     inputAtMillis = sealedAtMillis;
-    nextFixedBackupMillis =
-        sealedAtMillis + environment.random().nextLong(plan.recovery().backupIntervalMillis() + 1);
+    fixedSchedule = new FixedBackupSchedule(environment, plan, state);
   }
 
   /** Replaces the controllers, and keeps the session, so that the standby keeps its copy. */
@@ -131,11 +128,11 @@ final class PartitionBackups {
       return List.of();
     }
     List<BackupTask> tasks =
-        switch (mode) {
-          case ADAPTIVE -> planAdaptiveTasks(job, stream);
-          case NONE, DUPLICATE -> List.of();
-          case FULL, FIXED_INTERVAL, FIXED_DIVERGENCE ->
-              isFixedBackupDue()
+        switch (policy.trigger()) {
+          case CONTROLLER -> planAdaptiveTasks(job, stream);
+          case NEVER -> List.of();
+          case INTERVAL, ROW_COUNT ->
+              fixedSchedule.isDue()
                   ? List.of(new BackupTask(1, this::aggregateOpenPanes, () -> sendFixedBackup(job)))
                   : List.of();
         };
@@ -154,8 +151,7 @@ final class PartitionBackups {
     standbyUtilization = assumedUtilization;
     long nowMillis = environment.clock().getMonotonicMillis();
     if (stream == null
-        || mode == BackupMode.NONE
-        || mode == BackupMode.DUPLICATE
+        || !policy.sendsBackups()
         || nowMillis < nextPositionMillis
         || !isCurrent(stream)) {
       return 0;
@@ -299,25 +295,10 @@ final class PartitionBackups {
         && sealedTimeMillis == state.getLiveAssembler().getSealedTimeMillis();
   }
 
-  private boolean isFixedBackupDue() {
-    if (mode != BackupMode.FIXED_DIVERGENCE) {
-      return environment.clock().getMonotonicMillis() >= nextFixedBackupMillis;
-    }
-    // The limit is fixed once, at the rows of one interval when the first whole pane is measured.
-    if (divergenceLimitRows == 0 && state.getInputRate().getSampleCount() >= 2) {
-      divergenceLimitRows =
-          state.getInputRate().getRowsPerMilli() * plan.recovery().backupIntervalMillis();
-    }
-    return divergenceLimitRows > 0
-        && state.countLiveRows() - rowCountAtFixedBackup >= divergenceLimitRows;
-  }
-
   /** Sends all operators in one message. A full backup starts a session, so it has every key. */
   private int sendFixedBackup(JobState job) {
-    nextFixedBackupMillis =
-        environment.clock().getMonotonicMillis() + plan.recovery().backupIntervalMillis();
-    rowCountAtFixedBackup = state.countLiveRows();
-    if (mode == BackupMode.FULL || stream == null || !stream.hasCurrentDictionary()) {
+    fixedSchedule.recordBackup();
+    if (policy.resendsKeys() || stream == null || !stream.hasCurrentDictionary()) {
       stream = openStream(job);
     }
     if (stream == null) {
@@ -351,7 +332,7 @@ final class PartitionBackups {
 
   private void addSlice(BackupStream target, OperatorBackups operator, SliceContent slice) {
     Completeness completeness =
-        operator.chooseSliceCompleteness(mode, slice.panes().sumLengths(), slice.lossCount());
+        operator.chooseSliceCompleteness(policy, slice.panes().sumLengths(), slice.lossCount());
     operator.measureBackup(() -> target.addSlice(operator.getPlan(), slice, completeness));
   }
 

@@ -37,15 +37,11 @@ public final class JobMemory {
   /**
    * Resizes the reservation, even beyond the pool's capacity. The worker then frees memory before
    * it runs another step.
-   *
-   * @param maxPartitionBytes the largest partition, for whose next step it reserves room
-   * @param newStateBytes the partitions and standby copies
-   * @param bufferBytes the partials that senders and mergers hold
    */
-  public void recordUsage(long maxPartitionBytes, long newStateBytes, long bufferBytes) {
-    stepBytes = estimateStepBytes(maxPartitionBytes);
-    stateBytes = newStateBytes + stepBytes;
-    reservation.forceResize(stateBytes + bufferBytes);
+  public void recordUsage(MemoryUsage usage) {
+    stepBytes = estimateStepBytes(usage.maxPartitionBytes);
+    stateBytes = usage.stateBytes + stepBytes;
+    reservation.forceResize(stateBytes + usage.bufferBytes);
   }
 
   /** Returns the room reserved for a partition's step, which any other step may use as well. */

@@ -8,7 +8,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.RecoveryPlan;
+import dev.ridethrough.worker.backup.policy.BackupPolicy;
 import dev.ridethrough.worker.memory.BufferLimit;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.state.approximation.ScaleHints;
@@ -147,10 +147,7 @@ final class HintChannel {
   }
 
   private boolean hasConsumer(OperatorPlan source) {
-    RecoveryPlan.BackupMode mode = plan.recovery().backupMode();
-    return mode != RecoveryPlan.BackupMode.NONE
-        && mode != RecoveryPlan.BackupMode.FULL
-        && mode != RecoveryPlan.BackupMode.DUPLICATE
+    return BackupPolicy.fromPlan(plan).allowsRounding()
         && operators.stream()
             .anyMatch(
                 other -> other.errorBudget().allowsError() && findSource(other).equals(source));

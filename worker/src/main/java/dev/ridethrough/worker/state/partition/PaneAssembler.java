@@ -278,7 +278,9 @@ public final class PaneAssembler {
     }
     sealed.clear();
     if (isLossConfirmed) {
-      owner.addLostPanes(incompletePanes, incompletePanes.intersectRanges(unlistedPanes));
+      owner
+          .getBacklog()
+          .addLostPanes(incompletePanes, incompletePanes.intersectRanges(unlistedPanes));
     }
     owner.addSealedPanes(this, manifest.seal(), completePanes, panes);
   }

@@ -5,20 +5,15 @@ import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PaneLayout;
-import dev.ridethrough.core.plan.WindowEnds;
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,32 +26,21 @@ public final class PartitionState {
   private static final long OVERHEAD_BYTES = 2_048;
 
   private final int partition;
-  private final Consumer<PartialBatch> output;
   private final List<AggregationState> aggregations;
   private final List<WindowOperator> operators = new ArrayList<>();
   private final List<PaneAssembler> assemblers = new ArrayList<>();
-  private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
   private final InputRate inputRate = new InputRate();
   private final PartitionRevisions revisions;
+  private final WindowEmitter emitter;
+  private final ReplayBacklog backlog;
   private JobPlan plan;
+  private KeyCompactor compactor;
   private PaneLayout paneLayout;
 
-  /** For each aggregation, the panes that any of its queries needs. */
-  private List<TimeRanges> aggregatedTimes;
-
-  private List<CompactionSchedule> compactionSchedules;
   private boolean keepsLastPane;
 
   private PaneAssembler live;
-  private TimeRanges lostPanes = TimeRanges.EMPTY;
-  private TimeRanges panesWithoutManifest = TimeRanges.EMPTY;
-  private TimeRanges retriedPanes = TimeRanges.EMPTY;
   private @Nullable Pane lastSealedPane;
-  private long liveStartMillis;
-  private long latestSealMillis;
-
-  /** False only if no operator has a due window. */
-  private boolean hasPendingWindows;
 
   private long previousLiveSealMillis;
   private long sealedLiveRowCount;
@@ -87,13 +71,19 @@ public final class PartitionState {
       Consumer<PartialBatch> output,
       List<AggregationState> aggregations) {
     this.partition = partition;
-    this.output = output;
+    emitter = new WindowEmitter(operators, output);
     revisions = new PartitionRevisions(output);
+    backlog =
+        new ReplayBacklog(
+            operators,
+            revisions,
+            () -> getLiveAssembler().getSealedTimeMillis(),
+            this::getPaneLayout);
     this.aggregations = new ArrayList<>(aggregations);
     loadPlan(plan, operatorPlans);
 
     previousLiveSealMillis = liveStartMillis;
-    this.liveStartMillis = liveStartMillis;
+    emitter.setLiveStartMillis(liveStartMillis);
     live = openAssembler(TimeRanges.of(liveStartMillis, Long.MAX_VALUE));
   }
 
@@ -148,6 +138,10 @@ public final class PartitionState {
     return revisions;
   }
 
+  public ReplayBacklog getBacklog() {
+    return backlog;
+  }
+
   public InputRate getInputRate() {
     return inputRate;
   }
@@ -172,7 +166,7 @@ public final class PartitionState {
   /** Replaces the live assembler, which leaves the panes before {@code startMillis} to replay. */
   public void restartLive(long startMillis) {
     live.close();
-    liveStartMillis = startMillis;
+    emitter.setLiveStartMillis(startMillis);
     live = openAssembler(TimeRanges.of(startMillis, Long.MAX_VALUE));
   }
 
@@ -184,71 +178,15 @@ public final class PartitionState {
   public PaneAssembler openRevisionAssembler(TimeRanges panes) {
     return openAssembler(
         panes,
-        panes.subtractRanges(findUnfinishedPanes()).subtractRanges(revisions.findUncachedPanes()));
+        panes
+            .subtractRanges(backlog.findUnfinishedPanes())
+            .subtractRanges(revisions.findUncachedPanes()));
   }
 
   private PaneAssembler openAssembler(TimeRanges panes, TimeRanges lateOnlyPanes) {
     PaneAssembler assembler = new PaneAssembler(this, panes, lateOnlyPanes);
     assemblers.add(assembler);
     return assembler;
-  }
-
-  /**
-   * Returns the replay backlog: the panes behind the live assembler that are still needed, and not
-   * lost.
-   */
-  public TimeRanges findUnreadPanes() {
-    return findUnfinishedPanes().subtractRanges(lostPanes);
-  }
-
-  /** Returns the panes behind the live assembler that revisions lack, and that are not lost. */
-  public TimeRanges findUnreadRevisionPanes() {
-    return findSealedPanes(revisions.findUnreadTimes()).subtractRanges(lostPanes);
-  }
-
-  /** Returns the needed panes of which a scan has found a record on no replica. */
-  public TimeRanges findLostPanes() {
-    lostPanes = lostPanes.hasAny() ? lostPanes.intersectRanges(findNeededPanes()) : lostPanes;
-    return lostPanes;
-  }
-
-  /**
-   * Returns the lost panes whose manifest is missing, so that no block is known to be. Omits those
-   * for which a scan has confirmed that after {@link #retryPanesWithoutManifest}.
-   */
-  public TimeRanges findPanesWithoutManifest() {
-    TimeRanges panes = panesWithoutManifest.intersectRanges(lostPanes).subtractRanges(retriedPanes);
-    return panes.hasAny() ? panes.intersectRanges(findLostPanes()) : panes;
-  }
-
-  /** Moves the panes of {@link #findPanesWithoutManifest} back to the replay backlog. */
-  public void retryPanesWithoutManifest() {
-    TimeRanges panes = findPanesWithoutManifest();
-    if (panes.hasAny()) {
-      retriedPanes = retriedPanes.intersectRanges(findNeededPanes()).addRanges(panes);
-      lostPanes = lostPanes.subtractRanges(panes);
-    }
-  }
-
-  /** Returns the panes behind the live assembler that exact partials still depend on. */
-  public TimeRanges findNeededPanes() {
-    return findUnfinishedPanes().addRanges(findSealedPanes(revisions.findNeededTimes()));
-  }
-
-  private TimeRanges findSealedPanes(TimeRanges times) {
-    return paneLayout
-        .alignRanges(times)
-        .intersectRanges(TimeRanges.of(0, live.getSealedTimeMillis()));
-  }
-
-  private TimeRanges findUnfinishedPanes() {
-    return collectPanes(operator -> operator.findUnreadPanes(live.getSealedTimeMillis()));
-  }
-
-  /** Returns the part of the backlog without which a current window has no result at all. */
-  public TimeRanges findMissingPanes() {
-    return collectPanes(operator -> operator.findMissingPanes(live.getSealedTimeMillis()))
-        .subtractRanges(lostPanes);
   }
 
   /**
@@ -260,16 +198,7 @@ public final class PartitionState {
    * @param maxEndMillis no batch starts with a later window
    */
   public boolean emitPendingWindows(boolean isLive, long maxEndMillis) {
-    if (!hasPendingWindows) {
-      return false;
-    }
-    for (WindowOperator operator : operators) {
-      if (emitWindows(operator, isLive, maxEndMillis)) {
-        updatePendingWindows();
-        return true;
-      }
-    }
-    return false;
+    return emitter.emitPendingWindows(isLive, maxEndMillis);
   }
 
   /**
@@ -304,17 +233,7 @@ public final class PartitionState {
   }
 
   List<TimeRanges> listAggregatedTimes() {
-    return aggregatedTimes;
-  }
-
-  /** {@code withoutManifest} is the part of {@code panes} for which the scan found no manifest. */
-  void addLostPanes(TimeRanges panes, TimeRanges withoutManifest) {
-    panesWithoutManifest =
-        panesWithoutManifest
-            .intersectRanges(lostPanes)
-            .subtractRanges(panes)
-            .addRanges(withoutManifest);
-    lostPanes = lostPanes.addRanges(panes);
+    return compactor.listAggregatedTimes();
   }
 
   void invalidateBackups() {
@@ -327,8 +246,7 @@ public final class PartitionState {
 
   /** Takes ownership of {@code panes}, the panes with rows among the sealed {@code range}. */
   void addSealedPanes(PaneAssembler source, Seal seal, TimeRanges range, List<Pane> panes) {
-    closedAtBySealTime.putIfAbsent(seal.timeMillis(), seal.closedAtMillis());
-    latestSealMillis = Math.max(latestSealMillis, seal.timeMillis());
+    emitter.recordSeal(seal);
     operators.forEach(operator -> operator.addPanes(range, panes));
     revisions.addSealedPanes(seal, range, panes);
     if (source == live) {
@@ -349,9 +267,9 @@ public final class PartitionState {
           && !paneLayout.isOnePane(operator.getPlan().window(), seal.timeMillis() - 1)) {
         continue;
       }
-      emitWindows(operator, true, Long.MAX_VALUE);
+      emitter.emitWindows(operator, true, Long.MAX_VALUE);
       if (source != live) {
-        emitWindows(operator, false, Long.MAX_VALUE);
+        emitter.emitWindows(operator, false, Long.MAX_VALUE);
       }
     }
     for (Pane pane : panes) {
@@ -361,24 +279,7 @@ public final class PartitionState {
         pane.release();
       }
     }
-    updatePendingWindows();
-  }
-
-  /** A window that backups complete waits for a seal, which carries its closing time. */
-  private boolean emitWindows(WindowOperator operator, boolean isLive, long maxEndMillis) {
-    WindowSpec window = operator.getPlan().window();
-    TimeRanges sealedEnds = WindowEnds.findCoveredEnds(window, TimeRanges.of(0, latestSealMillis));
-    TimeRanges replayEnds = WindowEnds.findCoveredEnds(window, TimeRanges.of(0, liveStartMillis));
-    TimeRanges ends =
-        isLive ? sealedEnds.subtractRanges(replayEnds) : sealedEnds.intersectRanges(replayEnds);
-    return operator.emitWindows(ends, maxEndMillis, this::findClosedAt, output);
-  }
-
-  private void updatePendingWindows() {
-    hasPendingWindows = operators.stream().anyMatch(operator -> operator.findDueEnds().hasAny());
-    long pendingEndMillis =
-        operators.stream().mapToLong(WindowOperator::getFirstPendingEnd).min().orElseThrow();
-    closedAtBySealTime.headMap(pendingEndMillis).clear();
+    emitter.updatePendingWindows();
   }
 
   private void replaceLastPane(@Nullable Pane pane) {
@@ -388,29 +289,15 @@ public final class PartitionState {
     lastSealedPane = pane;
   }
 
-  private long findClosedAt(long endMillis) {
-    return Objects.requireNonNull(closedAtBySealTime.ceilingEntry(endMillis)).getValue();
-  }
-
   private void compactKeys(
       long fromMillis, long sealedTimeMillis, boolean isLive, List<Pane> sealedPanes) {
-    for (int index = 0; index < aggregations.size(); index++) {
-      CompactionSchedule schedule = compactionSchedules.get(index);
-      if (!schedule.isDue(
-          fromMillis, sealedTimeMillis, isLive, aggregations.get(index).getAggregatedKeyCount())) {
-        continue;
-      }
-      List<Segment> segments = new ArrayList<>(streamSegments(index).toList());
-      for (Pane pane : sealedPanes) {
-        pane.streamSegments(index).forEach(segments::add);
-      }
-      if (!aggregatedTimes.get(index).containsTime(sealedTimeMillis)) {
-        aggregations.get(index).resetWorkingSet();
-      }
-      if (aggregations.get(index).compactKeys(segments)) {
-        dictionaryVersion++;
-      }
-      schedule.recordCompaction(aggregations.get(index).getAggregatedKeyCount());
+    IntFunction<Stream<Segment>> segments =
+        index ->
+            Stream.concat(
+                streamSegments(index),
+                sealedPanes.stream().flatMap(pane -> pane.streamSegments(index)));
+    if (compactor.compactKeys(fromMillis, sealedTimeMillis, isLive, segments)) {
+      invalidateBackups();
     }
   }
 
@@ -418,12 +305,7 @@ public final class PartitionState {
     plan = loadedPlan;
     paneLayout = plan.createPaneLayout();
     addAggregations(aggregations, plan, partition);
-    aggregatedTimes =
-        IntStream.range(0, aggregations.size()).mapToObj(plan::findAggregatedTimes).toList();
-    compactionSchedules =
-        IntStream.range(0, aggregations.size())
-            .mapToObj(index -> new CompactionSchedule(loadedPlan, index))
-            .toList();
+    compactor = new KeyCompactor(plan, aggregations);
     for (OperatorPlan operator : operatorPlans) {
       if (operator.index() < operators.size()) {
         operators.get(operator.index()).applyPlan(operator, paneLayout);
@@ -458,9 +340,5 @@ public final class PartitionState {
                 .flatMap(WindowOperator::streamSegments),
             revisions.streamSegments(aggregationIndex))
         .flatMap(Function.identity());
-  }
-
-  private TimeRanges collectPanes(Function<WindowOperator, TimeRanges> selector) {
-    return operators.stream().map(selector).reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
   }
 }

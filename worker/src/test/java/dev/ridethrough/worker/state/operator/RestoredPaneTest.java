@@ -48,8 +48,8 @@ class RestoredPaneTest {
     restoreAndSealPane(false);
 
     assertThat(batches).singleElement().matches(batch -> !batch.exact());
-    assertThat(state.findMissingPanes()).isEqualTo(TimeRanges.EMPTY);
-    assertThat(state.findUnreadPanes()).isEqualTo(TimeRanges.of(0, PANE_MILLIS));
+    assertThat(state.getBacklog().findMissingPanes()).isEqualTo(TimeRanges.EMPTY);
+    assertThat(state.getBacklog().findUnreadPanes()).isEqualTo(TimeRanges.of(0, PANE_MILLIS));
   }
 
   @Test
@@ -57,7 +57,7 @@ class RestoredPaneTest {
     restoreAndSealPane(true);
 
     assertThat(batches).singleElement().matches(batch -> !batch.exact());
-    assertThat(state.findMissingPanes()).isEqualTo(TimeRanges.of(0, PANE_MILLIS));
+    assertThat(state.getBacklog().findMissingPanes()).isEqualTo(TimeRanges.of(0, PANE_MILLIS));
 
     state
         .getLiveAssembler()

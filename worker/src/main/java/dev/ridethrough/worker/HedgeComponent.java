@@ -1,0 +1,77 @@
+package dev.ridethrough.worker;
+
+import dev.ridethrough.core.control.PeerMonitor;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.worker.backup.StandbyStore;
+
+/**
+ * Runs the hedges that {@link HedgePolicy} selects, and measures how late this worker's own seals
+ * are.
+ */
+final class HedgeComponent implements JobComponent {
+  private static final long HEDGE_INTERVAL_MILLIS = 5;
+  private static final long IDLE_HEDGE_INTERVAL_MILLIS = 90;
+
+  private final Clock clock;
+  private final AppliedJob applied;
+  private final WorkCounters counters;
+  private final StandbyStore standbyStore;
+  private final PartitionHost host;
+  private final ReplayComponent replay;
+  private final HedgePolicy hedges;
+  private long nextHedgeMillis = Long.MIN_VALUE;
+  private long onTimeAtMillis;
+  private long overdueMillis;
+  private long sealMillis;
+
+  HedgeComponent(JobContext context, ReplayComponent replay, PeerMonitor peers) {
+    clock = context.environment().clock();
+    applied = context.applied();
+    counters = context.counters();
+    standbyStore = context.standbyStore();
+    host = context.host();
+    this.replay = replay;
+    hedges = new HedgePolicy(context.environment(), peers, context.speed());
+    onTimeAtMillis = clock.getMonotonicMillis();
+  }
+
+  @Override
+  public boolean dropState(ExpendableState kind) {
+    return kind == ExpendableState.HEDGES && dropHedges();
+  }
+
+  void runTimer(long nowMillis) {
+    if (nowMillis >= nextHedgeMillis) {
+      nextHedgeMillis =
+          nowMillis + (applied.isNearClose() ? HEDGE_INTERVAL_MILLIS : IDLE_HEDGE_INTERVAL_MILLIS);
+      updateHedges(nowMillis);
+    }
+  }
+
+  long getOverdueMillis() {
+    return overdueMillis;
+  }
+
+  private void updateHedges(long nowMillis) {
+    boolean isOverdue = applied.getJob().isLive() && host.isAnyPrimaryUnsealed(applied.getJob());
+    onTimeAtMillis = isOverdue ? onTimeAtMillis : nowMillis;
+    overdueMillis = nowMillis - onTimeAtMillis;
+    sealMillis = isOverdue ? overdueMillis : applied.isNearClose() ? sealMillis : 0;
+    replay.recordHedges();
+    counters.addHedges(
+        host.setHedgedPartitions(
+            applied.getJob(),
+            hedges.selectPartitions(
+                applied.getJob(), applied.isNearClose(), isOverdue, sealMillis)));
+  }
+
+  private boolean dropHedges() {
+    if (!host.hasHedges()) {
+      return false;
+    }
+    hedges.handleMemoryShortage();
+    host.stopHedges();
+    standbyStore.dropDecodedKeys();
+    return true;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.ridethrough.worker;
+
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.worker.backup.BackupScheduler;
+import dev.ridethrough.worker.backup.StandbyStore;
+import dev.ridethrough.worker.backup.WorkerSpeed;
+import dev.ridethrough.worker.memory.JobMemory;
+import dev.ridethrough.worker.merge.MergeService;
+import java.util.function.IntSupplier;
+
+/** What the components of one job on one worker share. */
+record JobContext(
+    NodeEnvironment environment,
+    AppliedJob applied,
+    JobMemory memory,
+    WorkerSpeed speed,
+    WorkCounters counters,
+    InputRecordCodec codec,
+    MergeService mergeService,
+    StandbyStore standbyStore,
+    BackupScheduler backups,
+    LiveReader live,
+    ReplayScheduler replay,
+    PartitionHost host,
+    TakeoverTimeline timeline) {
+  static JobContext createContext(
+      WorkerContext worker, WorkerSpeed speed, WorkCounters counters, JobState job) {
+    NodeEnvironment environment = worker.environment();
+    ControlClient controlClient = worker.controlClient();
+    AppliedJob applied = new AppliedJob(environment.clock(), job);
+    JobMemory memory = new JobMemory(environment.memory(), job.getPlan().name());
+    InputRecordCodec codec = new InputRecordCodec(job.getPlan());
+    MergeService mergeService =
+        new MergeService(
+            environment, controlClient, worker.peerMonitor(), memory, job, applied.listOperators());
+    StandbyStore standbyStore = new StandbyStore(environment);
+    BackupScheduler backups =
+        new BackupScheduler(environment, job, mergeService, speed, worker.backupSessionNumbers());
+    LiveReader live = new LiveReader(environment, job, codec);
+    ReplayScheduler replay =
+        new ReplayScheduler(
+            environment,
+            recovery -> controlClient.getState().computeRecoveryAgeMillis(recovery),
+            job,
+            codec,
+            speed);
+    PartitionHost host =
+        new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
+    return new JobContext(
+        environment,
+        applied,
+        memory,
+        speed,
+        counters,
+        codec,
+        mergeService,
+        standbyStore,
+        backups,
+        live,
+        replay,
+        host,
+        new TakeoverTimeline(environment.clock()));
+  }
+
+  /** Returns whether no result is due, and no recovery is in progress. */
+  boolean isIdle() {
+    return applied.getJob().isLive()
+        && !applied.isNearClose()
+        && !replay.isActive()
+        && !host.hasHedges();
+  }
+
+  /** Runs {@code reader}, which returns a work count, and records its rows and its speed. */
+  int measureAggregation(boolean isLive, IntSupplier reader) {
+    ReadCounters read = isLive ? live.getCounters() : replay.getCounters();
+    long startRowCount = read.getRowCount();
+    long startNanos = environment.clock().getNanos();
+    int workCount = reader.getAsInt();
+    long rowCount = read.getRowCount() - startRowCount;
+    speed.recordAggregation(
+        rowCount, workCount == 0 ? 0 : environment.clock().getNanos() - startNanos, isLive);
+    counters.addRows(rowCount, isLive);
+    if (isLive && workCount > 0) {
+      timeline.recordRead(rowCount, environment.clock().getNanos() - startNanos);
+    }
+    return workCount;
+  }
+}

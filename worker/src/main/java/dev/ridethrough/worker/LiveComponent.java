@@ -1,0 +1,152 @@
+package dev.ridethrough.worker;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.StepDeadline;
+import dev.ridethrough.worker.backup.BackupScheduler;
+import dev.ridethrough.worker.memory.JobMemory;
+import dev.ridethrough.worker.memory.MemoryUsage;
+import dev.ridethrough.worker.merge.MergeService;
+import java.util.function.IntSupplier;
+
+/**
+ * A job's partitions on this worker, and the task that reads live input, merges and sends backups.
+ */
+final class LiveComponent implements JobComponent {
+  /** A close has priority over the next pane's input for the pane's length divided by this. */
+  private static final int CLOSE_PRIORITY_DIVISOR = 4;
+
+  private final JobContext context;
+  private final MergeComponent merges;
+  private final ReplayComponent replay;
+  private final Clock clock;
+  private final AppliedJob applied;
+  private final JobMemory memory;
+  private final WorkCounters counters;
+  private final MergeService mergeService;
+  private final BackupScheduler backups;
+  private final LiveReader live;
+  private final PartitionHost host;
+  private final TakeoverTimeline timeline;
+  private final EarlyCloser earlyCloser;
+  private long closedTimeMillis;
+  private long closePriorityEndMillis = Long.MIN_VALUE;
+  private boolean inputStalled;
+
+  LiveComponent(JobContext context, MergeComponent merges, ReplayComponent replay) {
+    this.context = context;
+    this.merges = merges;
+    this.replay = replay;
+    clock = context.environment().clock();
+    applied = context.applied();
+    memory = context.memory();
+    counters = context.counters();
+    mergeService = context.mergeService();
+    backups = context.backups();
+    live = context.live();
+    host = context.host();
+    timeline = context.timeline();
+    earlyCloser = new EarlyCloser(clock);
+  }
+
+  @Override
+  public void applyPlan() {
+    context.codec().applyPlan(applied.getPlan());
+    host.applyPlan(applied.getPlan(), applied.listOperators());
+  }
+
+  @Override
+  public void handleJobChange() {
+    host.handleJobChange(applied.getJob(), applied.getFinished());
+  }
+
+  @Override
+  public void runMaintenance() {
+    JobState job = applied.getJob();
+    host.restartStalledPartitions(
+        job, job.isLive() && merges.findLivePauseTimeMillis() == Long.MAX_VALUE);
+    inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
+  }
+
+  @Override
+  public void addMemoryUsage(MemoryUsage usage) {
+    usage.addPartitions(host.measurePartitions());
+    usage.addState(live.getPendingBytes());
+  }
+
+  @Override
+  public void close() {
+    live.closeScans();
+  }
+
+  boolean isInputStalled() {
+    return inputStalled;
+  }
+
+  WorkScheduler.Priority getPriority() {
+    return applied.getJob().isLive()
+        ? WorkScheduler.Priority.LIVE
+        : WorkScheduler.Priority.BACKGROUND;
+  }
+
+  int runStep() {
+    JobState job = applied.getJob();
+    long pauseTimeMillis = merges.findLivePauseTimeMillis();
+    int workCount = startPartitions();
+    long dueTimeMillis = Math.min(pauseTimeMillis, findDueTimeMillis());
+    boolean hasEmitted = host.emitPendingWindows(true, pauseTimeMillis);
+    workCount += hasEmitted ? 1 : measureAggregation(() -> live.readRecords(dueTimeMillis));
+    mergeService.setEmitting(hasEmitted || live.isSealing());
+    workCount += mergeService.doWork(replay.isPaused());
+    if (workCount == 0 && dueTimeMillis < pauseTimeMillis) {
+      workCount = measureAggregation(() -> live.readRecords(pauseTimeMillis));
+    }
+    if (!live.isSealing()) {
+      workCount += measureAggregation(backups::prepareBackup);
+      long startNanos = clock.getNanos();
+      workCount += backups.doWork(job, live.getCounters()::getTotals);
+      counters.addBackupCost(backups.takeSentBytes(), clock.getNanos() - startNanos);
+    }
+    if (job.isLive()) {
+      earlyCloser.observeInput(job, host.listPartitions());
+      // Early partials bypass the flow control, and can take half as much as the state.
+      if (workCount == 0 && memory.hasRoom(memory.getReservedBytes() / 2)) {
+        workCount = measureAggregation(() -> earlyCloser.closeEarly(job, host.listPartitions()));
+      }
+    }
+    return workCount;
+  }
+
+  private int startPartitions() {
+    JobState job = applied.getJob();
+    if (!host.isStartingPartitions()) {
+      timeline.logIfComplete(job.getPlan().name(), () -> !live.isCatchingUp());
+      return 0;
+    }
+    long startNanos = clock.getNanos();
+    int workCount = host.startPartitions(job, applied.getFinished(), StepDeadline.startStep(clock));
+    if (job.isLive()) {
+      timeline.recordRestore(startNanos);
+    }
+    return workCount;
+  }
+
+  /** Returns the closed time while its results precede later input, or else Long.MAX_VALUE. */
+  private long findDueTimeMillis() {
+    JobState job = applied.getJob();
+    long nowMillis = clock.getMonotonicMillis();
+    if (closedTimeMillis != job.getClosedTimeMillis()) {
+      closedTimeMillis = job.getClosedTimeMillis();
+      closePriorityEndMillis = nowMillis + job.getPlan().paneMillis() / CLOSE_PRIORITY_DIVISOR;
+    }
+    boolean isDue =
+        job.isLive()
+            && nowMillis < closePriorityEndMillis
+            && applied.getFirstUnfinishedEndMillis() <= closedTimeMillis;
+    return isDue ? closedTimeMillis : Long.MAX_VALUE;
+  }
+
+  private int measureAggregation(IntSupplier reader) {
+    return context.measureAggregation(true, reader);
+  }
+}

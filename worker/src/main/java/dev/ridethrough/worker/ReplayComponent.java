@@ -1,0 +1,95 @@
+package dev.ridethrough.worker;
+
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.worker.memory.MemoryUsage;
+
+/** The task that reads a job's sealed panes again, for recoveries and revisions. */
+final class ReplayComponent implements JobComponent {
+
+  private final JobContext context;
+  private final MergeComponent merges;
+  private final AppliedJob applied;
+  private final ReplayScheduler replay;
+  private final PartitionHost host;
+  private final ReplayPolicy replayPolicy;
+  private final RevisionScheduler revisions;
+
+  ReplayComponent(JobContext context, MergeComponent merges) {
+    this.context = context;
+    this.merges = merges;
+    applied = context.applied();
+    replay = context.replay();
+    host = context.host();
+    Clock clock = context.environment().clock();
+    replayPolicy = new ReplayPolicy(clock, applied.getPlan(), host, context.live(), replay);
+    revisions = new RevisionScheduler(clock, host, context.mergeService(), context.memory());
+  }
+
+  @Override
+  public void applyRunningOperators() {
+    replayPolicy.applyPlan(applied.getPlan(), applied.getFinished().listRunningOperators());
+  }
+
+  @Override
+  public void handleJobChange() {
+    revisions.handleJobChange(applied.getJob(), applied.listOperators());
+  }
+
+  @Override
+  public void runMaintenance() {
+    replayPolicy.updateState(applied.getJob(), applied.getFinished());
+    if (revisions.admitRounds(applied.getJob())) {
+      handleJobChange();
+    }
+    revisions.limitCaches();
+  }
+
+  @Override
+  public void addMemoryUsage(MemoryUsage usage) {
+    usage.addState(replay.getPendingBytes());
+  }
+
+  @Override
+  public boolean dropState(ExpendableState kind) {
+    return kind == ExpendableState.REVISION_CACHE && revisions.dropCache();
+  }
+
+  @Override
+  public void close() {
+    replay.closeScans();
+  }
+
+  /** Must be called before hedges may start. */
+  void recordHedges() {
+    replayPolicy.recordHedges();
+  }
+
+  /** Returns whether the latest step was refused because a current result is due. */
+  boolean isPaused() {
+    return replayPolicy.isPaused();
+  }
+
+  WorkScheduler.Priority getPriority() {
+    return replayPolicy.hasLiveWeight() && applied.getJob().isLive()
+        ? WorkScheduler.Priority.LIVE
+        : WorkScheduler.Priority.BACKGROUND;
+  }
+
+  int runStep() {
+    if (!replayPolicy.admitsStep(applied.getJob())) {
+      return 0;
+    }
+
+    long pauseTimeMillis = merges.findBacklogPauseTimeMillis();
+    if (host.emitPendingWindows(false, pauseTimeMillis) || revisions.runStep()) {
+      return 1;
+    }
+    if (!host.isStartingPartitions()) {
+      replay.planScans(
+          replayPolicy::listReplayingPartitions,
+          pauseTimeMillis,
+          merges.findLivePauseTimeMillis() == Long.MAX_VALUE);
+    }
+    return replay.isActive() ? context.measureAggregation(false, replay::readRecords) : 0;
+  }
+}

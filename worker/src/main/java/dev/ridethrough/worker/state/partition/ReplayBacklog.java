@@ -1,0 +1,104 @@
+package dev.ridethrough.worker.state.partition;
+
+import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** The panes behind one partition's live assembler that it still needs, and those that are lost. */
+public final class ReplayBacklog {
+  private final List<WindowOperator> operators;
+  private final PartitionRevisions revisions;
+  private final LongSupplier sealedTimeMillis;
+  private final Supplier<PaneLayout> paneLayout;
+  private TimeRanges lostPanes = TimeRanges.EMPTY;
+  private TimeRanges panesWithoutManifest = TimeRanges.EMPTY;
+  private TimeRanges retriedPanes = TimeRanges.EMPTY;
+
+  /** {@code operators} is the partition's own list, which grows with updates. */
+  ReplayBacklog(
+      List<WindowOperator> operators,
+      PartitionRevisions revisions,
+      LongSupplier sealedTimeMillis,
+      Supplier<PaneLayout> paneLayout) {
+    this.operators = operators;
+    this.revisions = revisions;
+    this.sealedTimeMillis = sealedTimeMillis;
+    this.paneLayout = paneLayout;
+  }
+
+  /**
+   * Returns the replay backlog: the panes behind the live assembler that are still needed, and not
+   * lost.
+   */
+  public TimeRanges findUnreadPanes() {
+    return findUnfinishedPanes().subtractRanges(lostPanes);
+  }
+
+  /** Returns the panes behind the live assembler that revisions lack, and that are not lost. */
+  public TimeRanges findUnreadRevisionPanes() {
+    return findSealedPanes(revisions.findUnreadTimes()).subtractRanges(lostPanes);
+  }
+
+  /** Returns the needed panes of which a scan has found a record on no replica. */
+  public TimeRanges findLostPanes() {
+    lostPanes = lostPanes.hasAny() ? lostPanes.intersectRanges(findNeededPanes()) : lostPanes;
+    return lostPanes;
+  }
+
+  /**
+   * Returns the lost panes whose manifest is missing, so that no block is known to be. Omits those
+   * for which a scan has confirmed that after {@link #retryPanesWithoutManifest}.
+   */
+  public TimeRanges findPanesWithoutManifest() {
+    TimeRanges panes = panesWithoutManifest.intersectRanges(lostPanes).subtractRanges(retriedPanes);
+    return panes.hasAny() ? panes.intersectRanges(findLostPanes()) : panes;
+  }
+
+  /** Moves the panes of {@link #findPanesWithoutManifest} back to the replay backlog. */
+  public void retryPanesWithoutManifest() {
+    TimeRanges panes = findPanesWithoutManifest();
+    if (panes.hasAny()) {
+      retriedPanes = retriedPanes.intersectRanges(findNeededPanes()).addRanges(panes);
+      lostPanes = lostPanes.subtractRanges(panes);
+    }
+  }
+
+  /** Returns the panes behind the live assembler that exact partials still depend on. */
+  public TimeRanges findNeededPanes() {
+    return findUnfinishedPanes().addRanges(findSealedPanes(revisions.findNeededTimes()));
+  }
+
+  /** Returns the part of the backlog without which a current window has no result at all. */
+  public TimeRanges findMissingPanes() {
+    return collectPanes(operator -> operator.findMissingPanes(sealedTimeMillis.getAsLong()))
+        .subtractRanges(lostPanes);
+  }
+
+  /** {@code withoutManifest} is the part of {@code panes} for which the scan found no manifest. */
+  void addLostPanes(TimeRanges panes, TimeRanges withoutManifest) {
+    panesWithoutManifest =
+        panesWithoutManifest
+            .intersectRanges(lostPanes)
+            .subtractRanges(panes)
+            .addRanges(withoutManifest);
+    lostPanes = lostPanes.addRanges(panes);
+  }
+
+  TimeRanges findUnfinishedPanes() {
+    return collectPanes(operator -> operator.findUnreadPanes(sealedTimeMillis.getAsLong()));
+  }
+
+  private TimeRanges findSealedPanes(TimeRanges times) {
+    return paneLayout
+        .get()
+        .alignRanges(times)
+        .intersectRanges(TimeRanges.of(0, sealedTimeMillis.getAsLong()));
+  }
+
+  private TimeRanges collectPanes(Function<WindowOperator, TimeRanges> selector) {
+    return operators.stream().map(selector).reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+}
