@@ -135,7 +135,9 @@ final class AggregationCatalog {
     // The file of an update has been checked by itself.
     if (runningCount == 0 && derivedColumns.size() > Limits.MAX_COLUMN_COUNT) {
       throw new QueryException(
-          0, "the job computes more than %d expressions".formatted(Limits.MAX_COLUMN_COUNT));
+          SqlErrorCode.LIMIT_EXCEEDED,
+          0,
+          "the job computes more than %d expressions".formatted(Limits.MAX_COLUMN_COUNT));
     }
     return loggedColumnCount + index;
   }

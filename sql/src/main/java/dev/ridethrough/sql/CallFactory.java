@@ -44,6 +44,7 @@ record CallFactory(SqlCall node) {
 
   QueryException createSizeError() {
     return new QueryException(
+        SqlErrorCode.LIMIT_EXCEEDED,
         node,
         "the expression has more than %d nodes or %d levels"
             .formatted(Limits.MAX_EXPRESSION_NODE_COUNT, Limits.MAX_NESTING_DEPTH));
@@ -52,6 +53,7 @@ record CallFactory(SqlCall node) {
   ColumnType createDecimalType(int scale) {
     if (scale > Limits.MAX_STORED_PRECISION) {
       throw new QueryException(
+          SqlErrorCode.NUMBER_OUT_OF_RANGE,
           node,
           "the result of %s has scale %d, above the limit of %d; ROUND or CAST an operand"
               .formatted(getName(), scale, Limits.MAX_STORED_PRECISION));
@@ -142,6 +144,7 @@ record CallFactory(SqlCall node) {
 
   private QueryException createTypeError(String expectedType, Expression operand) {
     return new QueryException(
+        SqlErrorCode.TYPE_MISMATCH,
         node,
         "%s expects %s, but an operand is %s".formatted(getName(), expectedType, operand.type()));
   }

@@ -63,7 +63,8 @@ final class ExpressionBinder {
   Expression bindCondition(SqlNode node, Scope scope) {
     Expression condition = bindExpression(node, scope);
     if (!condition.type().equals(Expressions.BOOLEAN)) {
-      throw new QueryException(node, "a condition must be BOOLEAN, not " + condition.type());
+      throw new QueryException(
+          SqlErrorCode.TYPE_MISMATCH, node, "a condition must be BOOLEAN, not " + condition.type());
     }
     return condition;
   }
@@ -124,6 +125,7 @@ final class ExpressionBinder {
     }
     if (!scope.allowsAggregates || !groupsRows) {
       throw new QueryException(
+          SqlErrorCode.INVALID_GROUPING,
           call,
           name
               + " is allowed only in the SELECT list, HAVING or QUALIFY of a query with GROUP BY"
@@ -197,7 +199,10 @@ final class ExpressionBinder {
       throw refuseConstruct(over, name + " with OVER", "the only OVER function is ROW_NUMBER()");
     }
     if (!scope.allowsRanking) {
-      throw new QueryException(over, "ROW_NUMBER is allowed only in the SELECT list or QUALIFY");
+      throw new QueryException(
+          SqlErrorCode.INVALID_WINDOW,
+          over,
+          "ROW_NUMBER is allowed only in the SELECT list or QUALIFY");
     }
     if (!state.isGrouped()) {
       throw refuseConstruct(over, "ROW_NUMBER over ungrouped rows", "rank the rows of a GROUP BY");
@@ -208,7 +213,7 @@ final class ExpressionBinder {
       throw refuseConstruct(over, "OVER with a named window or a frame");
     }
     if (window.getOrderList().isEmpty()) {
-      throw new QueryException(over, "ROW_NUMBER needs ORDER BY");
+      throw new QueryException(SqlErrorCode.INVALID_WINDOW, over, "ROW_NUMBER needs ORDER BY");
     }
     return state.setRanking(
         over,

@@ -11,19 +11,18 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.snakeyaml.engine.v2.nodes.SequenceNode;
 
 /** Refuses an update of the parts of a job file that a running job cannot change. */
-record FixedSettings(YamlValue currentFile, YamlValue file) {
+record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
   private static final String SOURCE_KEYS =
       "source\\.(?!columns\\.|(log_)?partitions$|optional_columns$"
           + "|max_log_size$|kafka\\.(compacted|subject|unknown_schema)$).*";
 
   /** Runs before the file is planned, whose queries might fail for lack of the column. */
   void checkColumns(List<Column> currentColumns, List<Column> columns) {
-    YamlValue section = file.getChild("source").getChild("columns");
+    DefinitionValue section = file.getChild("source").getChild("columns");
     for (Column column : currentColumns) {
-      Optional<YamlValue> entry = section.findChild(column.name());
+      Optional<DefinitionValue> entry = section.findChild(column.name());
       if (entry.isEmpty()) {
         throw section.createError(
             "the column %s cannot be removed or renamed; keep it, and send NULL for it"
@@ -72,8 +71,8 @@ record FixedSettings(YamlValue currentFile, YamlValue file) {
     if (Objects.equals(currentValue, value)) {
       return;
     }
-    Map<String, YamlValue> currentLeaves = collectLeaves(currentFile, new TreeMap<>());
-    Map<String, YamlValue> leaves = collectLeaves(file, new TreeMap<>());
+    Map<String, DefinitionValue> currentLeaves = collectLeaves(currentFile, new TreeMap<>());
+    Map<String, DefinitionValue> leaves = collectLeaves(file, new TreeMap<>());
     List<String> keys =
         Stream.concat(leaves.keySet().stream(), currentLeaves.keySet().stream())
             .distinct()
@@ -89,11 +88,13 @@ record FixedSettings(YamlValue currentFile, YamlValue file) {
                             key, formatLeaf(currentLeaves.get(key)), formatLeaf(leaves.get(key))))
             .collect(Collectors.joining(", or "));
     throw new JobFileException(
+        SqlErrorCode.NOT_SUPPORTED,
         keys.stream()
             .map(leaves::get)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(file)
+            .getLocation()
             .lineNumber(),
         ("an update cannot change %s; it can change error_budget, recovery.delay_target,"
                 + " results.retention, an existing results.kafka.topic, source.optional_columns,"
@@ -103,21 +104,21 @@ record FixedSettings(YamlValue currentFile, YamlValue file) {
             .formatted(differences));
   }
 
-  private static Map<String, YamlValue> collectLeaves(
-      YamlValue value, Map<String, YamlValue> leaves) {
+  private static Map<String, DefinitionValue> collectLeaves(
+      DefinitionValue value, Map<String, DefinitionValue> leaves) {
     if (value.isMapping()) {
       value.readEntries().values().forEach(child -> collectLeaves(child, leaves));
     } else {
-      leaves.put(value.path(), value);
+      leaves.put(value.getLocation().path(), value);
     }
     return leaves;
   }
 
-  private static String formatLeaf(@Nullable YamlValue leaf) {
+  private static String formatLeaf(@Nullable DefinitionValue leaf) {
     if (leaf == null) {
       return "its default";
     }
-    if (leaf.node() instanceof SequenceNode) {
+    if (leaf.isList()) {
       return leaf.readElements().stream().map(FixedSettings::formatLeaf).toList().toString();
     }
     return "'" + (leaf.isEmptyText() ? "" : leaf.readText()) + "'";

@@ -23,7 +23,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Translates a job file to a plan. docs/job-file.md and docs/sql.md describe the input. */
+/** Translates a job definition to a plan. docs/job-file.md and docs/sql.md describe the input. */
 public final class JobPlanner {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 48;
   private static final int DEFAULT_MERGE_FAN_IN = 64;
@@ -35,12 +35,17 @@ public final class JobPlanner {
 
   /** Throws {@link JobFileException} if the file is invalid or uses unsupported SQL. */
   public static JobPlan planJob(String yaml, ClusterSize size) {
-    YamlValue root = parseFile(yaml);
+    return planJob(JobDefinition.parseYaml(yaml), size);
+  }
+
+  /** Throws {@link JobFileException} if the definition is invalid or uses unsupported SQL. */
+  public static JobPlan planJob(JobDefinition definition, ClusterSize size) {
+    DefinitionValue root = checkRootKeys(definition);
     int partitionCount =
         Math.clamp(
             2L * size.workerCount(), MIN_DEFAULT_PARTITION_COUNT, Limits.MAX_PARTITION_COUNT);
     JobPlan plan =
-        planJob(
+        createPlan(
             root,
             new PartitionLayout(
                 partitionCount, chooseLogPartitionCount(size), DEFAULT_MERGE_FAN_IN),
@@ -49,14 +54,10 @@ public final class JobPlanner {
     return plan;
   }
 
-  static YamlValue parseFile(String yaml) {
-    if (yaml.length() > Limits.MAX_FILE_LENGTH) {
-      throw new JobFileException(
-          1,
-          "the job file has %d characters, above the limit of %d"
-              .formatted(yaml.length(), Limits.MAX_FILE_LENGTH));
-    }
-    return YamlValue.parseDocument(yaml)
+  /** Returns the root of {@code definition}, unless it has an unknown key. */
+  static DefinitionValue checkRootKeys(JobDefinition definition) {
+    return definition
+        .root()
         .checkKeys(
             "name",
             "time_to_live",
@@ -72,11 +73,12 @@ public final class JobPlanner {
   }
 
   /** {@code runningSource} is null for a submission. */
-  static JobPlan planJob(
-      YamlValue root, PartitionLayout defaultLayout, @Nullable SourcePlan runningSource) {
+  static JobPlan createPlan(
+      DefinitionValue root, PartitionLayout defaultLayout, @Nullable SourcePlan runningSource) {
+
     String name = Settings.checkName(root.getChild("name").readText(), root.getChild("name"));
     SourcePlan source = SourceSection.readSource(root.getChild("source"), runningSource);
-    Optional<YamlValue> results = findSection(root, "results", "retention", "kafka");
+    Optional<DefinitionValue> results = findSection(root, "results", "retention", "kafka");
     AggregationCatalog catalog = new AggregationCatalog(source);
     List<QueryPlan> queries = planQueries(root, source, catalog);
     JobPlan plan =
@@ -106,7 +108,7 @@ public final class JobPlanner {
     return plan;
   }
 
-  private static void checkLateness(YamlValue source, JobPlan plan) {
+  private static void checkLateness(DefinitionValue source, JobPlan plan) {
     LatenessPlan lateness = plan.source().lateness();
     long maxMillis = Limits.MAX_LATE_PANE_COUNT * plan.paneMillis();
     if (lateness != null && lateness.allowedMillis() > maxMillis) {
@@ -122,7 +124,7 @@ public final class JobPlanner {
   }
 
   /** Below this size, the segments that trimming cannot free could refuse all input for good. */
-  private static void checkLogSize(YamlValue source, JobPlan plan) {
+  private static void checkLogSize(DefinitionValue source, JobPlan plan) {
     int logPartitionCount = plan.layout().logPartitionCount();
     long minLogBytes = 2L * Log.MAX_SEGMENT_BYTES * logPartitionCount;
     if (plan.source().maxLogBytes() < minLogBytes) {
@@ -136,8 +138,8 @@ public final class JobPlanner {
   }
 
   private static List<QueryPlan> planQueries(
-      YamlValue root, SourcePlan source, AggregationCatalog catalog) {
-    Map<String, YamlValue> entries = root.getChild("queries").readEntries();
+      DefinitionValue root, SourcePlan source, AggregationCatalog catalog) {
+    Map<String, DefinitionValue> entries = root.getChild("queries").readEntries();
     if (entries.isEmpty() || entries.size() > Limits.MAX_QUERY_COUNT) {
       throw root.getChild("queries")
           .createError(
@@ -159,18 +161,18 @@ public final class JobPlanner {
 
   /** Passes the bound query to {@code handler}, and gives the errors of both a line of the file. */
   static <T> T bindQuery(
-      String name, YamlValue query, SourcePlan source, Function<LogicalQuery, T> handler) {
+      String name, DefinitionValue query, SourcePlan source, Function<LogicalQuery, T> handler) {
     return readQueryText(name, query, sql -> handler.apply(bindText(sql, query, source)));
   }
 
   /** Refuses a query that has more than one plausible meaning. */
-  static void checkQueryTexts(YamlValue root, SourcePlan source) {
+  static void checkQueryTexts(DefinitionValue root, SourcePlan source) {
     root.getChild("queries")
         .readEntries()
         .forEach((name, query) -> checkQueryText(name, query, source));
   }
 
-  private static void checkQueryText(String name, YamlValue query, SourcePlan source) {
+  private static void checkQueryText(String name, DefinitionValue query, SourcePlan source) {
     LogicalQuery bound =
         readQueryText(
             name,
@@ -179,20 +181,18 @@ public final class JobPlanner {
               QueryText.checkTokens(sql);
               return bindText(sql, query, source);
             });
-    YamlValue value = query.getChild("sql");
+    DefinitionValue value = query.getChild("sql");
+    DefinitionValue.Ambiguity ambiguity = value.readSql().ambiguity();
     try {
-      if (value.readText().contains("--")
-          && !bindText(value.readText(), query, source).equals(bound)) {
-        throw value.createError(
-            "YAML joins the line after a '--' comment to that comment, which gives another query;"
-                + " write 'sql: |'");
+      if (ambiguity != null && !bindText(ambiguity.text(), query, source).equals(bound)) {
+        throw value.createError(ambiguity.message());
       }
     } catch (QueryException _) {
       // The joined lines are no query, so the text has only one meaning.
     }
   }
 
-  private static LogicalQuery bindText(String sql, YamlValue query, SourcePlan source) {
+  private static LogicalQuery bindText(String sql, DefinitionValue query, SourcePlan source) {
     ZoneSnapshot timeZone =
         query
             .findChild("time_zone")
@@ -202,18 +202,20 @@ public final class JobPlanner {
     return QueryBinder.bindQuery(sql, source, timeZone);
   }
 
-  private static <T> T readQueryText(String name, YamlValue query, Function<String, T> handler) {
-    YamlValue.LocatedText text = query.getChild("sql").readUnfoldedText();
+  private static <T> T readQueryText(
+      String name, DefinitionValue query, Function<String, T> handler) {
+    DefinitionValue.SqlText text = query.getChild("sql").readSql();
     try {
       return handler.apply(text.text());
     } catch (QueryException error) {
       throw new JobFileException(
+          error.getErrorCode(),
           text.firstLineNumber() + error.getLineIndex(),
           "query " + name + ": " + error.getMessage());
     }
   }
 
-  private static Optional<JobLifetime> readLifetime(YamlValue root) {
+  private static Optional<JobLifetime> readLifetime(DefinitionValue root) {
     boolean hidden = root.findChild("hidden").map(Settings::readBoolean).orElse(false);
     Optional<Long> timeToLiveMillis =
         root.findChild("time_to_live")
@@ -227,12 +229,12 @@ public final class JobPlanner {
     return timeToLiveMillis.map(millis -> new JobLifetime(millis, hidden));
   }
 
-  private static ErrorBudget readErrorBudget(YamlValue parent, ErrorBudget defaultBudget) {
+  private static ErrorBudget readErrorBudget(DefinitionValue parent, ErrorBudget defaultBudget) {
     return parent.findChild("error_budget").map(Settings::readErrorBudget).orElse(defaultBudget);
   }
 
-  private static PartitionLayout readLayout(YamlValue root, PartitionLayout defaultLayout) {
-    YamlValue source = root.getChild("source");
+  private static PartitionLayout readLayout(DefinitionValue root, PartitionLayout defaultLayout) {
+    DefinitionValue source = root.getChild("source");
     int partitionCount =
         readCount(source.findChild("partitions"), 1, Limits.MAX_PARTITION_COUNT)
             .orElse(defaultLayout.partitionCount());
@@ -256,8 +258,9 @@ public final class JobPlanner {
     return Math.max(2 * size.brokerCount(), countForWorkers);
   }
 
-  private static RecoveryPlan readRecovery(YamlValue root, SourcePlan source) {
-    Optional<YamlValue> backup = findSection(root, "backup", "mode", "interval", "ignored_inputs");
+  private static RecoveryPlan readRecovery(DefinitionValue root, SourcePlan source) {
+    Optional<DefinitionValue> backup =
+        findSection(root, "backup", "mode", "interval", "ignored_inputs");
     return new RecoveryPlan(
         findSetting(backup, "mode")
             .map(value -> Settings.readChoice(value, BackupMode.values()))
@@ -269,7 +272,7 @@ public final class JobPlanner {
             .map(value -> Settings.readInteger(value, 1, Integer.MAX_VALUE))
             .orElse(null),
         findSetting(backup, "ignored_inputs")
-            .map(YamlValue::readElements)
+            .map(DefinitionValue::readElements)
             .orElse(List.of())
             .stream()
             .map(value -> Settings.readChoice(value, ControllerInput.values()))
@@ -279,7 +282,7 @@ public final class JobPlanner {
             .orElse(null));
   }
 
-  private static long readDelayTarget(YamlValue value, SourcePlan source) {
+  private static long readDelayTarget(DefinitionValue value, SourcePlan source) {
     long targetMillis = Settings.readMillis(value, 1, DAY_MILLIS);
     if (targetMillis <= source.watermarkDelayMillis()) {
       throw value.createError(
@@ -289,7 +292,7 @@ public final class JobPlanner {
     return targetMillis;
   }
 
-  private static KafkaEndpoint readSink(YamlValue value, SourcePlan source) {
+  private static KafkaEndpoint readSink(DefinitionValue value, SourcePlan source) {
     KafkaEndpoint sink = Settings.readKafkaEndpoint(value);
     if (sink.isSameTopic(source.kafka())) {
       throw value.createError("the topic '%s' is also the source".formatted(sink.topic()));
@@ -297,16 +300,18 @@ public final class JobPlanner {
     return sink;
   }
 
-  private static Optional<Integer> readCount(Optional<YamlValue> value, int minimum, int maximum) {
+  private static Optional<Integer> readCount(
+      Optional<DefinitionValue> value, int minimum, int maximum) {
     return value.map(count -> (int) Settings.readInteger(count, minimum, maximum));
   }
 
-  private static Optional<YamlValue> findSection(
-      YamlValue root, String name, String... allowedKeys) {
+  private static Optional<DefinitionValue> findSection(
+      DefinitionValue root, String name, String... allowedKeys) {
     return root.findChild(name).map(section -> section.checkKeys(allowedKeys));
   }
 
-  private static Optional<YamlValue> findSetting(Optional<YamlValue> section, String key) {
+  private static Optional<DefinitionValue> findSetting(
+      Optional<DefinitionValue> section, String key) {
     return section.flatMap(value -> value.findChild(key));
   }
 }

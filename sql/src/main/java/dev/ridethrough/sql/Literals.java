@@ -48,6 +48,7 @@ final class Literals {
     if (number.scale() > Limits.MAX_STORED_PRECISION
         || (long) number.precision() - number.scale() > Limits.MAX_COMPUTED_PRECISION) {
       throw new QueryException(
+          SqlErrorCode.NUMBER_OUT_OF_RANGE,
           node,
           "a number has at most %d digits before the point and %d after it"
               .formatted(Limits.MAX_COMPUTED_PRECISION, Limits.MAX_STORED_PRECISION));
@@ -67,7 +68,9 @@ final class Literals {
           Long.toString(time.toInstant(offset).toEpochMilli()), Expressions.TIMESTAMP);
     } catch (DateTimeParseException | ArithmeticException error) {
       throw new QueryException(
-          node, "'%s' is not of the form 'yyyy-MM-dd HH:mm:ss'".formatted(node.getValue()));
+          SqlErrorCode.INVALID_TIMESTAMP,
+          node,
+          "'%s' is not of the form 'yyyy-MM-dd HH:mm:ss'".formatted(node.getValue()));
     }
   }
 }

@@ -47,7 +47,9 @@ final class QueryBinder {
   private Relation bindRelation(SqlNode node, List<SqlWithItem> views) {
     if (++depth > Limits.MAX_NESTING_DEPTH) {
       throw new QueryException(
-          node, "subqueries are nested more than %d deep".formatted(Limits.MAX_NESTING_DEPTH));
+          SqlErrorCode.LIMIT_EXCEEDED,
+          node,
+          "subqueries are nested more than %d deep".formatted(Limits.MAX_NESTING_DEPTH));
     }
     return switch (node.getKind()) {
       case IDENTIFIER -> bindTable((SqlIdentifier) node, views);
@@ -72,6 +74,7 @@ final class QueryBinder {
     }
     if (!source.name().equalsIgnoreCase(name)) {
       throw new QueryException(
+          SqlErrorCode.TABLE_NOT_FOUND,
           identifier,
           "the table %s does not exist; the source is %s".formatted(name, source.name()));
     }
@@ -106,7 +109,9 @@ final class QueryBinder {
     if (!(function.timeColumn() instanceof SqlIdentifier identifier)
         || !input.getColumn(identifier).expression().equals(eventTime.expression())) {
       throw new QueryException(
-          function.timeColumn(), "DESCRIPTOR must name the event time, " + eventTime.name());
+          SqlErrorCode.INVALID_WINDOW,
+          function.timeColumn(),
+          "DESCRIPTOR must name the event time, " + eventTime.name());
     }
     return new Relation(input.name(), columns);
   }
@@ -159,7 +164,8 @@ final class QueryBinder {
       if (item.getKind() == SqlKind.AS) {
         String name = ((SqlCall) item).operand(1).toString();
         if (aliases.put(name.toLowerCase(Locale.ROOT), ((SqlCall) item).operand(0)) != null) {
-          throw new QueryException(item, "two output columns have the name " + name);
+          throw new QueryException(
+              SqlErrorCode.DUPLICATE_COLUMN, item, "two output columns have the name " + name);
         }
       }
     }
@@ -207,7 +213,9 @@ final class QueryBinder {
       }
       if (columns.size() > 2 * Limits.MAX_COLUMN_COUNT) {
         throw new QueryException(
-            item, "SELECT has more than %d columns".formatted(2 * Limits.MAX_COLUMN_COUNT));
+            SqlErrorCode.LIMIT_EXCEEDED,
+            item,
+            "SELECT has more than %d columns".formatted(2 * Limits.MAX_COLUMN_COUNT));
       }
     }
     return columns;

@@ -36,11 +36,13 @@ final class QueryParser {
       return SqlParser.create(rewriteTokens(sql), CONFIG).parseStmt();
     } catch (SqlParseException error) {
       if (error.getPos() == null) {
-        throw new QueryException(
-            0,
-            error.getCause() instanceof StackOverflowError
-                ? "an expression has more than %d levels".formatted(Limits.MAX_NESTING_DEPTH)
-                : "syntax error: " + error.getMessage());
+        throw error.getCause() instanceof StackOverflowError
+            ? new QueryException(
+                SqlErrorCode.LIMIT_EXCEEDED,
+                0,
+                "an expression has more than %d levels".formatted(Limits.MAX_NESTING_DEPTH))
+            : new QueryException(
+                SqlErrorCode.SYNTAX_ERROR, 0, "syntax error: " + error.getMessage());
       }
       int lineIndex = error.getPos().getLineNum() - 1;
       String cause =
@@ -51,7 +53,9 @@ final class QueryParser {
               .replaceFirst(" at line \\d+, column \\d+", "");
       String line = sql.lines().skip(Math.max(0, lineIndex)).findFirst().orElse("");
       throw new QueryException(
-          lineIndex, "syntax error: " + cause + describeReservedName(line, source));
+          SqlErrorCode.SYNTAX_ERROR,
+          lineIndex,
+          "syntax error: " + cause + describeReservedName(line, source));
     }
   }
 
@@ -66,6 +70,7 @@ final class QueryParser {
       depth += token.equals("(") ? 1 : token.equals(")") ? -1 : 0;
       if (depth > Limits.MAX_NESTING_DEPTH) {
         throw new QueryException(
+            SqlErrorCode.LIMIT_EXCEEDED,
             QueryText.findLineIndex(sql, matcher),
             "parentheses are nested more than %d deep".formatted(Limits.MAX_NESTING_DEPTH));
       }

@@ -147,7 +147,9 @@ final class QueryState {
           if (subtree instanceof ColumnReference column
               && variables.get(column.index()) instanceof Variable.SourceColumn(String name)) {
             throw new QueryException(
-                node, "the column %s must be in GROUP BY or inside an aggregate".formatted(name));
+                SqlErrorCode.INVALID_GROUPING,
+                node,
+                "the column %s must be in GROUP BY or inside an aggregate".formatted(name));
           }
           return null;
         });
@@ -233,14 +235,23 @@ final class QueryState {
     for (NamedExpression column :
         Stream.concat(keyColumns.stream(), rowColumns.stream()).toList()) {
       if (column.name().isEmpty()) {
-        throw new QueryException(node, "an expression in GROUP BY must be selected, to name it");
+        throw new QueryException(
+            SqlErrorCode.INVALID_GROUPING,
+            node,
+            "an expression in GROUP BY must be selected, to name it");
       }
       if (!names.add(column.name())) {
-        throw new QueryException(node, "two output columns have the name " + column.name());
+        throw new QueryException(
+            SqlErrorCode.DUPLICATE_COLUMN,
+            node,
+            "two output columns have the name " + column.name());
       }
     }
     if (rowColumns.stream().anyMatch(column -> column.name().equals("bounds"))) {
-      throw new QueryException(node, "the output name 'bounds' is reserved for error bounds");
+      throw new QueryException(
+          SqlErrorCode.RESERVED_NAME,
+          node,
+          "the output name 'bounds' is reserved for error bounds");
     }
   }
 
@@ -250,7 +261,10 @@ final class QueryState {
 
   private void checkIncludesWindow(SqlNode node, List<Expression> items, String clause) {
     if (items.stream().noneMatch(this::isWindowColumn)) {
-      throw new QueryException(node, clause + " must include window_start and window_end");
+      throw new QueryException(
+          SqlErrorCode.INVALID_GROUPING,
+          node,
+          clause + " must include window_start and window_end");
     }
   }
 

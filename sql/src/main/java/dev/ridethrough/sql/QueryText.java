@@ -81,7 +81,7 @@ final class QueryText {
                 + ", or put the pattern in parentheses to match a backslash";
       }
       if (!problem.isEmpty()) {
-        throw new QueryException(findLineIndex(sql, match), problem);
+        throw new QueryException(SqlErrorCode.NOT_SUPPORTED, findLineIndex(sql, match), problem);
       }
       // A comment may precede a literal, and a doubled quote divides one into several tokens.
       if (!token.startsWith("'") && !token.startsWith("--") && !token.startsWith("/*")) {

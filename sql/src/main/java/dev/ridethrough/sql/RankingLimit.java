@@ -45,7 +45,9 @@ final class RankingLimit {
   private static int checkLimit(SqlNode node, BigInteger limit) {
     if (limit.signum() <= 0 || limit.compareTo(BigInteger.valueOf(Limits.MAX_RANKING_LIMIT)) > 0) {
       throw new QueryException(
-          node, "a ranking has 1 to %d rows, not %d".formatted(Limits.MAX_RANKING_LIMIT, limit));
+          SqlErrorCode.LIMIT_EXCEEDED,
+          node,
+          "a ranking has 1 to %d rows, not %d".formatted(Limits.MAX_RANKING_LIMIT, limit));
     }
     return limit.intValue();
   }

@@ -13,7 +13,10 @@ record Relation(String name, List<NamedExpression> columns) {
             .filter(column -> column.name().equalsIgnoreCase(identifier.names.getLast()))
             .toList();
     if (matches.size() > 1) {
-      throw new QueryException(identifier, "the column name " + identifier + " is ambiguous");
+      throw new QueryException(
+          SqlErrorCode.AMBIGUOUS_COLUMN,
+          identifier,
+          "the column name " + identifier + " is ambiguous");
     }
     return matches.stream().findFirst();
   }
@@ -23,6 +26,7 @@ record Relation(String name, List<NamedExpression> columns) {
         .orElseThrow(
             () ->
                 new QueryException(
+                    SqlErrorCode.COLUMN_NOT_FOUND,
                     identifier,
                     "the column %s does not exist; the columns are %s"
                         .formatted(
@@ -34,7 +38,10 @@ record Relation(String name, List<NamedExpression> columns) {
   void checkQualifier(SqlIdentifier identifier) {
     if (identifier.names.size() > 2
         || (identifier.names.size() == 2 && !identifier.names.getFirst().equalsIgnoreCase(name))) {
-      throw new QueryException(identifier, "the table of " + identifier + " is not in FROM");
+      throw new QueryException(
+          SqlErrorCode.TABLE_NOT_FOUND,
+          identifier,
+          "the table of " + identifier + " is not in FROM");
     }
   }
 }

@@ -205,7 +205,8 @@ final class ScalarFunctions {
 
   private Expression bindExtract() {
     if (node.operandCount() != 2 || !(node.operand(0) instanceof SqlIntervalQualifier unit)) {
-      throw new QueryException(node, "EXTRACT needs the form EXTRACT(unit FROM timestamp)");
+      throw new QueryException(
+          SqlErrorCode.SYNTAX_ERROR, node, "EXTRACT needs the form EXTRACT(unit FROM timestamp)");
     }
     String unitName = unit.timeFrameName == null ? unit.getStartUnit().name() : unit.timeFrameName;
     ChronoField field =
@@ -253,6 +254,7 @@ final class ScalarFunctions {
         || !text.matches("\\d{1,9}")
         || Integer.parseInt(text) < minimum) {
       throw new QueryException(
+          SqlErrorCode.INVALID_ARGUMENT,
           node,
           "the %s of SUBSTRING must be an integer constant from %d to 999999999"
               .formatted(name, minimum));
@@ -292,6 +294,7 @@ final class ScalarFunctions {
       }
     }
     throw new QueryException(
+        SqlErrorCode.INVALID_ARGUMENT,
         node,
         "CAST to DECIMAL(p,s) needs p from 1 to %d, and s from 0 to min(p, %d)"
             .formatted(Limits.MAX_COMPUTED_PRECISION, Limits.MAX_STORED_PRECISION));

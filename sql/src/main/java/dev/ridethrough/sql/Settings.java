@@ -42,7 +42,7 @@ public final class Settings {
   private Settings() {}
 
   /** Checks a job's or a query's name, which appears in URLs and metrics. */
-  static String checkName(String name, YamlValue location) {
+  static String checkName(String name, DefinitionValue location) {
     if (!name.matches("\\w[\\w.-]*") || name.length() > Limits.MAX_NAME_LENGTH) {
       throw location.createError(
           "a name has 1 to %d ASCII letters, digits, '_', '-' or '.', and does not start with '-' or '.'"
@@ -51,7 +51,7 @@ public final class Settings {
     return name;
   }
 
-  static long readInteger(YamlValue value, long minimum, long maximum) {
+  static long readInteger(DefinitionValue value, long minimum, long maximum) {
     String text = value.readText();
     if (!text.matches("\\d{1,18}")
         || Long.parseLong(text) < minimum
@@ -62,7 +62,7 @@ public final class Settings {
     return Long.parseLong(text);
   }
 
-  static ZoneId readTimeZone(YamlValue value) {
+  static ZoneId readTimeZone(DefinitionValue value) {
     try {
       return ZoneId.of(value.readText());
     } catch (DateTimeException error) {
@@ -71,18 +71,18 @@ public final class Settings {
     }
   }
 
-  static boolean readBoolean(YamlValue value) {
+  static boolean readBoolean(DefinitionValue value) {
     if (!value.readText().matches("true|false")) {
       throw value.createError("'%s' is not true or false".formatted(value.readText()));
     }
     return Boolean.parseBoolean(value.readText());
   }
 
-  static long readMillis(YamlValue value, long minimumMillis, long maximumMillis) {
+  static long readMillis(DefinitionValue value, long minimumMillis, long maximumMillis) {
     return readQuantity(value, TIME_UNITS, minimumMillis, maximumMillis);
   }
 
-  static long readBytes(YamlValue value, long minimumBytes, long maximumBytes) {
+  static long readBytes(DefinitionValue value, long minimumBytes, long maximumBytes) {
     return readQuantity(value, SIZE_UNITS, minimumBytes, maximumBytes);
   }
 
@@ -94,7 +94,7 @@ public final class Settings {
     return formatQuantity(millis, TIME_UNITS);
   }
 
-  static <E extends Enum<E>> E readChoice(YamlValue value, E[] choices) {
+  static <E extends Enum<E>> E readChoice(DefinitionValue value, E[] choices) {
     String text = value.readText();
     List<String> names = Arrays.stream(choices).map(Settings::formatChoice).toList();
     if (!names.contains(text)) {
@@ -107,7 +107,7 @@ public final class Settings {
     return choice.name().toLowerCase(Locale.ROOT);
   }
 
-  static ErrorBudget readErrorBudget(YamlValue value) {
+  static ErrorBudget readErrorBudget(DefinitionValue value) {
     if (!value.isMapping()) {
       return new ErrorBudget(readFraction(value), BigDecimal.ZERO);
     }
@@ -117,11 +117,11 @@ public final class Settings {
         value.findChild("absolute").map(Settings::readNumber).orElse(BigDecimal.ZERO));
   }
 
-  static KafkaEndpoint readKafkaEndpoint(YamlValue value) {
+  static KafkaEndpoint readKafkaEndpoint(DefinitionValue value) {
     return readKafkaKeys(value.checkKeys("topic", "bootstrap_servers"));
   }
 
-  static KafkaEndpoint readKafkaSource(YamlValue value) {
+  static KafkaEndpoint readKafkaSource(DefinitionValue value) {
     return readKafkaKeys(
         value.checkKeys(
             "topic",
@@ -135,8 +135,8 @@ public final class Settings {
             "unknown_schema"));
   }
 
-  private static KafkaEndpoint readKafkaKeys(YamlValue value) {
-    YamlValue topic = value.getChild("topic");
+  private static KafkaEndpoint readKafkaKeys(DefinitionValue value) {
+    DefinitionValue topic = value.getChild("topic");
     String name = topic.readText();
     if (!name.matches("(?!\\.{1,2}$)[\\w.-]{1,249}")) {
       throw topic.createError("'%s' is not a valid Kafka topic name".formatted(name));
@@ -176,7 +176,7 @@ public final class Settings {
             .orElse(UnknownSchemaAction.PAUSE));
   }
 
-  private static String readSubject(YamlValue value) {
+  private static String readSubject(DefinitionValue value) {
     if (!value.readText().matches("\\P{Cc}{1," + MAX_SUBJECT_LENGTH + "}")) {
       throw value.createError(
           "a subject has at most %d characters, and no control character"
@@ -185,7 +185,7 @@ public final class Settings {
     return value.readText();
   }
 
-  private static Optional<KafkaStart> readKafkaStart(YamlValue value) {
+  private static Optional<KafkaStart> readKafkaStart(DefinitionValue value) {
     String text = value.readText();
     if (text.equals("earliest") || text.equals("latest")) {
       return Optional.of(KafkaStart.LATEST).filter(_ -> text.equals("latest"));
@@ -193,7 +193,7 @@ public final class Settings {
     return Optional.of(new KafkaStart(readEpochMillis(value, "earliest, latest")));
   }
 
-  private static KafkaEnd readKafkaEnd(YamlValue value, Optional<KafkaStart> start) {
+  private static KafkaEnd readKafkaEnd(DefinitionValue value, Optional<KafkaStart> start) {
     KafkaEnd end =
         value.readText().equals("latest")
             ? KafkaEnd.LATEST
@@ -209,7 +209,7 @@ public final class Settings {
     return end;
   }
 
-  private static long readEpochMillis(YamlValue value, String otherChoices) {
+  private static long readEpochMillis(DefinitionValue value, String otherChoices) {
     try {
       return Math.max(0, OffsetDateTime.parse(value.readText()).toInstant().toEpochMilli());
     } catch (DateTimeException | ArithmeticException _) {
@@ -219,7 +219,7 @@ public final class Settings {
     }
   }
 
-  private static String readRegistryUrls(YamlValue value) {
+  private static String readRegistryUrls(DefinitionValue value) {
     String urls = value.readText();
     if (urls.contains("@")) {
       throw value.createError(
@@ -235,7 +235,7 @@ public final class Settings {
     return urls;
   }
 
-  private static String readServers(YamlValue value) {
+  private static String readServers(DefinitionValue value) {
     List<String> servers =
         Arrays.stream(value.readText().split(",", -1)).map(String::strip).toList();
     for (String server : servers) {
@@ -246,7 +246,7 @@ public final class Settings {
     return String.join(",", servers);
   }
 
-  private static BigDecimal readNumber(YamlValue value) {
+  private static BigDecimal readNumber(DefinitionValue value) {
     if (!value.readText().matches(NUMBER)) {
       throw value.createError("'%s' is not a number of at least 0".formatted(value.readText()));
     }
@@ -254,7 +254,7 @@ public final class Settings {
   }
 
   /** A number without a percent sign could be a fraction, a percentage or an absolute error. */
-  private static BigDecimal readFraction(YamlValue value) {
+  private static BigDecimal readFraction(DefinitionValue value) {
     Matcher matcher = QUANTITY.matcher(value.readText());
     if (matcher.matches()) {
       BigDecimal fraction = new BigDecimal(matcher.group(1)).movePointLeft(2);
@@ -270,7 +270,8 @@ public final class Settings {
             .formatted(value.readText()));
   }
 
-  private static long readQuantity(YamlValue value, List<Unit> units, long minimum, long maximum) {
+  private static long readQuantity(
+      DefinitionValue value, List<Unit> units, long minimum, long maximum) {
     String text = value.readText();
     Matcher matcher = QUANTITY.matcher(text.equals("0") ? "0" + units.getFirst().suffix : text);
     Optional<Unit> unit =

@@ -46,7 +46,7 @@ final class SourceSection {
    *
    * @param running the source that is updated, whose columns come first, in their order
    */
-  static SourcePlan readSource(YamlValue source, @Nullable SourcePlan running) {
+  static SourcePlan readSource(DefinitionValue source, @Nullable SourcePlan running) {
     source.checkKeys(
         "name",
         "columns",
@@ -74,7 +74,7 @@ final class SourceSection {
         Stream.concat(leadingColumns.stream().filter(fileColumns::contains), fileColumns.stream())
             .distinct()
             .toList();
-    YamlValue eventTime = source.getChild("event_time");
+    DefinitionValue eventTime = source.getChild("event_time");
     int eventTimeIndex = readColumnIndex(eventTime, columns);
     if (columns.get(eventTimeIndex).type().kind() != Kind.TIMESTAMP) {
       throw eventTime.createError(
@@ -112,10 +112,10 @@ final class SourceSection {
   }
 
   /** Returns the names in the order of the columns, so that the list's order is no change. */
-  private static List<String> readOptionalColumns(YamlValue source, List<Column> columns) {
+  private static List<String> readOptionalColumns(DefinitionValue source, List<Column> columns) {
     Set<Integer> indexes = new TreeSet<>();
-    for (YamlValue element :
-        source.findChild("optional_columns").map(YamlValue::readElements).orElse(List.of())) {
+    for (DefinitionValue element :
+        source.findChild("optional_columns").map(DefinitionValue::readElements).orElse(List.of())) {
       int index = readColumnIndex(element, columns);
       for (String key : List.of("partition_key", "event_time")) {
         if (index == readColumnIndex(source.getChild(key), columns)) {
@@ -133,7 +133,8 @@ final class SourceSection {
    * A Kafka producer never learns that its record was late, so a Kafka source has lateness by
    * default. A running job keeps its value.
    */
-  private static long getDefaultLatenessMillis(YamlValue source, @Nullable SourcePlan running) {
+  private static long getDefaultLatenessMillis(
+      DefinitionValue source, @Nullable SourcePlan running) {
     if (source.findChild("kafka").isEmpty()) {
       return 0;
     }
@@ -144,13 +145,13 @@ final class SourceSection {
   }
 
   private static @Nullable LatenessPlan readLateness(
-      YamlValue source, @Nullable SourcePlan running) {
+      DefinitionValue source, @Nullable SourcePlan running) {
     long allowedMillis =
         source
             .findChild("allowed_lateness")
             .map(value -> Settings.readMillis(value, 0, Limits.MAX_WINDOW_MILLIS))
             .orElse(getDefaultLatenessMillis(source, running));
-    Optional<YamlValue> interval = source.findChild("revision_interval");
+    Optional<DefinitionValue> interval = source.findChild("revision_interval");
     if (allowedMillis == 0) {
       if (interval.isPresent()) {
         throw interval.get().createError("it needs an allowed_lateness above 0");
@@ -168,7 +169,7 @@ final class SourceSection {
                     MAX_DEFAULT_REVISION_INTERVAL_MILLIS)));
   }
 
-  private static TextFormat readTextFormat(YamlValue source, List<Column> columns) {
+  private static TextFormat readTextFormat(DefinitionValue source, List<Column> columns) {
     return new TextFormat(
         source
             .findChild("csv_separator")
@@ -187,8 +188,8 @@ final class SourceSection {
         readRoundedColumns(source, columns));
   }
 
-  static List<Column> readColumns(YamlValue section) {
-    Map<String, YamlValue> entries = section.readEntries();
+  static List<Column> readColumns(DefinitionValue section) {
+    Map<String, DefinitionValue> entries = section.readEntries();
     if (entries.size() > Limits.MAX_COLUMN_COUNT) {
       throw section.createError(
           "%d columns exceed the limit of %d".formatted(entries.size(), Limits.MAX_COLUMN_COUNT));
@@ -213,7 +214,7 @@ final class SourceSection {
     return List.copyOf(columns);
   }
 
-  private static ColumnType readType(YamlValue value) {
+  private static ColumnType readType(DefinitionValue value) {
     String text = value.readText().toUpperCase(Locale.ROOT);
     Matcher decimal = DECIMAL_TYPE.matcher(text);
     if (decimal.matches()) {
@@ -244,7 +245,7 @@ final class SourceSection {
     };
   }
 
-  private static int readColumnIndex(YamlValue value, List<Column> columns) {
+  private static int readColumnIndex(DefinitionValue value, List<Column> columns) {
     String name = value.readText();
     return IntStream.range(0, columns.size())
         .filter(index -> columns.get(index).name().equalsIgnoreCase(name))
@@ -252,7 +253,7 @@ final class SourceSection {
         .orElseThrow(() -> value.createError("'%s' is not in source.columns".formatted(name)));
   }
 
-  private static char readSeparator(YamlValue value) {
+  private static char readSeparator(DefinitionValue value) {
     String text = value.readText();
     if (!text.matches("[\\t \\p{Punct}&&[^\".-]]")) {
       throw value.createError(
@@ -262,7 +263,7 @@ final class SourceSection {
     return text.charAt(0);
   }
 
-  private static char readDecimalSeparator(YamlValue value) {
+  private static char readDecimalSeparator(DefinitionValue value) {
     String text = value.readText();
     if (!text.equals(".") && !text.equals(",")) {
       throw value.createError("'%s' is not \".\" or \",\"".formatted(text));
@@ -270,9 +271,9 @@ final class SourceSection {
     return text.charAt(0);
   }
 
-  private static List<String> readTimeFields(YamlValue value) {
+  private static List<String> readTimeFields(DefinitionValue value) {
     List<String> names = new ArrayList<>();
-    for (YamlValue element : value.readElements()) {
+    for (DefinitionValue element : value.readElements()) {
       String name = element.isEmptyText() ? "" : element.readText();
       if (names.stream().anyMatch(name::equalsIgnoreCase)) {
         throw element.createError("the field '%s' appears twice".formatted(name));
@@ -282,10 +283,10 @@ final class SourceSection {
     return List.copyOf(names);
   }
 
-  private static List<String> readRoundedColumns(YamlValue source, List<Column> columns) {
+  private static List<String> readRoundedColumns(DefinitionValue source, List<Column> columns) {
     List<String> names = new ArrayList<>();
-    for (YamlValue element :
-        source.findChild("rounded_columns").map(YamlValue::readElements).orElse(List.of())) {
+    for (DefinitionValue element :
+        source.findChild("rounded_columns").map(DefinitionValue::readElements).orElse(List.of())) {
       Column column = columns.get(readColumnIndex(element, columns));
       if (column.type().kind() != Kind.DECIMAL) {
         throw element.createError(
@@ -296,7 +297,7 @@ final class SourceSection {
     return List.copyOf(names);
   }
 
-  private static String readPattern(YamlValue value) {
+  private static String readPattern(DefinitionValue value) {
     String text = value.readText();
     if (text.length() > MAX_PATTERN_LENGTH) {
       throw value.createError("the pattern exceeds %d characters".formatted(MAX_PATTERN_LENGTH));
@@ -313,7 +314,7 @@ final class SourceSection {
     }
   }
 
-  private static void checkPattern(YamlValue value, TextFormat format) {
+  private static void checkPattern(DefinitionValue value, TextFormat format) {
     String pattern = value.readText();
     if (EPOCH_FORMATS.contains(pattern)) {
       return;

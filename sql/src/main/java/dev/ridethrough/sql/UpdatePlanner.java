@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UpdatePlanner {
   private final JobPlan current;
-  private final YamlValue currentFile;
-  private final YamlValue file;
+  private final DefinitionValue currentFile;
+  private final DefinitionValue file;
 
   /** The plan that a submission of the file would have. */
   private final JobPlan target;
@@ -35,35 +35,52 @@ public final class UpdatePlanner {
   private final List<JobChange> changes = new ArrayList<>();
 
   private UpdatePlanner(
-      String currentYaml, JobPlan current, String yaml, Set<String> discardedNames) {
+      JobDefinition currentDefinition,
+      JobPlan current,
+      JobDefinition definition,
+      Set<String> discardedNames) {
     this.current = current;
-    currentFile = YamlValue.parseDocument(currentYaml);
-    file = JobPlanner.parseFile(yaml);
+    currentFile = currentDefinition.root();
+    file = JobPlanner.checkRootKeys(definition);
     List<Column> columns = current.source().columns();
     FixedSettings fixed = new FixedSettings(currentFile, file);
     fixed.checkColumns(
         columns, SourceSection.readColumns(file.getChild("source").getChild("columns")));
-    target = JobPlanner.planJob(file, current.layout(), current.source());
+    target = JobPlanner.createPlan(file, current.layout(), current.source());
     JobPlanner.checkQueryTexts(file, target.source());
     fixed.checkSettings(
-        JobPlanner.planJob(currentFile, current.layout(), current.source()), target);
+        JobPlanner.createPlan(currentFile, current.layout(), current.source()), target);
     catalog = new AggregationCatalog(target.source(), current, discardedNames);
     queries = new ArrayList<>(current.queries());
     removedIndexes = new ArrayList<>(current.listCurrentQueryIndexes());
   }
 
+  /** Plans an update between two job files. */
+  public static JobUpdate planUpdate(
+      String currentYaml, JobPlan current, String yaml, Set<String> discardedNames) {
+    return planUpdate(
+        JobDefinition.parseYaml(currentYaml),
+        current,
+        JobDefinition.parseYaml(yaml),
+        discardedNames);
+  }
+
   /**
-   * Throws {@link JobFileException} if the file is invalid, or a running job cannot change so.
+   * Throws {@link JobFileException} if the definition is invalid, or a running job cannot change
+   * so.
    *
    * @param discardedNames the queries to delete at once if the file removes or redefines them
    */
   public static JobUpdate planUpdate(
-      String currentYaml, JobPlan current, String yaml, Set<String> discardedNames) {
-    return new UpdatePlanner(currentYaml, current, yaml, discardedNames)
-        .planUpdate(yaml, new TreeSet<>(discardedNames));
+      JobDefinition currentDefinition,
+      JobPlan current,
+      JobDefinition definition,
+      Set<String> discardedNames) {
+    return new UpdatePlanner(currentDefinition, current, definition, discardedNames)
+        .planUpdate(definition.sourceText(), new TreeSet<>(discardedNames));
   }
 
-  private JobUpdate planUpdate(String yaml, Set<String> discardedNames) {
+  private JobUpdate planUpdate(String sourceText, Set<String> discardedNames) {
     target.source().columns().stream()
         .skip(current.source().columns().size())
         .forEach(
@@ -100,7 +117,7 @@ public final class UpdatePlanner {
             target.tables(),
             target.sinkFormat());
     return new JobUpdate(
-        yaml,
+        sourceText,
         plan,
         List.copyOf(removedIndexes),
         List.copyOf(discardedIndexes),
@@ -243,7 +260,7 @@ public final class UpdatePlanner {
     addChange(Kind.QUERY_DISCARDED, queries.get(index).name(), null, null);
   }
 
-  private LogicalQuery bindQuery(YamlValue root, String name) {
+  private LogicalQuery bindQuery(DefinitionValue root, String name) {
     return JobPlanner.bindQuery(
         name, root.getChild("queries").getChild(name), target.source(), bound -> bound);
   }

@@ -40,7 +40,8 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
     if (!(arguments.get(1) instanceof SqlCall descriptor)
         || !new CallFactory(descriptor).getName().equals("DESCRIPTOR")
         || descriptor.operandCount() != 1) {
-      throw new QueryException(call, name + " needs DESCRIPTOR with one column; " + USAGE);
+      throw new QueryException(
+          SqlErrorCode.INVALID_WINDOW, call, name + " needs DESCRIPTOR with one column; " + USAGE);
     }
     long slideMillis = readMillis(arguments.get(2), Limits.MIN_WINDOW_MILLIS);
     long sizeMillis = readMillis(arguments.get(requiredNames.size() - 1), Limits.MIN_WINDOW_MILLIS);
@@ -50,6 +51,7 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
             : 0;
     if (sizeMillis % slideMillis != 0 || sizeMillis / slideMillis > Limits.MAX_SLIDES_PER_WINDOW) {
       throw new QueryException(
+          SqlErrorCode.INVALID_WINDOW,
           call,
           "HOP takes slide=%s and then size=%s; the size must be 1 to %d times the slide, exactly"
               .formatted(
@@ -84,6 +86,7 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
     }
     if (call.operandCount() > arguments.length || Arrays.asList(arguments).contains(null)) {
       throw new QueryException(
+          SqlErrorCode.INVALID_WINDOW,
           call,
           "%s takes the arguments %s, and optionally OFFSET"
               .formatted(new CallFactory(call).getName(), String.join(", ", requiredNames)));
@@ -93,7 +96,8 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
 
   private static long readMillis(SqlNode node, long minMillis) {
     if (!(node instanceof SqlIntervalLiteral literal)) {
-      throw new QueryException(node, "expected a literal such as INTERVAL '10' SECOND");
+      throw new QueryException(
+          SqlErrorCode.INVALID_WINDOW, node, "expected a literal such as INTERVAL '10' SECOND");
     }
     IntervalValue interval = literal.getValueAs(IntervalValue.class);
     SqlIntervalQualifier unit = interval.getIntervalQualifier();
@@ -116,6 +120,7 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
         || millis.compareTo(BigDecimal.valueOf(minMillis)) < 0
         || millis.compareTo(BigDecimal.valueOf(Limits.MAX_WINDOW_MILLIS)) > 0) {
       throw new QueryException(
+          SqlErrorCode.INVALID_WINDOW,
           node,
           "%s is not a whole number of seconds from %s to %s"
               .formatted(

@@ -3,7 +3,6 @@ package dev.ridethrough.sql;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
@@ -23,13 +22,15 @@ import org.snakeyaml.engine.v2.nodes.SequenceNode;
  * @param path the keys that lead to the node, joined by dots; empty for the root
  * @param lineNumber the line of the node's key
  */
-record YamlValue(String document, Node node, String path, int lineNumber) {
+record YamlValue(String document, Node node, String path, int lineNumber)
+    implements DefinitionValue {
   /** An anchor, a tag and comments may precede the line of a block scalar's indicator. */
   private static final Pattern BLOCK_HEADER =
       Pattern.compile("(?m)^(?:[ \\t]*+[&!]\\S*+){0,2}[ \\t]*+[>|][^\\n]*+\\n");
 
-  /** Text whose first line is line {@code firstLineNumber} of the job file. */
-  record LocatedText(String text, int firstLineNumber) {}
+  private static final String JOINED_COMMENT_MESSAGE =
+      "YAML joins the line after a '--' comment to that comment, which gives another query;"
+          + " write 'sql: |'";
 
   static YamlValue parseDocument(String text) {
     String document = text.replaceAll("\\r\\n?", "\n");
@@ -39,37 +40,50 @@ record YamlValue(String document, Node node, String path, int lineNumber) {
       Node root =
           new Compose(settings)
               .composeString(document)
-              .orElseThrow(() -> new JobFileException(1, "the job file is empty"));
+              .orElseThrow(
+                  () ->
+                      new JobFileException(SqlErrorCode.SYNTAX_ERROR, 1, "the job file is empty"));
       return new YamlValue(document, root, "", getLineNumber(root));
     } catch (MarkedYamlEngineException error) {
       throw new JobFileException(
+          SqlErrorCode.SYNTAX_ERROR,
           error.getProblemMark().map(Mark::getLine).orElse(0) + 1,
           "invalid YAML: " + error.getProblem());
     } catch (YamlEngineException error) {
-      throw new JobFileException(1, "invalid YAML: " + error.getMessage());
+      throw new JobFileException(
+          SqlErrorCode.SYNTAX_ERROR, 1, "invalid YAML: " + error.getMessage());
     } catch (StackOverflowError error) {
-      throw new JobFileException(1, "invalid YAML: the document is nested too deeply");
+      throw new JobFileException(
+          SqlErrorCode.LIMIT_EXCEEDED, 1, "invalid YAML: the document is nested too deeply");
     }
   }
 
-  JobFileException createError(String cause) {
-    return new JobFileException(lineNumber, path.isEmpty() ? cause : path + ": " + cause);
+  @Override
+  public SourceLocation getLocation() {
+    return new SourceLocation(path, lineNumber);
   }
 
-  boolean isEmptyText() {
+  @Override
+  public boolean isList() {
+    return node instanceof SequenceNode;
+  }
+
+  @Override
+  public boolean isEmptyText() {
     return node instanceof ScalarNode scalar && scalar.getValue().isEmpty();
   }
 
-  boolean isMapping() {
+  @Override
+  public boolean isMapping() {
     return node instanceof MappingNode;
   }
 
-  /** Returns the entries of a mapping in file order. */
-  Map<String, YamlValue> readEntries() {
+  @Override
+  public Map<String, DefinitionValue> readEntries() {
     if (!(node instanceof MappingNode mapping)) {
       throw createError("expected a mapping of keys to values");
     }
-    Map<String, YamlValue> entries = new LinkedHashMap<>();
+    Map<String, DefinitionValue> entries = new LinkedHashMap<>();
     for (NodeTuple tuple : mapping.getValue()) {
       int keyLineNumber = getLineNumber(tuple.getKeyNode());
       String key = new YamlValue(document, tuple.getKeyNode(), path, keyLineNumber).readText();
@@ -82,37 +96,19 @@ record YamlValue(String document, Node node, String path, int lineNumber) {
     return entries;
   }
 
-  /** Refuses a mapping that has any other key. */
-  YamlValue checkKeys(String... allowedKeys) {
-    readEntries()
-        .forEach(
-            (key, child) -> {
-              if (!List.of(allowedKeys).contains(key)) {
-                throw child.createError(
-                    "unknown key; the keys here are " + String.join(", ", allowedKeys));
-              }
-            });
-    return this;
-  }
-
-  Optional<YamlValue> findChild(String key) {
-    return Optional.ofNullable(readEntries().get(key));
-  }
-
-  YamlValue getChild(String key) {
-    return findChild(key).orElseThrow(() -> createError("the key '" + key + "' is missing"));
-  }
-
-  List<YamlValue> readElements() {
+  @Override
+  public List<DefinitionValue> readElements() {
     if (!(node instanceof SequenceNode sequence)) {
       throw createError("expected a list, such as [a, b]");
     }
     return sequence.getValue().stream()
-        .map(element -> new YamlValue(document, element, path, getLineNumber(element)))
+        .<DefinitionValue>map(
+            element -> new YamlValue(document, element, path, getLineNumber(element)))
         .toList();
   }
 
-  String readText() {
+  @Override
+  public String readText() {
     if (!(node instanceof ScalarNode scalar) || scalar.getValue().isEmpty()) {
       throw createError("expected a single value");
     }
@@ -124,8 +120,11 @@ record YamlValue(String document, Node node, String path, int lineNumber) {
    * them into spaces, which loses line numbers and lets a SQL {@code --} comment swallow the lines
    * after it.
    */
-  LocatedText readUnfoldedText() {
+  @Override
+  public SqlText readSql() {
     String foldedText = readText();
+    Ambiguity ambiguity =
+        foldedText.contains("--") ? new Ambiguity(foldedText, JOINED_COMMENT_MESSAGE) : null;
     String text =
         document.substring(
             document.offsetByCodePoints(0, node.getStartMark().orElseThrow().getIndex()),
@@ -133,14 +132,16 @@ record YamlValue(String document, Node node, String path, int lineNumber) {
     ScalarStyle style = ((ScalarNode) node).getScalarStyle();
     if (style == ScalarStyle.FOLDED || style == ScalarStyle.LITERAL) {
       int start = BLOCK_HEADER.matcher(text).results().findFirst().orElseThrow().end();
-      return new LocatedText(
+      return new SqlText(
           QueryText.foldQuotedTokens(text.substring(start), foldedText),
-          getLineNumber(node) + (int) text.substring(0, start).lines().count());
+          getLineNumber(node) + (int) text.substring(0, start).lines().count(),
+          ambiguity);
     }
-    if (text.contains("\n") && foldedText.contains("--")) {
+    if (text.contains("\n") && ambiguity != null) {
       throw createError("YAML joins these lines, so '--' would end the query; write 'sql: |'");
     }
-    return new LocatedText(QueryText.foldQuotedTokens(text, foldedText), getLineNumber(node));
+    return new SqlText(
+        QueryText.foldQuotedTokens(text, foldedText), getLineNumber(node), ambiguity);
   }
 
   private static int getLineNumber(Node node) {
