@@ -10,7 +10,7 @@ an exact sum of 47,110 instead of 50.
 Sending `subject=TOPIC-value`, as Confluent's deserializer does, is not enough. If no context has the ID under that subject,
 `getSchemaKeyUsingContexts` falls back to the default context, so another naming strategy or a renamed mirror topic still gets the wrong schema.
 So if the response does not name our subject, and `/contexts` lists several, `/schemas/ids/ID/versions` must name it. Otherwise the partition
-pauses until the job sets `source.kafka.subject`. A registry that refuses `/contexts`, by a status or by closing four connections in a row, counts as having one context, since pausing there
+pauses until the job sets `source.kafka.subject`. So it does after 401 or 403 for `/contexts`. A registry that refuses that route by another status or by closing four connections in a row, counts as having one context, since pausing there
 would stop every source on a registry without that route. References are qualified with their parent's context.
 
 ## Unknown IDs

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.NullNode;
 
 /**
  * Reads resources from the URLs of one registry, which are replicas. An error quotes nothing of a
@@ -59,6 +61,11 @@ final class RegistryApi {
 
   /** Returns no elements if the registry does not offer {@code path} to this principal. */
   List<JsonNode> fetchList(String path) throws IOException {
+    return fetchPermittedList(path).orElse(List.of());
+  }
+
+  /** Returns no list if access is denied, and no elements if the registry lacks {@code path}. */
+  Optional<List<JsonNode>> fetchPermittedList(String path) throws IOException {
     JsonNode array =
         fetchJson(
             path,
@@ -66,9 +73,14 @@ final class RegistryApi {
               if (status == 408 || status == 429 || (status >= 500 && status != 501)) {
                 throw createStatusException(path, status);
               }
+              if (status == 401 || status == 403) {
+                return NullNode.getInstance();
+              }
               return status == 200 && body.isArray() ? body : null;
             });
-    return array == null ? List.of() : array.valueStream().toList();
+    return array == null
+        ? Optional.of(List.of())
+        : Optional.of(array).filter(JsonNode::isArray).map(list -> list.valueStream().toList());
   }
 
   private @Nullable JsonNode fetchJson(String path, ResponseParser parser) throws IOException {

@@ -84,7 +84,7 @@ final class SchemaFetcher {
       return getContextPrefix(subject);
     }
     String foundSubject = schema.path("subject").asString("");
-    if (isOwnSubject(foundSubject) || !hasSeveralContexts(id, schema)) {
+    if (isOwnSubject(foundSubject) || !mayHaveSeveralContexts(id, schema)) {
       return getContextPrefix(foundSubject);
     }
     String path = "/schemas/ids/" + value + "/versions?deleted=true&subject=";
@@ -96,9 +96,9 @@ final class SchemaFetcher {
         .orElseThrow(
             () ->
                 new IOException(
-                    ("the registry has several contexts, and subject=%s has that ID in none; set"
-                            + " source.kafka.subject to the producer's subject, or to its context,"
-                            + " such as ':.east:', or ':.:' for the default one")
+                    ("the registry may have several contexts, and subject=%s has that ID in none;"
+                         + " set source.kafka.subject to the producer's subject, or to its context,"
+                         + " such as ':.east:', or ':.:' for the default one")
                         .formatted(subject)));
   }
 
@@ -106,9 +106,9 @@ final class SchemaFetcher {
    * A proxy may refuse a route by closing every connection, while it still serves the schema. A
    * registry that names subjects in its responses is known to have the route.
    */
-  private boolean hasSeveralContexts(SchemaId id, JsonNode schema) throws IOException {
+  private boolean mayHaveSeveralContexts(SchemaId id, JsonNode schema) throws IOException {
     try {
-      return api.fetchList("/contexts").size() > 1;
+      return api.fetchPermittedList("/contexts").map(contexts -> contexts.size() > 1).orElse(true);
     } catch (IOException e) {
       if (schema.has("subject") || !RegistryConnection.isBrokenConnection(e)) {
         throw e;

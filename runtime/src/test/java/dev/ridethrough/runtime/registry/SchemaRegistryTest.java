@@ -219,6 +219,22 @@ class SchemaRegistryTest extends RegistryFixture {
   }
 
   @Test
+  void pausesIfTheContextsAreForbiddenAndTheSchemaHasAnotherSubject() {
+    servers
+        .getFirst()
+        .createContext(
+            "/contexts",
+            exchange -> {
+              try (exchange) {
+                exchange.sendResponseHeaders(403, -1);
+              }
+            });
+    bodiesByTarget.put("/schemas/ids/2", Map.of("schema", "\"long\"", "subject", "other"));
+
+    assertThatThrownBy(() -> findSchema(2)).hasMessageContaining("source.kafka.subject");
+  }
+
+  @Test
   void readsASchemaByItsGuid() {
     addContexts();
     UUID guid = new UUID(1, 2);

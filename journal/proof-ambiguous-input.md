@@ -1,0 +1,22 @@
+# Wrong input that equals valid input
+
+These remain of the [input rules](single-record-input-rules.md). In each, the bytes equal those of input that the manual promises to accept. Refusing both is possible, but breaks that promise.
+
+## Day numbers that are whole seconds
+
+`46000` is the spreadsheet serial of 2025-12-09, and 46 s after the epoch. A record's validity may not depend on its neighbours, since a retry or a Kafka fetch can have others.
+So one record with `46000` gets one outcome. Whole seconds from 0 on are the usual test data. A producer of day numbers is rejected on 999 of 1,000 days, so it cannot go unnoticed for long.
+
+## A misspelled key after an update
+
+An update adds a query over `voltage`. A record has `volts`, which is undeclared, and no `voltage`.
+
+1. Its producer predates the update, and `volts` is a field that the job has always ignored. The record must still count in the earlier queries.
+2. Its producer misspelled `voltage`.
+
+The records are equal, so the second counts too, with NULL.
+
+## Hidden contexts
+
+A registry without contexts answers 404 for `/contexts`, or its proxy closes the connection. It serves ID 1 under any subject, and the source must read it.
+A registry with contexts, behind a proxy that does the same, gives the same responses, with the default context's schema for ID 1.
