@@ -94,6 +94,10 @@ final class BatchPipeline {
         hasRecords
             ? capacity.findRefusal(ledger.getState(), producerId, ledger.estimateClockMillis())
             : null;
+    if (refusal != null && ledger.getPolicy().getWatermark().requiresDeclaredWatermark()) {
+      refusal +=
+          "; with source.mode=backfill, only Producer-Watermark or POST /watermark closes windows";
+    }
     if (refusal != null && producerId != null) {
       leases.renewProducer(producerId);
     }

@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LogSizeLimitTest {
-  private final IngestFixture fixture =
+  private IngestFixture fixture =
       new IngestFixture(
           1,
           IngestFixture.planJob(
@@ -41,6 +41,27 @@ class LogSizeLimitTest {
 
     assertThat(isRefused(null)).isTrue();
     assertThat(isRefused("slow")).isFalse();
+  }
+
+  @Test
+  void namesTheMissingWatermarkWhenItRefusesAJobInBackfillMode() {
+    fixture =
+        new IngestFixture(
+            1,
+            IngestFixture.planJob(
+                "max_log_size: 64MiB\n  log_partitions: 1\n  mode: backfill", 10));
+    fixture.postHistory(null, 1, 500, 500);
+
+    addLimitToLog();
+
+    assertThat(
+            fixture
+                .getGateway(0)
+                .getAgent()
+                .service()
+                .registerRequest(JOB_ID, null, true)
+                .orElseThrow())
+        .contains("only Producer-Watermark or POST /watermark closes windows");
   }
 
   @Test
