@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.BlockRanges;
@@ -18,12 +19,17 @@ import dev.ridethrough.gateway.entry.LedgerCodec;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.entry.LegacyCommand;
+import dev.ridethrough.gateway.entry.LoadSummary;
+import dev.ridethrough.gateway.entry.SourceReset;
+import dev.ridethrough.gateway.entry.TopicIdentity;
+import dev.ridethrough.gateway.entry.TopicRanges;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Samples of version 1, which later releases must still read. */
+/** Samples of versions 1 and 6, which later releases must still read. */
 class LedgerFormatTest {
   private static final long TIME_MILLIS = 1_700_000_000_000L;
   private static final String ENTRY_SAMPLE =
@@ -66,6 +72,25 @@ class LedgerFormatTest {
   @Test
   void readsTheEntrySample() {
     assertThat(LedgerCodec.decodeRecord(HexFormat.of().parseHex(ENTRY_SAMPLE))).isEqualTo(ENTRY);
+  }
+
+  /** Has the new commands of version 6 that the samples of whole logs lack. */
+  @Test
+  void readsTheEntrySampleOfVersion6() {
+    var topic = new TopicRanges(new TopicIdentity("c", "t"), List.of(new TopicRanges.Range(3, 4)));
+    var load = new LoadSummary("p", new TimeRange(5, 6), LongList.of(7), LongList.of(8));
+    List<LedgerCommand> commands =
+        List.of(
+            new LedgerCommand.ResetSource(new SourceReset(-1, 2, topic, "g")),
+            new LedgerCommand.RegisterLoad(9, load),
+            new LedgerCommand.DeferExpiry(),
+            new LedgerCommand.FollowClock(TIME_MILLIS, 10));
+    var expected = new LedgerRecord.Entry(6, -5, 3, TIME_MILLIS, true, LatePosition.ZERO, commands);
+    String sample =
+        "0601fbffffffffffffff0380a0abfef9620100041bffffffffffffffff0201016301740103040101"
+            + "672109017005060107000000000000000108000000000000000f0e80d095ffbc310a";
+
+    assertThat(LedgerCodec.decodeRecord(HexFormat.of().parseHex(sample))).isEqualTo(expected);
   }
 
   @Test
