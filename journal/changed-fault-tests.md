@@ -66,3 +66,19 @@ The test now repeats the injection, up to three times, but only if every replica
 
 A checker who did not write the change read it and ran the test once. It is as strict on the product: the first injection and the timeout are unchanged, a stall that lasts still fails,
 and so does an acknowledgement by the old leader alone. The rows of all attempts are counted, and three injections without a new leader fail. The repeat itself was only read, because no way to force it is known.
+
+## From 9f0999b9 to a893ae76
+
+An independent check by a model that wrote none of the changes. It read the diffs of the existing tests and checkers, and of the deleted ones mostly the names. It ran no test.
+
+| test | verdict |
+| --- | --- |
+| `KafkaSourceIT`, the cases with gateway faults, uneven partitions, a transaction and a paused partition | **Weaker, with unchanged text.** Their jobs now default to 2 minutes of lateness, so a revision hides a watermark that passes unread messages. They need `allowed_lateness: 0s`. |
+| `KafkaSourceIT.countsWhatRemainsOfABatchThatIsCompactedBeforeItsCommit` | Slightly weaker. The whole log is down instead of only the input, and an added wait of 11 s lets the earlier append expire. |
+| `SourceWatermarkTest`, `SourceBacklogTest` | Weaker on purpose. Cases with fast clocks or rare partitions assert no rejection instead of no late message. Jobs of earlier releases keep a lateness of 0, so they lose that protection. |
+| `SourceIngestTest.closesTheLastWindowsOfAFinishedBackfillByDefault` | Deleted, with an unchanged default. [Its argument](idle-timeout-in-backfill.md) holds. |
+| The expected failures of `KnownUpgradeBugsTest` | They now assert the 409, which is [a decision and no proof](proof-repeated-requests.md#independent-check-by-a-model). |
+| The other removed expected failures | Each passes, has a replacement that asserts the new behaviour, has a proof, or needed Kafka as the log. |
+| `KafkaMirrorIT`, `KafkaSinkIT`, `SchemaRegistryTest`, `SourceStateTest`, `JobUpdateTest`, `ClusterIdentityTest` | They assert the new pauses, refusals and takeovers, as strictly. |
+| `SimulationTest`, `QueryHistory` | Stricter. The 200 seeds run on both logs, and a window without groups needs a result. Each regression seed keeps its log, but `SimulatedProducer` draws more random numbers, so its schedule may differ. |
+| `SimulatedProcess`, `SimulatedCluster` | As strict. The random generators split in the same order, and a job's failure still ends the run. |

@@ -20,3 +20,13 @@ The records are equal, so the second counts too, with NULL.
 
 A registry without contexts answers 404 for `/contexts`, or its proxy closes the connection. It serves ID 1 under any subject, and the source must read it.
 A registry with contexts, behind a proxy that does the same, gives the same responses, with the default context's schema for ID 1.
+
+## Independent check by a model
+
+The first two hold only as choices of compatibility, since rejecting both records would lose nothing silently. No setting makes an added column required.
+
+The third holds for a lasting 404 from a registry whose responses name no subject. At a893ae76, `SchemaFetcher.mayHaveSeveralContexts` accepts more than that:
+
+- One broken connection counts as "no contexts", although a retry would tell a transient failure from a proxy.
+- So does a 404, even if the schema's response names a subject, which implies that the registry has the route.
+- If the response names no subject, references are then resolved in the default context, also for `TOPIC-value`.

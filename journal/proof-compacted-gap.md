@@ -19,3 +19,8 @@ The size of the partition's files, from `DescribeLogDirs`, differs between the r
 
 **Outside the claim.** In a topic that is not compacted, every gap between batches of Kafka 0.11 or later pauses the partition. With a reachable in-sync follower, the batch is read from it.
 An offset that overlaps an adjacent batch of its segment pauses a compacted partition too. `SourceGapCheckTest` covers these.
+
+## Independent check by a model
+
+Holds for a reader without `DescribeLogDirs`. `SourceGapCheck.finishRound` continues only in a compacted topic, and only after its probes and the followers show nothing.
+The row in the fault model had covered every batch, and again names only a segment's first one and one that fills a fetch. The facts about Kafka were not rerun.

@@ -19,7 +19,7 @@ A: an agent retries its buffer, which has grown. `r` must count once.
 B: a producer that follows the manual has a second event with the values of `r`, and another invalid one. `r` must count twice.
 
 Records have no identity, so no rule serves both. Only a 2xx for the first body prevents A, and the released interface promises 422.
-If the second body equals the first, the two histories also look the same. The manual forbids sending that batch again, so the gateway [assumes A](retried-422.md), and says so in a warning.
+If the second body equals the first, the two histories also look the same. The gateway [assumes A](retried-422.md), because generic agents retry, and says so in a warning. In B it then counts `r` once.
 
 ## A repeat whose response has been removed
 
@@ -42,3 +42,12 @@ After 10 minutes those releases kept nothing of a batch. Its repeat then equals 
 This ends when the panes that were open at the upgrade close. If the job has discarded a query, such batches get 409 until then (`ResponseArchiveReader`).
 
 **Tests.** `RepeatAcrossUpgradeTest` asserts the 409 in both cases. It had an expected failure for each, which demanded the first response.
+
+## Independent check by a model
+
+| section | verdict |
+| --- | --- |
+| A delayed write | Holds while `Job-Id` is optional. |
+| A 422 without a sequence | Holds. But counting two separate, equal bodies once is a new exception to P1: commit 9f0999b9 counted both, and their sender follows the manual. |
+| A removed response | Holds for final windows. For others, the bound is the heap only because no index on disk is built. No result is wrong. |
+| Across the upgrade | Not a proof that no fix exists. The 409 is a decision about cost. The acknowledged row that is not counted breaks P1, and the 409 that follows a discard would prevent it, at the cost of refusing some new batches. |

@@ -18,3 +18,7 @@ So the fault model assumes that an ID keeps its definition.
 
 **What is detected anyway.** The ledger has the fingerprint of each schema that the job has used. Once a gateway gets another definition, the partition pauses, also after a restart or a takeover.
 A schema in use is compared once a second. Messages that were read between the change and that comparison were decoded with the former definition.
+
+## Independent check by a model
+
+The first and third rows hold. The second is a choice of availability, as stated. `SchemaRegistry.cacheSchema` binds each fingerprint before the schema's first use.

@@ -31,3 +31,8 @@ their logs past i, with those records trimmed.
 
 The other brokers have kept nothing of index i, so they can have equal disks in both runs. While they still have the entry, its content could be compared; that covers
 at most the last 1,024 or so entries, which is seconds under load, and is not built. Restores under later releases are [detected](disk-from-before-restore.md).
+
+## Independent check by a model
+
+The first two hold. The second one's row in the fault model had omitted the empty disk.
+The third holds only once the other brokers have compacted index i. Its row also excludes the time before that, for which a fix exists and is not built.

@@ -13,3 +13,8 @@ If it skips the transaction, run B loses results. So it repeats it, and run A ha
 
 In run A, a sink writes results after a backup, and the cluster is restored from that backup. In run B, the cluster stays stopped from the backup on, and another producer writes as many messages.
 The brokers' disks are equal, and after the deletions so is Kafka. The sink must continue in run B, so it continues in run A, whose consumers have results of the discarded history.
+
+## Independent check by a model
+
+Both hold, and `SinkFeed.findWrittenPosition` uses the group's position and the last message while either exists. The proof also assumes an expired transactional ID, and the row in the fault model does not.
+So the row is slightly wider, for a Kafka that keeps that ID longer than the group and the messages.

@@ -2,7 +2,7 @@
 
 Each proof gives two runs in which the nodes have received the same bytes at the same times up to a moment. One run requires a close by then, so the other gets it too.
 
-All three assume the default `allowed_lateness: 0`, with which an `exact` result is final. A record for a closed window then cannot be acknowledged, because P1 would require that result to count it.
+All three assume `allowed_lateness: 0`, the default over HTTP, with which an `exact` result is final. A record for a closed window then cannot be acknowledged, because P1 would require that result to count it.
 The producer gets 422 with `late`, so no acknowledged record is lost, and no result is wrong. A lateness only moves the limit, since a bounded log must finalize each window at some time.
 
 ## Wrong times in a backfill
@@ -41,3 +41,9 @@ A producer's last request was committed at time `t`.
 The remaining nodes see a silent producer, and perhaps a silent gateway, in both runs. A producer prevents run B with a request timeout below `producer_timeout`, after which it uses another gateway.
 
 This does not cover a gateway that still writes a ledger entry in each `producer_timeout`. That one knows of its waiting requests, and [must keep their holds](starved-gateway-loses-hold.md).
+
+## Independent check by a model
+
+All three hold over HTTP, given the documented closing rules. They show that some threshold must exist, and not that it must be two batches or 1 s.
+
+For a Kafka backfill, the first holds only if the older message is not yet in the topic. Otherwise the reader sees an unread backlog, so the runs differ. The row in the fault model excludes that case too, and `source.mode` does not prevent it.
