@@ -30,6 +30,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Results that outgrow a node](oversized-results.md)
 - [The Kafka result sink](kafka-sink.md)
 - [The dashboard](dashboard.md)
+- [The gateway's operations are independent of HTTP](gateway-api.md)
+- [A sink's progress is bounded in the results topic](sink-progress-in-the-log.md)
 
 ## Cluster
 
@@ -46,6 +48,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Running 600 workers](fleet.md)
 - [Stalls that only a large fleet has](fleet-stalls.md)
 - [What a lightly loaded worker costs](worker-wake-ups.md)
+- [Modules and packages](modules-and-packages.md)
 
 ## The log
 
@@ -58,6 +61,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [The broker process](broker-process.md)
 - [Migrating the Kafka log of 0.1.0](log-migration.md)
 - [Trimming the input gradually](log-trimming.md)
+- [Kafka no longer holds the log, and an import replaces it](log-import.md)
 
 ## A user's Kafka as the log
 
@@ -95,6 +99,13 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Avro, Protobuf and the schema registry](registry-formats.md)
 - [The Java client's retries and watermark](java-client.md)
 - [One gateway client](one-gateway-client.md)
+- [A Kafka source allows 2 minutes of lateness by default](kafka-default-lateness.md)
+- [The ledger logs watermark decisions](ledger-logs-decisions.md)
+- [Overlapping loads](overlapping-loads.md)
+- [Responses to repeats last until their panes are final](responses-until-final.md)
+- [Schema IDs: contexts, GUIDs, rules and unknown IDs](schema-registry-without-guesses.md)
+- [Input rules that depend on one record](single-record-input-rules.md)
+- [A source pauses at a discontinuity](source-pauses.md)
 
 ## SQL
 
@@ -103,6 +114,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Hopping windows share slices](hopping-windows.md)
 - [Window offsets and time zones](window-boundaries.md)
 - [Variance and standard deviation](variance.md)
+- [A plan tree, and one plan format for the coming SQL](plan-tree.md)
 
 ## Verification
 
@@ -133,6 +145,18 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Copies of a reading](copies-of-a-reading.md)
 - [Grouped appends](grouped-appends.md)
 - [A third pass over the aggregation, the close and JSON](kernel-third-pass.md)
+
+## Proofs
+
+Why the cases outside [the fault model](../docs/guarantees.md#fault-model) have no fix.
+
+- [Wrong input that equals valid input](proof-ambiguous-input.md)
+- [Proof: a corrupt offset in a compacted topic without a follower cannot be detected](proof-compacted-gap.md)
+- [Requests that a gateway cannot tell apart](proof-repeated-requests.md)
+- [Proof: a reader cannot always detect that a schema ID was reused](proof-reused-schema-id.md)
+- [Reverted brokers that no protocol can detect](proof-reverted-brokers.md)
+- [Proof: a sink cannot know what Kafka has deleted](proof-sink-without-evidence.md)
+- [Three cases of `late` that no watermark rule can prevent](proof-watermarks.md)
 
 ## Bugs
 
@@ -450,3 +474,10 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A worker was ready without the log](worker-ready-without-log.md)
 - [Every local user could read the records in a data directory](world-readable-data.md)
 - [A SQL literal that YAML wraps kept the line break](wrapped-sql-literal.md)
+- [A drain never finished while large results kept arriving](drain-under-blob-load.md)
+- [An agent that retried a 422 was counted each time](retried-422.md)
+- [A source read a backlog far below its Kafka quota](source-under-a-quota.md)
+- [Producers timed out while starved gateways had their requests](starved-gateway-loses-hold.md)
+- [One stored record could postpone a job update indefinitely](update-after-far-record.md)
+- [A window that filled the log stopped its job](window-exceeds-log.md)
+- [A window whose groups are all removed](windows-without-groups.md)
