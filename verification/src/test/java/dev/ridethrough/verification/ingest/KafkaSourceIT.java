@@ -46,6 +46,10 @@ import tools.jackson.databind.JsonNode;
 /** A user's topic, written with kcat and the Java producer. Its last partition stays empty. */
 class KafkaSourceIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** With allowed lateness, a revision would hide a window that closes before its messages. */
+  private static final String NO_LATENESS = "allowed_lateness: 0s";
+
   private static LocalCluster cluster;
 
   @TempDir private Path directory;
@@ -87,7 +91,8 @@ class KafkaSourceIT {
             cluster.getGateway(0),
             "history",
             "kafka: {topic: history, idle_timeout: 2s}",
-            "producer_timeout: 2s")) {
+            "producer_timeout: 2s",
+            NO_LATENESS)) {
       Waits.waitUntil("100 closed windows", TIMEOUT, () -> job.sumRowCounts() >= 100 * 2_002);
       assertThat(job.sumRowCounts()).isEqualTo(100 * 2_002);
       List<JsonNode> rejected = job.listRejected();
@@ -102,7 +107,8 @@ class KafkaSourceIT {
     String source =
         "kafka: {topic: live, bootstrap_servers: \"%s\", idle_timeout: 1s}"
             .formatted(cluster.getKafkaServers());
-    try (CountingJob job = CountingJob.submitJob(cluster.getGateway(0), "live", source)) {
+    try (CountingJob job =
+        CountingJob.submitJob(cluster.getGateway(0), "live", source, NO_LATENESS)) {
       waitForSourceError(job, "the topic does not exist");
       createTopic("live");
       Waits.waitUntil(
@@ -287,7 +293,8 @@ class KafkaSourceIT {
   /** The short {@code producer_timeout} only shortens the first wait for the empty partition. */
   private static CountingJob submitJob(String topic, String kafkaSetting) {
     String source = "kafka: {topic: %s, %s}".formatted(topic, kafkaSetting);
-    return CountingJob.submitJob(cluster.getGateway(0), topic, source, "producer_timeout: 1s");
+    return CountingJob.submitJob(
+        cluster.getGateway(0), topic, source, "producer_timeout: 1s", NO_LATENESS);
   }
 
   private static void assertAllCounted(CountingJob job, long expectedCount) {
@@ -384,7 +391,8 @@ class KafkaSourceIT {
   private CountingJob startReadingJob(String topic, int messageCount) throws Exception {
     createTopic(topic);
     CountingJob job =
-        CountingJob.submitJob(cluster.getGateway(0), topic, "kafka: {topic: " + topic + "}");
+        CountingJob.submitJob(
+            cluster.getGateway(0), topic, "kafka: {topic: " + topic + "}", NO_LATENESS);
     produceAndWait(job, messageCount);
     return job;
   }
