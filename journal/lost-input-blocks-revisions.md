@@ -23,3 +23,20 @@ The other rows were reproduced only in the simulation.
 **Cost.** A pane also holds the late rows that arrived during it. So a window counts as blocked if a pane within the allowed lateness after it is lost, even while a worker still has those rows.
 Behind eight blocked rounds, its revision now waits for the input, as it did after any takeover.
 While partials of lost windows fill the limit, other windows are revised [in order](revisions-above-partials-limit.md).
+
+## The busy worker
+
+The simulation reproduced it with 40 queries, four partitions and 150 lost ranges. Blocked rounds never finish, and everything derived from them was computed
+again several times a second. With a round for each range, `selectUnblockedWindows` took 88% of the samples. Restricting it to each round's span did not help,
+because two hours of lateness span all ranges.
+
+A round's unblocked windows, an operator's unread times and the input floor are now cached until their inputs change. The outbox and the mergers skip unchanged rounds.
+
+| allocation for ten windows, in `addsLittleWorkForRevisionsThatNeedManyLostRanges` | before | after |
+| --- | --- | --- |
+| no lost input | 0.17 GB | 0.17 GB |
+| one round | 2.4 GB | 0.3 GB |
+| 150 rounds | 13.3 GB | 0.37 GB |
+
+The whole simulated cluster now takes about 45 ms of CPU a second in both cases, against 20 without lost input. The test closes its windows explicitly.
+A live variant, measured soon after 450 s without a worker, took 130 to 230 ms. The run on real processes was not repeated.

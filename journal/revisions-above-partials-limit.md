@@ -17,7 +17,17 @@ The same run took 33 s.
 
 **Test.** `RevisionFlowControlTest.revisesRoundAbovePartialsLimitWithinDeadline`.
 
-**Not traced.** One simulated worker with a heap of 32 MB, `fan_in: 2`, 12 partitions and three queries still revised four windows a second, and its backfill was as slow.
-With the default fan-in, its 2,400 windows took 100 s.
-`RevisionFlowControlTest.revisesRoundInDeepMergeTreeWithinDeadline` is expected to fail: with 8 MB and one query, 474 of 1,400 windows are outdated after 5 minutes. It passes with the default fan-in.
-On real processes with `fan_in: 2` and three workers of 128 MB, about 1,500 outdated windows were revised within 45 s.
+## Deep merge trees
+
+With `fan_in: 2`, 12 partitions and a simulated heap of 8 MB, about three windows finished a second: only the oldest window passed, once for each progress record.
+The first guess, the first change below, gained almost nothing by itself. A trace of the deliveries showed the other two causes.
+
+| changes, in `revisesRoundInDeepMergeTreeWithinDeadline` | 1,400 windows |
+| --- | --- |
+| none | 474 left after 300 s |
+| 1. Each merger has a share of the limit, which the output of lower levels had filled. | 401 left after 300 s |
+| 1, and 2. A round is always emitted in order. Partitions had emitted whatever they had cached. | 153 s |
+| 2, and 3. A lane is ordered by window. A refused batch of a fast input had blocked older windows. | 176 s |
+| all three | 49 to 56 s |
+
+**Cost.** A worker with several mergers may hold up to twice the backlog limit.
