@@ -30,3 +30,5 @@ The third holds for a lasting 404 from a registry whose responses name no subjec
 - One broken connection counts as "no contexts", although a retry would tell a transient failure from a proxy.
 - So does a 404, even if the schema's response names a subject, which implies that the registry has the route.
 - If the response names no subject, references are then resolved in the default context, also for `TOPIC-value`.
+
+The first two are fixed. A request already had four attempts, and is now repeated after a successful one for the schema. The third is in the fault model's row, although `/schemas/ids/N/versions` might reveal the context.

@@ -27,6 +27,7 @@ final class SchemaFetcher {
   static final int MAX_CHARACTER_COUNT = 4 << 20;
 
   private static final int MAX_REFERENCE_COUNT = 200;
+  private static final int MAX_CONTEXTS_REQUEST_COUNT = 2;
   private static final String DEFAULT_CONTEXT_PREFIX = ":.:";
   private static final Pattern CONTEXT_PREFIX = Pattern.compile("^:(\\.[^:]*):?");
 
@@ -103,19 +104,25 @@ final class SchemaFetcher {
   }
 
   /**
-   * A proxy may refuse a route by closing every connection, while it still serves the schema. A
-   * registry that names subjects in its responses is known to have the route.
+   * A registry that names subjects in its responses has the route, so its absence means that a
+   * proxy hides it. A proxy may also refuse a route by closing every connection. That counts as an
+   * absent route only if it recurs between successful requests for the schema.
    */
   private boolean mayHaveSeveralContexts(SchemaId id, JsonNode schema) throws IOException {
-    try {
-      return api.fetchPermittedList("/contexts").map(contexts -> contexts.size() > 1).orElse(true);
-    } catch (IOException e) {
-      if (schema.has("subject") || !RegistryConnection.isBrokenConnection(e)) {
-        throw e;
+    boolean hasSubject = !schema.path("subject").asString("").isEmpty();
+    for (int requestCount = 0; requestCount < MAX_CONTEXTS_REQUEST_COUNT; requestCount++) {
+      try {
+        return api.fetchPermittedList("/contexts")
+            .map(contexts -> contexts.isEmpty() ? hasSubject : contexts.size() > 1)
+            .orElse(true);
+      } catch (IOException e) {
+        if (!RegistryConnection.isBrokenConnection(e)) {
+          throw e;
+        }
+        api.fetchSchema(formatPath(id));
       }
-      api.fetchSchema(formatPath(id));
-      return false;
     }
+    return hasSubject;
   }
 
   private boolean isOwnSubject(String qualifiedSubject) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -232,6 +233,43 @@ class SchemaRegistryTest extends RegistryFixture {
     bodiesByTarget.put("/schemas/ids/2", Map.of("schema", "\"long\"", "subject", "other"));
 
     assertThatThrownBy(() -> findSchema(2)).hasMessageContaining("source.kafka.subject");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {302, 400, 404, 501})
+  void pausesWithoutAContextsRouteOnlyIfTheSchemaHasAnotherSubject(int status) {
+    failureStatus = status;
+    bodiesByTarget.put("/schemas/ids/2", Map.of("schema", "\"long\"", "subject", "other"));
+    bodiesByTarget.put("/schemas/ids/3", Map.of("schema", "\"long\""));
+
+    assertThat(findSchema(1)).as("subject=topic-value").isNotNull();
+    assertThat(findSchema(3)).as("no subject").isNotNull();
+    assertThatThrownBy(() -> findSchema(2)).hasMessageContaining("source.kafka.subject");
+    kafkaKeys = "subject: other";
+    bodiesByTarget.put("/schemas/ids/2?subject=other", bodiesByTarget.get("/schemas/ids/2"));
+    assertThat(findSchema(2)).isNotNull();
+  }
+
+  /** The HTTP client repeats each of the 4 attempts once, so 8 failures exhaust one request. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 8})
+  void requestsTheContextsAgainAfterClosedConnections(int closeCount) {
+    addContexts();
+    AtomicInteger requestCount = new AtomicInteger();
+    servers
+        .getFirst()
+        .createContext(
+            "/contexts",
+            exchange -> {
+              if (requestCount.incrementAndGet() <= closeCount) {
+                exchange.close();
+              } else {
+                handleRequest(exchange);
+              }
+            });
+    bodiesByTarget.put("/schemas/ids/2", Map.of("schema", "\"long\""));
+
+    assertThatThrownBy(() -> findSchema(2)).hasMessageContaining("several contexts");
   }
 
   @Test
