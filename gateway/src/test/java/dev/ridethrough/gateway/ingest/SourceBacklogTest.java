@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delayed messages of a Kafka source, after a producer's pause or a reader's replacement. */
 class SourceBacklogTest {
@@ -61,6 +62,24 @@ class SourceBacklogTest {
     topic.readTopic();
 
     assertThat(topic.getLateCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the median event time of one read limits the watermark, also with a backlog",
+      withExceptions = AssertionError.class)
+  void countsAnUnreadBacklogAfterAReadThatIsAnHourAhead() {
+    topic = new SourceTopicModel(1, 1, "", "mode: backfill");
+    topic.startBackfill();
+    topic.setMaxReadCount(1_000);
+    long startMillis = topic.getClockMillis() - 86_400_000;
+    topic.writeMessages(0, startMillis, startMillis + 100_000, 100);
+    topic.writeMessages(0, startMillis + 3_700_000, startMillis + 3_800_000, 100);
+    topic.writeMessages(0, startMillis + 200_000, startMillis + 500_000, 100);
+
+    topic.runProducers(1_000);
+
+    assertThat(topic.getRejectedCount()).isZero();
   }
 
   @Test

@@ -12,12 +12,14 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceGapCheckTest {
   private static final long[] CONTIGUOUS_OFFSETS = {0, 4, 8, 12, 16, 20, 24, 28};
@@ -93,6 +95,20 @@ class SourceGapCheckTest {
         assertThat(hasReportedCorruption).as(description).isTrue();
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the offsets of message sets with magic 0 or 1 are not checked",
+      withExceptions = AssertionError.class)
+  void refusesAGapBeforeALegacyMessageSet() {
+    MemoryRecords records =
+        MemoryRecords.withRecords(
+            RecordBatch.MAGIC_VALUE_V1, Compression.NONE, new SimpleRecord(new byte[1]));
+    records.buffer().putLong(0, 4_096);
+    PartitionData data = new PartitionData().setHighWatermark(10_000).setRecords(records);
+
+    assertThat(new SourceGapCheck(() -> false).filterResponse(data, 0)).isFalse();
   }
 
   @Test
