@@ -140,14 +140,11 @@ class ResultIndexMemoryTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "three backfills are admitted up to 97% of the pool; the cause is not traced",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "backfills take 97% of the pool", withExceptions = AssertionError.class)
   void countsThePendingWindowsOfOtherJobsAgainstABackfill() {
     submitHeldJob("producer_timeout: 1h", "24h");
     startMillis -= 86_400_000;
     int windowCount = 0;
-
     for (String name : List.of("first", "second", "third")) {
       submitJobFile(SOURCE_TEXT.replace("clicks", name), "producer_timeout: 1h");
       assertThat(postRows(HOLDER, IntStream.of(0), 0)).isTrue();
@@ -192,7 +189,6 @@ class ResultIndexMemoryTest extends GatewayFixture {
   void boundsTheOpenWindowsOfSeveralLiveJobs() {
     submitHeldJob("producer_timeout: 1h", "24h");
     int windowCount = 0;
-
     for (String name : List.of("first", "second", "third")) {
       submitDelayedLiveJob(name);
       windowCount += sendBacklog("leader", 0, 780);
