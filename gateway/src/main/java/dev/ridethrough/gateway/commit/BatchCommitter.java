@@ -14,6 +14,8 @@ import dev.ridethrough.gateway.batch.ListingLabel;
 import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.batch.SourceRejections;
+import dev.ridethrough.gateway.deduplication.LegacyBatchBounds;
+import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.entry.ConditionQueue;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
@@ -86,14 +88,16 @@ public final class BatchCommitter {
     if (admission.extent().minTimeMillis() <= admission.extent().maxTimeMillis()) {
       appendGroup.markArrived();
     }
+    ResponseTable responses = reader.getState().getResponses();
+    Callback<PreparedBatch> checkCallback =
+        Callback.of(
+            checked -> awaitStorable(checked, callback),
+            cause -> failAttempt(admission, cause, callback));
     if (admission.needsRestoredResponse(batch.validity())) {
-      new ResponseRestorer(batch, reader.getState().getResponses().getUnclaimedFromMillis())
-          .restoreResponse(
-              rejectedLog,
-              environment.tasks(),
-              Callback.of(
-                  restored -> awaitStorable(restored, callback),
-                  cause -> failAttempt(admission, cause, callback)));
+      new ResponseRestorer(batch, responses.getUnclaimedFromMillis())
+          .restoreResponse(rejectedLog, environment.tasks(), checkCallback);
+    } else if (responses.findLegacyBounds(admission) instanceof LegacyBatchBounds bounds) {
+      LegacyRepeatCheck.checkBatch(batch, bounds, rejectedLog, checkCallback);
     } else {
       awaitStorable(batch, callback);
     }

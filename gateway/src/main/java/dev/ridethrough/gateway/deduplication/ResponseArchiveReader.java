@@ -45,9 +45,12 @@ public final class ResponseArchiveReader {
     // With lateness, these versions kept every entry with rows in a pane that is not final.
     boolean mayLackRequiredResponse =
         !plan.source().allowsLateness() && (version < 5 || responseCount == MAX_ARCHIVED_COUNT);
+    long rowsEndMillis = Math.min(panesEndMillis, futureLimitMillis + 1);
     table.addUnknownBatches(
-        BatchSetBounds.createUnknown(
-            Math.min(panesEndMillis, futureLimitMillis + 1),
-            mayLackRequiredResponse ? panesEndMillis : 0));
+        BatchSetBounds.createUnknown(rowsEndMillis, mayLackRequiredResponse ? panesEndMillis : 0));
+    if (version < 5 && mayLackRequiredResponse) {
+      table.setLegacyBounds(
+          new LegacyBatchBounds(rowsEndMillis, panesEndMillis, futureLimitMillis + 1));
+    }
   }
 }

@@ -4,6 +4,7 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.gateway.batch.AcceptedRange;
+import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.BatchResponse;
@@ -93,6 +94,8 @@ public final class ResponseTable {
   /** The append time of the first commit without a {@link ResponseClaim}. */
   private long unclaimedFromMillis = Long.MAX_VALUE;
 
+  private @Nullable LegacyBatchBounds legacyBounds;
+
   public ResponseTable(LedgerTime time) {
     this.time = time;
   }
@@ -103,6 +106,7 @@ public final class ResponseTable {
     unclaimedFromMillis = reader.readSignedVarLong();
     expiredBatches.readFrom(reader);
     evictedBatches.readFrom(reader);
+    legacyBounds = reader.readOptional(() -> LegacyBatchBounds.readFrom(reader));
     reader.readList(() -> readGroup(reader)).forEach(this::addRequiredGroup);
     recentGroups.addAll(reader.readList(() -> readGroup(reader)));
     recentBatchCount = recentGroups.stream().mapToInt(ResponseGroup::getBatchCount).sum();
@@ -123,6 +127,7 @@ public final class ResponseTable {
     ByteWriter header = new ByteWriter().writeVarLong(addedBatchCount).writeVarLong(finalMillis);
     omittedBatches.writeTo(header.writeSignedVarLong(unclaimedFromMillis));
     evictedBatches.writeTo(header);
+    header.writeOptional(legacyBounds, bounds -> bounds.writeTo(header));
     return writer -> {
       writer.writeRawBytes(header.toByteArray(), 0, header.getLength());
       writer.writeList(required, group -> group.writeTo(writer));
@@ -167,6 +172,21 @@ public final class ResponseTable {
                 && (hasLateBlocks
                     || (bounds.mayParseDifferently(plan)
                         && !plan.listDiscardedQueryIndexes().isEmpty())));
+  }
+
+  /**
+   * Returns null unless the batch may repeat one of an older parser in a pane that is not final.
+   */
+  public @Nullable LegacyBatchBounds findLegacyBounds(Admission admission) {
+    return legacyBounds != null
+            && legacyBounds.panesEndMillis() > finalMillis
+            && !admission.isRepeat()
+            && admission.request().producer() instanceof ProducerHeaders producer
+            && producer.sequence() != null
+            && admission.extent().minTimeMillis() < legacyBounds.rowsEndMillis()
+            && admission.extent().maxTimeMillis() >= finalMillis
+        ? legacyBounds
+        : null;
   }
 
   /** Adds a commit that has had its effect, and has acknowledged {@code range}. */
@@ -290,6 +310,10 @@ public final class ResponseTable {
     index.putBatch(batchId, group);
     recentBatchCount++;
     return group.getBounds();
+  }
+
+  void setLegacyBounds(LegacyBatchBounds bounds) {
+    legacyBounds = bounds;
   }
 
   /** Adds batches of any producer that are known only by their bounds. */

@@ -48,6 +48,43 @@ class RepeatAcrossUpgradeTest {
     }
   }
 
+  /** The snapshot omits a batch in the open window 0, whose last row was invalid. */
+  @Test
+  void refusesOmittedBatchWhoseInvalidRowHasBecomeValid() throws IOException {
+    Path file = Path.of("src/test/resources/stored-answers/v2/snapshots.txt");
+    SampleCluster sample = new SampleCluster(LogSample.loadCluster(file));
+    sample.startWorker();
+    sample.cluster.getScheduler().runFor(15_000);
+
+    assertThatThrownBy(() -> postValidRows(sample, 0))
+        .hasMessageContaining("an earlier release may have committed");
+    assertThat(sample.postWindow(0).acceptedCount()).as("an unchanged repeat").isEqualTo(4);
+    sample.closeWindow(0);
+    sample.assertExactWindows(1);
+  }
+
+  @Test
+  void acceptsNewBatchInThePaneOfAnOmittedBatch() throws IOException {
+    Path file = Path.of("src/test/resources/stored-answers/v2/snapshots.txt");
+    SampleCluster sample = new SampleCluster(LogSample.loadCluster(file));
+    sample.cluster.getScheduler().runFor(2_000);
+
+    assertThat(postValidRows(sample, 1).acceptedCount()).isEqualTo(5);
+  }
+
+  private static IngestReply postValidRows(SampleCluster sample, long sequence) {
+    JobState job = sample.findJob();
+    long timeMillis = SampleCluster.START_MILLIS;
+    RowBatch rows =
+        RowBatch.fromRows(
+            job.getPlan(), Collections.nCopies(5, List.<Object>of(1L, "Oslo", timeMillis, 1L)));
+    new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(rows);
+    var request = new BatchRequest(new ProducerHeaders("till", sequence, null), sequence);
+    return sample.callGateway(
+        (node, callback) ->
+            node.getIngestService().ingestBatch(job.getId(), request, rows, callback));
+  }
+
   private static SampleCluster loadSample() throws IOException {
     Path file = Path.of("src/test/resources/stored-answers/v2/records.txt");
     SampleCluster sample = new SampleCluster(LogSample.loadCluster(file));
