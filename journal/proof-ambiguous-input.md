@@ -16,6 +16,19 @@ An update adds a query over `voltage`. A record has `volts`, which is undeclared
 
 The records are equal, so the second counts too, with NULL.
 
+## Jobs of earlier releases
+
+A job of commit 9f0999b9 gets `{"meter": 7, "firmware": "2.1", "ts": ...}`, without its column `energy`.
+
+1. The meter sends no energy in this kind of message. That release's manual promises NULL.
+2. The producer has renamed `energy` to `firmware`.
+
+A new job rejects both, unless `source.optional_columns` lists `energy`. The old job could not have listed it, because its release lacks the setting. Its Kafka source resumes with the first gateway, before any update,
+and a Kafka producer never learns of a rejection. So applying the new rule at the upgrade would reject every such valid record, to catch a misspelling that the old heuristics miss. The next `job update` switches the rule, and can list the column in the same step.
+
+The same holds for a number that may be a date, a zone literal such as `'UTC (server)'`, and Debezium's timestamps without `time_zone`: the released manual gives them a meaning, and the settings that would confirm it cannot be updated.
+Like the first two sections, this is a choice of compatibility, and not a proof that no rule could reject the wrong input.
+
 ## Hidden contexts
 
 A registry without contexts answers 404 for `/contexts`, or its proxy closes the connection. It serves ID 1 under any subject, and the source must read it.

@@ -38,8 +38,9 @@ Take a batch of 102 rows, of which the first 100 and one of the last two were in
 This is a proof about stored data only. The body and the old release's parser determine the response, so shipping both old parsers would reproduce it for an unchanged content type.
 They are not shipped: the 409 is true, results are right, and it needs a retry that spans a full stop.
 
-After 10 minutes those releases kept nothing of a batch. Its repeat then equals a new batch, which must be accepted. If the new parser accepts a row that the old one rejected, that row is acknowledged, while workers drop its block as a copy.
-This ends when the panes that were open at the upgrade close. If the job has discarded a query, such batches get 409 until then (`ResponseArchiveReader`).
+After 10 minutes their ledger kept nothing of a batch. If the new parser accepts a row that the old one rejected, a repeat would acknowledge that row, while workers drop its block as a copy.
+So until the panes that were open at the upgrade close, `LegacyRepeatCheck` looks for the batch's producer and sequence in the rejected list, and gives 409 if a listed row is now accepted, or if the list cannot tell.
+Refusing every batch within those panes was simpler, but would have stopped a backfill that continues in its last pane. If the job has discarded a query, all such batches get 409 (`ResponseArchiveReader`).
 
 **Tests.** `RepeatAcrossUpgradeTest` asserts the 409 in both cases. It had an expected failure for each, which demanded the first response.
 
@@ -50,4 +51,4 @@ This ends when the panes that were open at the upgrade close. If the job has dis
 | A delayed write | Holds while `Job-Id` is optional. |
 | A 422 without a sequence | Holds. But counting two separate, equal bodies once is a new exception to P1: commit 9f0999b9 counted both, and their sender follows the manual. |
 | A removed response | Holds for final windows. For others, the bound is the heap only because no index on disk is built. No result is wrong. |
-| Across the upgrade | Not a proof that no fix exists. The 409 is a decision about cost. The acknowledged row that is not counted breaks P1, and the 409 that follows a discard would prevent it, at the cost of refusing some new batches. |
+| Across the upgrade | Not a proof that no fix exists. The 409 is a decision about cost. The acknowledged row that is not counted breaks P1, and the 409 that follows a discard would prevent it, at the cost of refusing some new batches. `LegacyRepeatCheck` was added after this check. |
