@@ -37,7 +37,6 @@ class UnsupportedPlanTest {
           "SUM"        | "LAST_VALUE"                     | the function LAST_VALUE
           "ABS"        | "LOOKUP"                         | the function LOOKUP
           "ROW_NUMBER" | "RANK"                           | the function RANK
-          "sizeMillis" | "kind":"CUMULATIVE","sizeMillis" | a CUMULATE window
           """)
   void refusesStoredConstructByName(String json, String newJson, String expectedConstruct) {
     String stored = new String(JsonCodec.encodeValue(1, PLAN), UTF_8).replace(json, newJson);

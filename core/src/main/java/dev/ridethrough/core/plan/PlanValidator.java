@@ -37,9 +37,7 @@ public final class PlanValidator {
 
   /** Throws {@link UnsupportedPlanException} unless the operators compute certain bounds for it. */
   public static void checkQuery(QueryPlan query) {
-    if (query.window() instanceof CumulativeWindow) {
-      throw new UnsupportedPlanException("a CUMULATE window");
-    }
+
     query.streamExpressions().forEach(PlanValidator::checkExpression);
     if (!(query.root() instanceof PlanNode.Project project)) {
       throw new UnsupportedPlanException("a root node other than Project");

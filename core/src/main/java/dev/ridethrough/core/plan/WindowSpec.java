@@ -85,6 +85,16 @@ public abstract sealed class WindowSpec permits SlidingWindow, CumulativeWindow 
     return sliceCount;
   }
 
+  /** Returns whether windows overlap and have different starts. */
+  public boolean isHopping() {
+    return sliceCount > 1 && !isCumulative();
+  }
+
+  /** Returns whether several windows have the same start. */
+  public boolean isCumulative() {
+    return settings.kind == Kind.CUMULATIVE;
+  }
+
   /** Returns the number of the slice that contains {@code timeMillis}. */
   public long getSliceIndex(long timeMillis) {
     return boundaries.findIndex(timeMillis);

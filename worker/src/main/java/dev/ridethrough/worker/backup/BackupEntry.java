@@ -19,12 +19,14 @@ sealed interface BackupEntry {
   /**
    * The sealed {@code panes} of a slice.
    *
+   * @param startMillis the start of the slice
    * @param endMillis the end of the last window that contains the slice
    * @param incremental whether it adds to the slice's earlier entries, or replaces them
    * @param lateSegments the rows of other slices that arrived in {@code panes}
    */
   record Window(
       int operatorIndex,
+      long startMillis,
       long endMillis,
       TimeRanges panes,
       boolean incremental,
@@ -32,6 +34,14 @@ sealed interface BackupEntry {
       byte[] segment,
       List<LateBackup> lateSegments)
       implements BackupEntry {
+    /** A cumulative slice also replaces the later slices that were merged into it. */
+    boolean replacesEntry(Window old) {
+      return !incremental
+          && old.operatorIndex == operatorIndex
+          && old.endMillis == endMillis
+          && (old.startMillis == startMillis || panes.containsTime(old.startMillis));
+    }
+
     int countBytes() {
       return segment.length + lateSegments.stream().mapToInt(late -> late.segment().length).sum();
     }
@@ -84,6 +94,7 @@ sealed interface BackupEntry {
           new Window(
               reader.readVarInt(),
               reader.readVarLong(),
+              reader.readVarLong(),
               TimeRanges.readFrom(reader),
               reader.readBoolean(),
               reader.readVarInt(),
@@ -131,6 +142,7 @@ sealed interface BackupEntry {
         writer
             .writeByte(isSliceWithLateRows() ? 6 : 1)
             .writeVarLong(window.operatorIndex())
+            .writeVarLong(window.startMillis())
             .writeVarLong(window.endMillis());
         window.panes().writeTo(writer);
         writer.writeBoolean(window.incremental()).writeVarLong(window.lossCount());

@@ -16,11 +16,13 @@ import dev.ridethrough.worker.state.partition.Pane;
 import dev.ridethrough.worker.state.partition.PaneAssembler;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import dev.ridethrough.worker.state.partition.SliceContent;
+import dev.ridethrough.worker.state.partition.WindowOperator;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -31,7 +33,7 @@ final class BackupStream {
   static final int KEYS_PER_MESSAGE = 16_384;
   private static final int MAX_INCREMENT_COUNT = 8;
 
-  private record SliceKey(int operatorIndex, long lastEndMillis) {}
+  private record SliceKey(int operatorIndex, long startMillis, long lastEndMillis) {}
 
   private record HeldSlice(TimeRanges panes, boolean exact, int incrementCount) {}
 
@@ -110,7 +112,8 @@ final class BackupStream {
   }
 
   boolean holdsApproximation(OperatorPlan operator, long endMillis) {
-    HeldSlice held = heldSlices.get(new SliceKey(operator.index(), endMillis));
+    HeldSlice held =
+        heldSlices.get(createKey(operator, operator.window().getFirstPaneStart(endMillis)));
     return (held != null && !held.exact())
         || (holdsOpenPaneBackup()
             && heldPanes.values().stream()
@@ -138,7 +141,7 @@ final class BackupStream {
 
   /** Adds {@code slice}, or its last pane if an exact copy lacks only that; returns the size. */
   int addSlice(OperatorPlan operator, SliceContent slice, Completeness completeness) {
-    SliceKey key = new SliceKey(operator.index(), slice.lastEndMillis());
+    SliceKey key = createKey(operator, slice.startMillis());
     HeldSlice held = heldSlices.get(key);
     Pane pane = state.getLastSealedPane();
     TimeRanges panes = slice.panes();
@@ -174,7 +177,8 @@ final class BackupStream {
     pendingEntries.add(
         new BackupEntry.Window(
             operator.index(),
-            slice.lastEndMillis(),
+            key.startMillis(),
+            key.lastEndMillis(),
             panes,
             incrementCount > 0,
             slice.lossCount() + 1,
@@ -182,6 +186,14 @@ final class BackupStream {
             lateSegments));
     long sealedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
     heldSlices.keySet().removeIf(old -> old.lastEndMillis() <= sealedTimeMillis);
+    if (incrementCount == 0 && operator.window().isCumulative()) {
+      heldSlices
+          .keySet()
+          .removeIf(
+              old ->
+                  old.operatorIndex() == operator.index()
+                      && slice.panes().containsTime(old.startMillis()));
+    }
     heldSlices.put(
         key,
         new HeldSlice(slice.panes(), BackupHeader.fromBackup(segment).exact(), incrementCount));
@@ -190,8 +202,35 @@ final class BackupStream {
         TimeRanges.of(0, window.getStart(window.getFirstEnd(sealedTimeMillis - 1)));
     heldPanesByOperator.put(
         operator.index(),
-        getHeldPanes(operator).addRanges(slice.panes()).subtractRanges(expiredPanes));
+        getHeldPanes(operator)
+            .addRanges(slice.panes())
+            .subtractRanges(expiredPanes)
+            .subtractRanges(findFragmentedPanes(operator)));
     return segment.length;
+  }
+
+  /**
+   * Returns panes of a cumulative slice that the standby holds as too many former slices. They
+   * count as missing, so that one backup replaces those.
+   */
+  private TimeRanges findFragmentedPanes(OperatorPlan operator) {
+    if (!operator.window().isCumulative()) {
+      return TimeRanges.EMPTY;
+    }
+    WindowOperator slices = state.listOperators().get(operator.index());
+    LongSummaryStatistics mergedStarts =
+        heldSlices.keySet().stream()
+            .filter(key -> key.operatorIndex() == operator.index())
+            .mapToLong(SliceKey::startMillis)
+            .filter(startMillis -> slices.findSliceStart(startMillis) != startMillis)
+            .summaryStatistics();
+    return mergedStarts.getCount() <= MAX_INCREMENT_COUNT
+        ? TimeRanges.EMPTY
+        : TimeRanges.of(slices.findSliceStart(mergedStarts.getMin()), mergedStarts.getMin());
+  }
+
+  private static SliceKey createKey(OperatorPlan operator, long startMillis) {
+    return new SliceKey(operator.index(), startMillis, operator.window().getLastEnd(startMillis));
   }
 
   /** Adds the open panes. */

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One operator instance's controller, its latest load, and what its backups have cost. */
 final class OperatorBackups {
+  /** How many separate steps of a cumulative window share the budget of one backup. */
+  private static final int EXPECTED_STEP_BACKUP_COUNT = 8;
+
   private final Clock clock;
   private final WindowOperator operator;
 
@@ -80,19 +83,19 @@ final class OperatorBackups {
     return operator.streamUnheldSlices(getSealedTimeMillis(), stream.getHeldPanes(getPlan()));
   }
 
-  Optional<SliceContent> findUnheldSlice(BackupStream stream, long lastEndMillis) {
+  Optional<SliceContent> findUnheldSlice(BackupStream stream, long startMillis) {
     return operator
-        .findSlice(getSealedTimeMillis(), lastEndMillis)
+        .findSlice(getSealedTimeMillis(), startMillis)
         .filter(slice -> !stream.getHeldPanes(getPlan()).containsAll(slice.panes()));
   }
 
   /** Returns the segments of the sealed panes of the next window to end; none if it hops. */
   List<Segment> listTumblingWindowParts() {
     WindowSpec window = getPlan().window();
-    return window.slideMillis() < window.sizeMillis()
+    return window.isHopping()
         ? List.of()
         : operator
-            .findSlice(getSealedTimeMillis(), getNextEnd())
+            .findSlice(getSealedTimeMillis(), window.getFirstPaneStart(getNextEnd()))
             .map(SliceContent::segments)
             .orElse(List.of());
   }
@@ -147,12 +150,26 @@ final class OperatorBackups {
     if (!policy.allowsRounding()) {
       return Completeness.EXACT;
     }
-    long sliceCount = window.sizeMillis() / window.slideMillis();
+    if (window.isCumulative()) {
+      return chooseCumulativeCompleteness(policy, coveredMillis, lossCount);
+    }
+    long sliceCount = window.getSliceCount();
     return chooseCompleteness(
             Math.min(coveredMillis, window.slideMillis()),
             lossCount,
             policy.allowsOmission() && sliceCount == 1)
         .divideBudget(sliceCount);
+  }
+
+  /**
+   * The merged steps are backed up like a tumbling window, and a single step like a hopping one.
+   */
+  private Completeness chooseCumulativeCompleteness(
+      BackupPolicy policy, long coveredMillis, int lossCount) {
+    return coveredMillis > getPlan().window().slideMillis()
+        ? chooseCompleteness(coveredMillis, lossCount, policy.allowsOmission())
+        : chooseCompleteness(coveredMillis, lossCount, false)
+            .divideBudget(EXPECTED_STEP_BACKUP_COUNT);
   }
 
   /** Runs {@code encoder}, which returns a size, and charges its cost to this operator. */
@@ -204,8 +221,7 @@ final class OperatorBackups {
         getPlan().reductions().stream().anyMatch(Reduction.TopMembers.class::isInstance);
     double relativeError =
         completeness.relativeError()
-            * getPlan().window().sizeMillis()
-            / getPlan().window().slideMillis();
+            * (getPlan().window().isHopping() ? getPlan().window().getSliceCount() : 1);
     String kept =
         completeness.equals(Completeness.EXACT)
             ? "exact"

@@ -256,8 +256,8 @@ final class PartitionBackups {
         operator
             .streamUnheldSlices(target)
             .limit(MAX_PLANNED_SLICES)
-            .map(SliceContent::lastEndMillis)
-            .map(end -> createTask(risk, target, () -> addSliceIfUnheld(target, operator, end)))
+            .map(SliceContent::startMillis)
+            .map(start -> createTask(risk, target, () -> addSliceIfUnheld(target, operator, start)))
             .forEachOrdered(tasks::add);
       }
       if (unheldCount > MAX_UNHELD_KEYS / 4 && (needsKeys || operator.expectsBackups())) {
@@ -324,9 +324,9 @@ final class PartitionBackups {
   }
 
   /** Replay may have changed or released the slice since the task was planned. */
-  private void addSliceIfUnheld(BackupStream target, OperatorBackups operator, long lastEndMillis) {
+  private void addSliceIfUnheld(BackupStream target, OperatorBackups operator, long startMillis) {
     operator
-        .findUnheldSlice(target, lastEndMillis)
+        .findUnheldSlice(target, startMillis)
         .ifPresent(slice -> addSlice(target, operator, slice));
   }
 

@@ -124,7 +124,7 @@ public final class StandbyCopy {
             .listAggregations()
             .get(operator.getPlan().aggregationIndex())
             .decodeBackup(window.segment());
-    if (operator.restoreSlice(window.endMillis(), window.panes(), segment, window.lossCount())) {
+    if (operator.restoreSlice(window.startMillis(), window.panes(), segment, window.lossCount())) {
       operator.restoreLateRows(
           window.panes(),
           window.lateSegments().stream().map(late -> late.decodeSegment(state)).toList());
@@ -132,12 +132,7 @@ public final class StandbyCopy {
   }
 
   private void addWindow(BackupEntry.Window window) {
-    if (!window.incremental()) {
-      windows.removeIf(
-          old ->
-              old.operatorIndex() == window.operatorIndex()
-                  && old.endMillis() == window.endMillis());
-    }
+    windows.removeIf(window::replacesEntry);
     windows.add(window);
   }
 }

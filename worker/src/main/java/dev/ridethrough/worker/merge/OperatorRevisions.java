@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * @param neededPanes the panes of the windows that are not final
  */
 public record OperatorRevisions(
-    List<Task> tasks, LatePosition minPosition, TimeRanges neededPanes) {
+    List<Task> tasks, LatePosition minPosition, TimeRanges neededPanes, TimeRanges finalEnds) {
   /**
    * The windows of the operator that one round still needs.
    *
@@ -56,6 +56,7 @@ public record OperatorRevisions(
     return new OperatorRevisions(
         tasks,
         oldestRound == null ? revisions.getPosition() : oldestRound.position(),
-        WindowEnds.getPanes(window, unfinalizedEnds));
+        WindowEnds.getPanes(window, unfinalizedEnds),
+        finalEnds);
   }
 }

@@ -13,4 +13,14 @@ public record LateSegment(
   boolean arrivedInSlice(WindowSpec window) {
     return position.timeMillis() < window.getFirstEnd(paneStartMillis);
   }
+
+  /**
+   * Returns whether the windows that count the rows at their close are exactly those that contain
+   * the pane in which they arrived.
+   */
+  boolean countsInArrivalPane(WindowSpec window) {
+    return window.isHopping()
+        ? arrivedInSlice(window)
+        : position.timeMillis() < window.getLastEnd(paneStartMillis);
+  }
 }

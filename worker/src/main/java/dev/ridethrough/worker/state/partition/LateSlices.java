@@ -161,6 +161,11 @@ final class LateSlices {
     }
   }
 
+  /** Merges the steps on both sides of {@code finalEnds}. */
+  void mergeSlices(TimeRanges finalEnds) {
+    mergedRows.mergeSlices(finalEnds);
+  }
+
   long getRetainedBytes() {
     long byteCount =
         mergedRows.getRetainedBytes()

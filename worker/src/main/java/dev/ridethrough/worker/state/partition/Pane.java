@@ -7,6 +7,7 @@ import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +57,20 @@ public final class Pane {
 
   /** Returns the segments that the pane adds to its slice of {@code window}. */
   public List<Segment> listSliceSegments(int aggregationIndex, WindowSpec window) {
+    return selectSegments(aggregationIndex, late -> late.countsInArrivalPane(window));
+  }
+
+  /**
+   * As {@link #listSliceSegments}, without the rows that revisions take from {@link LateSlices}.
+   */
+  List<Segment> listRevisionSegments(int aggregationIndex, WindowSpec window) {
+    return selectSegments(aggregationIndex, late -> late.arrivedInSlice(window));
+  }
+
+  private List<Segment> selectSegments(int aggregationIndex, Predicate<LateSegment> filter) {
     List<Segment> selected = new ArrayList<>(List.of(getSegment(aggregationIndex)));
     for (LateSegment late : listLateSegments()) {
-      if (late.aggregationIndex() == aggregationIndex && late.arrivedInSlice(window)) {
+      if (late.aggregationIndex() == aggregationIndex && filter.test(late)) {
         selected.add(late.segment());
       }
     }

@@ -212,7 +212,8 @@ public final class PartitionState {
   }
 
   public void dropFinishedWindows(List<TimeRanges> finishedEndsByOperator) {
-    operators.forEach(op -> op.dropWindows(finishedEndsByOperator.get(op.getPlan().index())));
+    operators.forEach(
+        op -> op.dropFinishedWindows(finishedEndsByOperator.get(op.getPlan().index())));
   }
 
   public long getRetainedBytes() {

@@ -62,7 +62,7 @@ final class RevisionOperator {
   private final NavigableMap<Long, Task> tasksByRound = new TreeMap<>();
 
   private OperatorRevisions revisions =
-      new OperatorRevisions(List.of(), LatePosition.ZERO, TimeRanges.EMPTY);
+      new OperatorRevisions(List.of(), LatePosition.ZERO, TimeRanges.EMPTY, TimeRanges.EMPTY);
   private TimeRanges cachedPanes = TimeRanges.EMPTY;
 
   /** Null after a change of the tasks. */
@@ -105,14 +105,16 @@ final class RevisionOperator {
       }
     }
     removePanes(cachedPanes.subtractRanges(revisions.neededPanes()));
+    cache.mergeSlices(revisions.finalEnds());
     // A hopping window's result at its close leaves out the later rows too.
     long pendingEndMillis =
-        window.getSliceCount() > 1 ? onTimeOperator.getFirstPendingEnd() : Long.MAX_VALUE;
+        window.isHopping() ? onTimeOperator.getFirstPendingEnd() : Long.MAX_VALUE;
     // An update of the job may add a query whose windows follow the needed ones.
     long keptFromMillis = window.getSliceStart(revisions.minPosition().timeMillis());
     lateSlices.retainRows(
         revisions.neededPanes().addRanges(TimeRanges.of(keptFromMillis, Long.MAX_VALUE)),
         revisions.minPosition().selectEarlier(LatePosition.fromTime(pendingEndMillis)));
+    lateSlices.mergeSlices(revisions.finalEnds());
   }
 
   void restartTasks() {
@@ -139,7 +141,7 @@ final class RevisionOperator {
             newPanes.subtractRanges(
                 TimeRanges.of(startMillis, onTimeOperator.getPaneLayout().getPaneEnd(startMillis)));
       } else if (newPanes.containsTime(startMillis)) {
-        for (Segment segment : pane.listSliceSegments(plan.aggregationIndex(), window)) {
+        for (Segment segment : pane.listRevisionSegments(plan.aggregationIndex(), window)) {
           if (!segment.isEmpty()) {
             cache.openSlice(window.getSliceStart(startMillis)).addExactPane(startMillis, segment);
           }
@@ -195,7 +197,7 @@ final class RevisionOperator {
     }
     for (TimeRange range : panes.ranges()) {
       cache.removeSlices(
-          new TimeRange(window.getSliceStart(range.startMillis()), range.endMillis()));
+          new TimeRange(cache.getLayout().findStart(range.startMillis()), range.endMillis()));
     }
     cachedPanes = cachedPanes.subtractRanges(panes);
     recordChangedPanes(panes);
@@ -279,7 +281,7 @@ final class RevisionOperator {
       startMillis = findSliceOutside(cache.getSlices().descendingKeySet(), nextPanes);
     }
     if (startMillis != null) {
-      long endMillis = window.getFirstEnd(startMillis);
+      long endMillis = cache.getLayout().findEnd(startMillis);
       removePanes(TimeRanges.of(startMillis, endMillis));
     }
     return startMillis != null;

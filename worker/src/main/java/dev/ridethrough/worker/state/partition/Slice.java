@@ -10,9 +10,10 @@ import java.util.stream.Stream;
 
 /**
  * The panes of one slide, for one operator in one partition. A tumbling window is one slice, and a
- * hopping window is a run of them. It has an exact segment, and approximate parts that came from
- * backups. Each part covers its own panes. Replay fills a part's repair segment, which replaces the
- * part once it has all those panes and no others.
+ * hopping window is a run of them. A cumulative period has those of its {@link SliceLayout}. It has
+ * an exact segment, and approximate parts that came from backups. Each part covers its own panes.
+ * Replay fills a part's repair segment, which replaces the part once it has all those panes and no
+ * others.
  */
 final class Slice {
   /** The slice, its list of parts and its entry in a sorted map. */
@@ -50,6 +51,12 @@ final class Slice {
         .findFirst()
         .orElse(exact)
         .addSegment(segment);
+  }
+
+  /** Takes over the rows and parts of {@code other}, which covers other panes. */
+  void moveSlice(Slice other) {
+    exact.moveSegment(other.exact);
+    parts.addAll(other.parts);
   }
 
   /** Replaces each approximate part all of whose panes are in {@code exactPanes}. */

@@ -7,13 +7,13 @@ import java.util.List;
 /**
  * The value of a {@link Slice} so far, for a backup.
  *
- * @param lastEndMillis the end of the last window that contains the slice, which identifies it
+ * @param startMillis the start of the slice, which identifies it
  * @param panes the panes that the segments cover whole; those before the slice have no rows
  * @param lossCount how many lossy backups the least precise segment has passed through
  * @param lateSegments the {@link OpenWindowLateRows} that arrived in {@code panes}
  */
 public record SliceContent(
-    long lastEndMillis,
+    long startMillis,
     TimeRanges panes,
     List<Segment> segments,
     int lossCount,

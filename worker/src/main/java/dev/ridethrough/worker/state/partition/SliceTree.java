@@ -3,6 +3,7 @@ package dev.ridethrough.worker.state.partition;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.segment.Segment;
@@ -39,6 +40,7 @@ final class SliceTree {
   private final OperatorPlan plan;
   private final AggregationState aggregation;
   private final WindowSpec window;
+  private final SliceLayout layout;
   private final long topSliceCount;
   private final NavigableMap<Long, Slice> slicesByStart = new TreeMap<>();
   private final Map<TimeRange, Sum> sums = new LinkedHashMap<>();
@@ -53,6 +55,7 @@ final class SliceTree {
     this.plan = plan;
     this.aggregation = aggregation;
     window = plan.window();
+    layout = new SliceLayout(window);
     long sliceCount = 1;
     // A sum that spans more than half a window is read by too few windows to repay its cost.
     while (sliceCount * FAN_OUT <= window.getSliceCount() / 2) {
@@ -66,8 +69,28 @@ final class SliceTree {
     return Collections.unmodifiableNavigableMap(slicesByStart);
   }
 
-  /** Returns a new or existing slice for modification, and discards what was derived from it. */
-  Slice openSlice(long startMillis) {
+  SliceLayout getLayout() {
+    return layout;
+  }
+
+  /** Merges the slices on both sides of {@code ends}, whose windows it will not encode again. */
+  void mergeSlices(TimeRanges ends) {
+    for (TimeRange range : layout.removeBoundaries(ends).ranges()) {
+      SortedMap<Long, Slice> slices = slicesByStart.subMap(range.startMillis(), range.endMillis());
+      for (long startMillis : List.copyOf(slices.keySet())) {
+        if (layout.findStart(startMillis) != startMillis) {
+          openSlice(startMillis).moveSlice(detachSlice(startMillis));
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the new or existing slice that contains {@code timeMillis} for modification, and
+   * discards what was derived from it.
+   */
+  Slice openSlice(long timeMillis) {
+    long startMillis = layout.findStart(timeMillis);
     invalidateCaches(startMillis);
     Slice slice = slicesByStart.computeIfAbsent(startMillis, _ -> new Slice(aggregation));
     unmeasuredSlices.put(startMillis, slice);
@@ -76,12 +99,16 @@ final class SliceTree {
 
   /** Releases the slices that start in {@code range}. */
   void removeSlices(TimeRange range) {
-    Map<Long, Slice> removed = slicesByStart.subMap(range.startMillis(), range.endMillis());
-    removed.keySet().forEach(this::invalidateCaches);
-    removed.values().forEach(slice -> measuredBytes -= slice.getMeasuredBytes());
-    removed.values().forEach(Slice::release);
-    removed.keySet().forEach(unmeasuredSlices::remove);
-    removed.clear();
+    List.copyOf(slicesByStart.subMap(range.startMillis(), range.endMillis()).keySet())
+        .forEach(startMillis -> detachSlice(startMillis).release());
+  }
+
+  private Slice detachSlice(long startMillis) {
+    invalidateCaches(startMillis);
+    unmeasuredSlices.remove(startMillis);
+    Slice slice = Objects.requireNonNull(slicesByStart.remove(startMillis));
+    measuredBytes -= slice.getMeasuredBytes();
+    return slice;
   }
 
   /**

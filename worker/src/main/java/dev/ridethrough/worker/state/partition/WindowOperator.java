@@ -31,6 +31,12 @@ public final class WindowOperator {
   /** The objects of an operator without slices, with those that plan its backups. */
   private static final long OVERHEAD_BYTES = 2_048;
 
+  /**
+   * The emitted steps of a cumulative window stay apart until they are finished, so that a standby
+   * can emit them again. Beyond this many, as in a backfill, they are merged to limit the memory.
+   */
+  private static final int MAX_UNFINISHED_STEP_COUNT = 8;
+
   /** The partials of the window that ends with {@code pane}, as of {@code rowCount} of its rows. */
   private record EarlyPartials(Pane pane, long rowCount, List<byte[]> partials) {}
 
@@ -39,6 +45,7 @@ public final class WindowOperator {
   private final int partition;
 
   private final SliceTree tree;
+  private final SliceLayout layout;
   private final LateSlices lateSlices;
 
   /**
@@ -62,6 +69,8 @@ public final class WindowOperator {
   /** The windows that are finished, or whose exact partial has been emitted. */
   private TimeRanges doneEnds = TimeRanges.EMPTY;
 
+  private TimeRanges finishedEnds = TimeRanges.EMPTY;
+
   WindowOperator(
       OperatorPlan plan, AggregationState aggregation, int partition, PaneLayout paneLayout) {
     this.plan = plan;
@@ -71,6 +80,7 @@ public final class WindowOperator {
     window = plan.window();
 
     tree = new SliceTree(plan, aggregation);
+    layout = tree.getLayout();
     lateSlices = new LateSlices(plan, aggregation);
   }
 
@@ -86,15 +96,17 @@ public final class WindowOperator {
 
   /**
    * Takes ownership of the backup of a {@link SliceContent}, and adds it unless its slice has some
-   * of {@code panes}. Returns whether it did.
+   * of {@code panes}, or an unfinished window ends inside them. Returns whether it did.
    */
   public boolean restoreSlice(
-      long lastEndMillis, TimeRanges panes, Segment segment, int lossCount) {
-    long startMillis = window.getFirstPaneStart(lastEndMillis);
-    TimeRanges slicePanes = panes.subtractRanges(TimeRanges.of(0, startMillis));
+      long sliceStartMillis, TimeRanges panes, Segment segment, int lossCount) {
+    TimeRanges slicePanes = panes.subtractRanges(TimeRanges.of(0, sliceStartMillis));
+    long startMillis =
+        layout.findStart(
+            slicePanes.hasAny() ? slicePanes.ranges().getFirst().startMillis() : sliceStartMillis);
     if (!isNeeded(startMillis)
-        || (tree.getSlices().containsKey(startMillis)
-            && knownPanes.intersectRanges(slicePanes).hasAny())) {
+        || !TimeRanges.of(startMillis, layout.findEnd(startMillis)).containsAll(slicePanes)
+        || (tree.getSlices().containsKey(startMillis) && knownPanes.containsAny(slicePanes))) {
       segment.release();
       return false;
     }
@@ -116,7 +128,7 @@ public final class WindowOperator {
     if (slices.isEmpty()) {
       return TimeRanges.EMPTY;
     }
-    return findNeededPanes(window.getFirstEnd(timeMillis), window.getFirstEnd(slices.lastKey()))
+    return findNeededPanes(window.getFirstEnd(timeMillis), layout.findEnd(slices.lastKey()))
         .intersectRanges(knownPanes);
   }
 
@@ -129,14 +141,21 @@ public final class WindowOperator {
     return backupPanes.subtractRanges(heldPanes).ranges().reversed().stream()
         .flatMap(range -> selectCoveringSlices(range).reversed().keySet().stream())
         .distinct()
-        .map(startMillis -> describeSlice(startMillis, backupPanes));
+        .map(startMillis -> describeSlice(startMillis, backupPanes))
+        .filter(this::isRestorable);
+  }
+
+  /** Returns the start of the slice that contains {@code timeMillis}. */
+  public long findSliceStart(long timeMillis) {
+    return layout.findStart(timeMillis);
   }
 
   /** Returns a slice of {@link #streamUnheldSlices} as it is now, unless it has been released. */
-  public Optional<SliceContent> findSlice(long timeMillis, long lastEndMillis) {
-    return Optional.of(window.getFirstPaneStart(lastEndMillis))
+  public Optional<SliceContent> findSlice(long timeMillis, long sliceStartMillis) {
+    return Optional.of(sliceStartMillis)
         .filter(tree.getSlices()::containsKey)
-        .map(startMillis -> describeSlice(startMillis, findBackupPanes(timeMillis)));
+        .map(startMillis -> describeSlice(startMillis, findBackupPanes(timeMillis)))
+        .filter(this::isRestorable);
   }
 
   /** Returns the panes before {@code timeMillis} that exact partials still depend on. */
@@ -154,25 +173,29 @@ public final class WindowOperator {
   }
 
   /**
-   * Computes the exact partials of a tumbling window that ends with the open {@code pane}, once.
-   * They are used if no row follows. Returns whether it did. The job must take no late rows.
+   * Computes the exact partials of a window that ends with the open {@code pane}, once, unless it
+   * hops. They are used if no row follows. Returns whether it did. The job must take no late rows.
    */
   boolean computeEarlyPartials(Pane pane) {
     long startMillis = pane.getStartMillis();
-    long sliceStartMillis = window.getSliceStart(startMillis);
+    long endMillis = window.getFirstEnd(startMillis);
+    long windowStartMillis = window.getFirstPaneStart(endMillis);
     Segment segment = pane.getSegment(plan.aggregationIndex());
     if ((early != null && early.pane == pane)
-        || window.getSliceCount() > 1
-        || window.getFirstEnd(startMillis) != paneLayout.getPaneEnd(startMillis)
+        || window.isHopping()
+        || endMillis != paneLayout.getPaneEnd(startMillis)
         || segment.isEmpty()
         || !segment.isExact()
-        || !isNeeded(startMillis)
-        || !exactPanes.containsAll(TimeRanges.of(sliceStartMillis, startMillis))
+        || doneEnds.containsTime(endMillis)
+        || !exactPanes.containsAll(TimeRanges.of(windowStartMillis, startMillis))
         || knownPanes.containsTime(startMillis)) {
       return false;
     }
-    Slice slice = tree.getSlices().get(sliceStartMillis);
-    List<Segment> parts = new ArrayList<>(slice == null ? List.of() : slice.listValueSegments());
+    List<Segment> parts = new ArrayList<>();
+    tree.getSlices()
+        .subMap(windowStartMillis, endMillis)
+        .values()
+        .forEach(slice -> parts.addAll(slice.listValueSegments()));
     parts.add(segment);
     early =
         new EarlyPartials(
@@ -182,7 +205,7 @@ public final class WindowOperator {
 
   /** Adds the sealed panes {@code range}, of which {@code panes} are those with rows. */
   void addPanes(TimeRanges range, List<Pane> panes) {
-    if (window.getSliceCount() > 1) {
+    if (window.isHopping()) {
       addLateRows(range, panes);
     }
     TimeRanges newPanes = range.subtractRanges(exactPanes);
@@ -194,7 +217,9 @@ public final class WindowOperator {
       }
       if (early != null && early.pane == pane && early.rowCount == pane.getRowCount()) {
         readyPartials.put(paneLayout.getPaneEnd(startMillis), early.partials);
-        continue;
+        if (!window.isCumulative()) {
+          continue;
+        }
       }
       List<Segment> segments = pane.listSliceSegments(plan.aggregationIndex(), window);
       if (segment.isExact()) {
@@ -209,7 +234,7 @@ public final class WindowOperator {
         if (segments.size() > 1) {
           segments.forEach(restored::addSegment);
         }
-        restoreSlice(window.getLastEnd(startMillis), lossyPane, restored, pane.getLossCount());
+        restoreSlice(startMillis, lossyPane, restored, pane.getLossCount());
       }
     }
     if (early != null && range.containsTime(early.pane.getStartMillis())) {
@@ -261,6 +286,12 @@ public final class WindowOperator {
         .subtractRanges(doneEnds);
   }
 
+  /** As {@link #dropWindows}, for windows that no other replica will have to emit either. */
+  void dropFinishedWindows(TimeRanges ends) {
+    finishedEnds = ends;
+    dropWindows(ends);
+  }
+
   /** Marks windows as needing no further partial, and releases the slices that only they need. */
   void dropWindows(TimeRanges ends) {
     doneEnds = doneEnds.addRanges(ends);
@@ -272,11 +303,15 @@ public final class WindowOperator {
           .replaceRows(TimeRanges.of(0, window.getStart(getFirstPendingEnd())), List.of());
     }
     if (!tree.getSlices().isEmpty()) {
-      long endMillis = window.getFirstEnd(tree.getSlices().lastKey());
+      long endMillis = layout.findEnd(tree.getSlices().lastKey());
       TimeRanges.of(0, endMillis)
           .subtractRanges(findNeededPanes(window.getFirstEnd(0), endMillis))
           .ranges()
           .forEach(tree::removeSlices);
+    }
+    if (window.isCumulative()) {
+      long unfinishedCount = WindowEnds.countWindows(window, doneEnds.subtractRanges(finishedEnds));
+      tree.mergeSlices(unfinishedCount > MAX_UNFINISHED_STEP_COUNT ? doneEnds : finishedEnds);
     }
   }
 
@@ -368,7 +403,7 @@ public final class WindowOperator {
 
   /** Only a hopping window is still open when late rows arrive for a slice that has ended. */
   private Optional<List<byte[]>> encodePartials(long endMillis, StepBudget budget) {
-    return window.getSliceCount() > 1
+    return window.isHopping()
         ? tree.encodePartials(endMillis, lateSlices, LatePosition.fromTime(endMillis), budget)
         : tree.encodePartials(endMillis, budget);
   }
@@ -396,21 +431,32 @@ public final class WindowOperator {
   /** A slice covers its own panes, and those since the previous slice, which have no rows. */
   private NavigableMap<Long, Slice> selectCoveringSlices(TimeRange panes) {
     NavigableMap<Long, Slice> slices =
-        tree.getSlices().tailMap(window.getSliceStart(panes.startMillis()), true);
-    Long lastStartMillis = slices.ceilingKey(window.getSliceStart(panes.endMillis() - 1));
+        tree.getSlices().tailMap(layout.findStart(panes.startMillis()), true);
+    Long lastStartMillis = slices.ceilingKey(layout.findStart(panes.endMillis() - 1));
     return lastStartMillis == null ? slices : slices.headMap(lastStartMillis, true);
+  }
+
+  /** Returns false if {@link #restoreSlice} would refuse it until further windows are finished. */
+  private boolean isRestorable(SliceContent slice) {
+    return !window.isCumulative()
+        || slice.panes().ranges().stream()
+            .allMatch(
+                range ->
+                    finishedEnds.containsAll(
+                        WindowEnds.findContainedEnds(
+                            window, TimeRanges.of(slice.startMillis() + 1, range.endMillis()))));
   }
 
   private SliceContent describeSlice(long startMillis, TimeRanges backupPanes) {
     Slice slice = Objects.requireNonNull(tree.getSlices().get(startMillis));
     Long previousMillis = tree.getSlices().lowerKey(startMillis);
-    long gapStartMillis = previousMillis == null ? 0 : window.getFirstEnd(previousMillis);
+    long gapStartMillis = previousMillis == null ? 0 : layout.findEnd(previousMillis);
     TimeRanges panes =
         knownPanes
-            .intersectRanges(TimeRanges.of(startMillis, window.getFirstEnd(startMillis)))
+            .intersectRanges(TimeRanges.of(startMillis, layout.findEnd(startMillis)))
             .addRanges(backupPanes.intersectRanges(TimeRanges.of(gapStartMillis, startMillis)));
     return new SliceContent(
-        window.getLastEnd(startMillis),
+        startMillis,
         panes,
         slice.listValueSegments(),
         slice.getLossCount(),

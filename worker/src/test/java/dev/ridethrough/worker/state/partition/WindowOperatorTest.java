@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.merge.WindowPartial;
+import dev.ridethrough.core.plan.CumulativeWindow;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PaneLayout;
@@ -46,13 +47,28 @@ class WindowOperatorTest {
   private static final TimeRanges ALL_ENDS = TimeRanges.of(0, Long.MAX_VALUE);
   private static final WindowSpec HOUR_BY_SECOND = new SlidingWindow(3_600_000, PANE_MILLIS);
 
+  private static final WindowSpec DAY_BY_SECOND =
+      new CumulativeWindow(86_400_000, PANE_MILLIS, 0, null);
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final NavigableMap<Long, List<List<Object>>> rowsByPane = new TreeMap<>();
 
   @ParameterizedTest
-  @CsvSource({"1,1", "4,4", "5,1", "6,2", "18,1"})
-  void emitsEveryWindowAfterRestoringAtEveryPosition(int sizePanes, int slidePanes) {
-    WindowSpec window = new SlidingWindow(sizePanes * PANE_MILLIS, slidePanes * PANE_MILLIS);
+  @CsvSource({
+    "1,1,false",
+    "4,4,false",
+    "5,1,false",
+    "6,2,false",
+    "18,1,false",
+    "18,1,true",
+    "12,3,true"
+  })
+  void emitsEveryWindowAfterRestoringAtEveryPosition(
+      int sizePanes, int slidePanes, boolean cumulative) {
+    WindowSpec window =
+        cumulative
+            ? new CumulativeWindow(sizePanes * PANE_MILLIS, slidePanes * PANE_MILLIS, 0, null)
+            : new SlidingWindow(sizePanes * PANE_MILLIS, slidePanes * PANE_MILLIS);
     long endMillis = 36 * PANE_MILLIS;
     generateRandomPanes(endMillis);
     long approximateCount = 0;
@@ -101,6 +117,50 @@ class WindowOperatorTest {
     instance.emitWindows(Long.MAX_VALUE);
 
     instance.checkBatches(endMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,1", "false,9"})
+  void mergesStepsOfCumulativeWindow(boolean finishesWindows, int maxSegmentCount) {
+    generateRandomPanes(100_000);
+    Instance instance = new Instance(DAY_BY_SECOND);
+    for (long startMillis = 0; startMillis < 100_000; startMillis += PANE_MILLIS) {
+      instance.readPanes(startMillis, startMillis + PANE_MILLIS);
+      if (finishesWindows) {
+        instance.operator.dropFinishedWindows(instance.exactEnds);
+      }
+      assertThat(instance.operator.streamSegments()).hasSizeLessThanOrEqualTo(maxSegmentCount);
+    }
+    instance.checkBatches(100_000);
+  }
+
+  @Test
+  void refusesCumulativeBackupThatContainsEndOfUnfinishedWindow() {
+    LongStream.range(0, 5).forEach(index -> generatePane(index * PANE_MILLIS, 10));
+    Instance standby = new Instance(DAY_BY_SECOND);
+    standby.skipWindows(WindowEnds.createEnds(DAY_BY_SECOND, 1_000, 3_000));
+
+    assertThat(
+            standby.operator.restoreSlice(
+                0, TimeRanges.of(0, 5_000), standby.createPane(0).getSegment(0), 1))
+        .isFalse();
+    assertThat(
+            standby.operator.restoreSlice(
+                0, TimeRanges.of(0, 4_000), standby.createPane(0).getSegment(0), 1))
+        .isTrue();
+  }
+
+  @Test
+  void addsPaneOfEarlyPartialsToLaterSteps() {
+    LongStream.range(0, 4).forEach(index -> generatePane(index * PANE_MILLIS, 50));
+    Instance instance = new Instance(DAY_BY_SECOND);
+    for (long startMillis = 0; startMillis < 4_000; startMillis += PANE_MILLIS) {
+      Pane pane = instance.createPane(startMillis);
+      assertThat(instance.operator.computeEarlyPartials(pane)).isTrue();
+      instance.addPane(pane);
+      instance.emitWindows(Long.MAX_VALUE);
+    }
+    instance.checkBatches(4_000);
   }
 
   @Test
@@ -216,18 +276,19 @@ class WindowOperatorTest {
 
     void skipWindows(TimeRanges ends) {
       exactEnds = ends;
-      operator.dropWindows(ends);
+      operator.dropFinishedWindows(ends);
     }
 
     Instance restoreStandby(long timeMillis, Completeness completeness) {
       Instance standby = new Instance(window);
+      operator.dropFinishedWindows(exactEnds);
       standby.skipWindows(exactEnds);
       standby.aggregation.appendKeys(aggregation.encodeKeys(0, aggregation.getKeyCount()));
       for (SliceContent slice :
           operator.streamUnheldSlices(timeMillis, TimeRanges.EMPTY).toList()) {
         byte[] backup = aggregation.encodeBackup(slice.segments(), completeness);
         standby.operator.restoreSlice(
-            slice.lastEndMillis(), slice.panes(), standby.aggregation.decodeBackup(backup), 1);
+            slice.startMillis(), slice.panes(), standby.aggregation.decodeBackup(backup), 1);
       }
       return standby;
     }
@@ -298,7 +359,7 @@ class WindowOperatorTest {
     private void checkWindow(PartialBatch batch, long endMillis) {
       ReferenceModel model = new ReferenceModel(MEMBER_SUMS);
       rowsByPane
-          .subMap(endMillis - window.sizeMillis(), endMillis)
+          .subMap(window.getStart(endMillis), endMillis)
           .values()
           .forEach(rows -> rows.forEach(model::addRow));
       for (int index = 0; index < REDUCTIONS.size(); index++) {
