@@ -59,8 +59,13 @@ public final class GatewayNode implements Agent {
     this.environment = environment;
     member = new ClusterMember(environment);
     controlClient = member.getControlClient();
-    ingestService = new IngestService(environment, controlClient, member.getPeerMonitor());
     resultService = new ResultService(environment);
+    ingestService =
+        new IngestService(
+            environment,
+            controlClient,
+            member.getPeerMonitor(),
+            job -> input -> resultService.findIndexRefusal(job.getId(), job.isLive(), input));
     statusClient = new JobStatusClient(environment, controlClient);
     topicCleaner = new TopicCleaner(environment);
     orphanSweeper = new OrphanSweeper(environment, controlClient);
@@ -270,8 +275,7 @@ public final class GatewayNode implements Agent {
       ingestService
           .findUnreleasedInput(job.getId())
           .ifPresent(input -> resultService.updateForecast(job.getId(), job.isLive(), input));
-      ingestService.setIndexLimit(
-          job.getId(), input -> resultService.findIndexRefusal(job.getId(), job.isLive(), input));
+      ingestService.invalidateIndexLimit(job.getId());
       if (job.getPlan().source().allowsLateness()) {
         resultService.publishFinalWindows(
             job.getId(),

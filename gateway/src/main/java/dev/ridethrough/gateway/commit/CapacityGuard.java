@@ -80,9 +80,12 @@ public final class CapacityGuard {
     resultRefusal = message;
   }
 
-  /** The limit's result is cached until the next call, a close, or rows in a new pane. */
   public void setIndexLimit(ResultIndexLimit limit) {
     indexLimit = limit;
+  }
+
+  /** The limit's result is cached until this call, a close, or rows in a new pane. */
+  public void invalidateIndexLimit() {
     checkedPanes = null;
   }
 

@@ -67,6 +67,7 @@ public final class IngestService implements Agent {
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final PeerMonitor peers;
+  private final Function<JobState, ResultIndexLimit> indexLimitFactory;
   private final LedgerMemory ledgerMemory;
   private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
   private final Deque<Departure> departures = new ArrayDeque<>();
@@ -78,7 +79,11 @@ public final class IngestService implements Agent {
   private BooleanSupplier isWarm = () -> true;
 
   public IngestService(
-      NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers) {
+      NodeEnvironment environment,
+      ControlClient controlClient,
+      PeerMonitor peers,
+      Function<JobState, ResultIndexLimit> indexLimitFactory) {
+    this.indexLimitFactory = indexLimitFactory;
     this.peers = peers;
     this.environment = environment;
     this.controlClient = controlClient;
@@ -313,8 +318,8 @@ public final class IngestService implements Agent {
   }
 
   /** Must be repeated a few times a second, since the limit's result is cached until then. */
-  public void setIndexLimit(UUID jobId, ResultIndexLimit limit) {
-    findJob(jobId).ifPresent(job -> job.getPipeline().getCapacity().setIndexLimit(limit));
+  public void invalidateIndexLimit(UUID jobId) {
+    findJob(jobId).ifPresent(job -> job.getPipeline().getCapacity().invalidateIndexLimit());
   }
 
   public void readRejectedPage(UUID jobId, long startOffset, Callback<RejectedPage> callback) {
@@ -410,6 +415,12 @@ public final class IngestService implements Agent {
                         : new IllegalStateException("the gateway is starting")));
   }
 
+  private JobIngest openJob(JobState job) {
+    JobIngest ingest = new JobIngest(environment, controlClient, peers, job);
+    ingest.getPipeline().getCapacity().setIndexLimit(indexLimitFactory.apply(job));
+    return ingest;
+  }
+
   private void updateJobs() {
     ClusterState state = controlClient.getState();
     if (!controlClient.isReady() || state.getVersion() == clusterVersion) {
@@ -419,8 +430,7 @@ public final class IngestService implements Agent {
     updateGateways(state);
     List<JobState> ownedJobs = state.listOwnedJobs(environment.identity());
     for (JobState job : state.listJobs()) {
-      jobs.computeIfAbsent(job.getId(), _ -> new JobIngest(environment, controlClient, peers, job))
-          .setOwned(ownedJobs.contains(job));
+      jobs.computeIfAbsent(job.getId(), _ -> openJob(job)).setOwned(ownedJobs.contains(job));
     }
     for (UUID jobId : List.copyOf(jobs.keySet())) {
       if (state.findJob(jobId) == null) {

@@ -143,7 +143,10 @@ final class IngestFixture {
               return new Gateway(
                   member,
                   new IngestService(
-                      environment, member.getControlClient(), member.getPeerMonitor()));
+                      environment,
+                      member.getControlClient(),
+                      member.getPeerMonitor(),
+                      _ -> _ -> null));
             });
     gateways.put(index, process);
     return process;

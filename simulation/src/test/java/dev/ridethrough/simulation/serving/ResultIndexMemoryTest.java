@@ -140,7 +140,6 @@ class ResultIndexMemoryTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "backfills take 97% of the pool", withExceptions = AssertionError.class)
   void countsThePendingWindowsOfOtherJobsAgainstABackfill() {
     submitHeldJob("producer_timeout: 1h", "24h");
     startMillis -= 86_400_000;
