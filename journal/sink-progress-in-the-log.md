@@ -15,11 +15,31 @@ the *committed* one, and the one that it *reserves*. Both only grow, so a repeat
 | At the start of a session, Kafka has | The sink |
 | --- | --- |
 | a position up to the reserved one | continues there. Every version up to it precedes the reservation in this log, so both have the same history. |
-| a later position | stops. A reservation is missing from the log, which only a restore causes. It reserves nothing more for that topic name, so the stop lasts. |
-| no position, and the same topic ID | reads the topic from the time of the committed position, and takes the later of that position and the job's last committed message. The two rules above then apply. |
+| a later position or reservation | stops. A reservation is missing from the log, which only a restore causes. It reserves nothing more for that topic name, so the stop lasts. |
+| no position, and the same topic ID | reads the topic, and takes the later of that position and the job's last committed message. The two rules above then apply. |
 | no position, and another topic ID | does the same without the committed position, so a recreated topic gets all retained results. |
 
 The groups of earlier releases are still read, in the same request, and their versions are skipped. Any gateway can now expire results, where only the sink's could.
+
+## Kafka also stores a reservation
+
+The first version missed a restore if every transaction after the backup was aborted, although `read_uncommitted` consumers had seen those messages.
+A backup can be taken at any moment before a version is published. So the evidence against it must reach Kafka after that version's publication and before its first message, and no reservation can be made in advance.
+Each transaction now writes the batch that the previous one has reserved, and reserves the next; the group's metadata is `COMMITTED/RESERVED`.
+A busy sink makes no further transaction. An idle one makes one without messages first, which costs two round trips to Kafka.
+
+| option | why not |
+| --- | --- |
+| Look for aborted messages at each session's start | Compaction and retention delete them while the group remains, and a slow link would read an aborted result again before each retry. |
+| A consumer's commit, concurrent with the transaction's first request | It costs no latency, but Kafka does not fence it, so a paused gateway could lower the reservation. |
+| One reservation for each session | A session can outlast the stop of the brokers for a backup. |
+
+## No timestamp limits the search
+
+The first version searched the topic from a minute before the committed position's time, and missed messages whose timestamps were further behind.
+Without a group, the sink now reads the whole topic. That is rare, since it skips the search when the topic cannot have a message of the job:
+the log has no reservation, and either the job was submitted while this gateway ran (a restore ends every gateway), or an earlier release's groups still exist (they are older, so they expire first).
+Offsets in the log would shorten the search, but a backup from before the first of them would still need the whole topic.
 
 ## Rejected options
 
@@ -38,8 +58,6 @@ Real clusters of 312b88b, 37541fa and 9f0999b9 were upgraded with four written a
 
 ## Cost and limits
 
-Each transaction waits for one small append, and an idle sink makes a second. A session without a position in Kafka, as a job's first, reads the topic's last minute.
+Each transaction waits for one small append, and an idle sink makes a second.
 
 - Once Kafka has deleted both the group and the messages, [two cases cannot be decided](proof-sink-without-evidence.md).
-- The search of the topic allows one minute between the log's clock and the messages' timestamps. With an expired group and a larger error, it may miss messages, with the same two effects.
-- A restore is not detected if every transaction after the backup was aborted. Only a `read_uncommitted` consumer has seen those messages.

@@ -33,7 +33,7 @@ final class ResultIndex {
 
   private final boolean allowsLateness;
   private final List<QueryIndex> queries;
-  private final SortedMap<UUID, SinkState> sinkStatesByTopicKey = new TreeMap<>();
+  private final SortedMap<UUID, ResultRecord.SinkProgress> sinkProgressByTopicKey = new TreeMap<>();
   private ResultRecord.SinkAssignment sinkAssignment = ResultRecord.SinkAssignment.NONE;
   private ResultRecord.Retention retention;
   private long nextOffset;
@@ -76,7 +76,9 @@ final class ResultIndex {
       resultIndex.expiryStartMillis = reader.readVarLong();
     }
     if (version >= 4) {
-      reader.readList(() -> SinkState.readFrom(reader)).forEach(resultIndex::applySinkState);
+      reader
+          .readList(() -> ResultRecord.SinkProgress.readFrom(reader))
+          .forEach(resultIndex::applySinkProgress);
       resultIndex.sinkAssignment = ResultRecord.SinkAssignment.readFrom(reader);
     }
     resultIndex.applyRetention(ResultRecord.Retention.readFrom(reader));
@@ -91,7 +93,7 @@ final class ResultIndex {
     long capturedTimeMillis = maxAppendTimeMillis;
     boolean wasLogClockBehind = isLogClockBehind;
     long capturedExpiryStartMillis = expiryStartMillis;
-    List<SinkState> sinkStates = List.copyOf(sinkStatesByTopicKey.values());
+    List<ResultRecord.SinkProgress> sinkStates = List.copyOf(sinkProgressByTopicKey.values());
     ResultRecord.SinkAssignment capturedAssignment = sinkAssignment;
     ResultRecord.Retention capturedRetention = retention;
     return () -> {
@@ -159,8 +161,11 @@ final class ResultIndex {
     return sinkAssignment;
   }
 
-  @Nullable SinkState findSinkState(UUID topicKey) {
-    return sinkStatesByTopicKey.get(topicKey);
+  ResultRecord.SinkProgress getSinkProgress(UUID topicKey) {
+    return sinkProgressByTopicKey.getOrDefault(
+        topicKey,
+        new ResultRecord.SinkProgress(
+            topicKey, new UUID(0, 0), SinkPosition.START, SinkPosition.START));
   }
 
   ChangeCursor openChangeCursor(SinkPosition afterPosition) {
@@ -169,10 +174,8 @@ final class ResultIndex {
 
   /** Returns a time before which no version was published, or will be, that {@code topic} lacks. */
   long findDeliveredTimeMillis(String topic) {
-    SinkState state = findSinkState(SinkFeed.computeTopicKey(topic));
     ChangeCursor.Change change =
-        openChangeCursor(state == null ? SinkPosition.START : state.progress().committed())
-            .pollChange();
+        openChangeCursor(getSinkProgress(SinkFeed.computeTopicKey(topic)).committed()).pollChange();
     return change == null ? maxAppendTimeMillis : change.version().publishedAtMillis();
   }
 
@@ -220,8 +223,7 @@ final class ResultIndex {
               range ->
                   openQuery(range.queryIndex())
                       .applyUnavailableRange(offset, maxAppendTimeMillis, range, reason.length()));
-      case ResultRecord.SinkProgress progress ->
-          applySinkState(new SinkState(progress, appendTimeMillis));
+      case ResultRecord.SinkProgress progress -> applySinkProgress(progress);
       case ResultRecord.SinkAssignment assignment ->
           sinkAssignment =
               assignment.number() > sinkAssignment.number() ? assignment : sinkAssignment;
@@ -229,8 +231,9 @@ final class ResultIndex {
     }
   }
 
-  private void applySinkState(SinkState state) {
-    sinkStatesByTopicKey.merge(state.progress().topicKey(), state, SinkState::mergeState);
+  private void applySinkProgress(ResultRecord.SinkProgress progress) {
+    sinkProgressByTopicKey.merge(
+        progress.topicKey(), progress, ResultRecord.SinkProgress::mergeProgress);
   }
 
   private QueryIndex openQuery(int queryIndex) {

@@ -10,23 +10,21 @@ import dev.ridethrough.core.result.codec.SinkPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 
 /**
  * Supplies the versions of one job to its sink, and keeps the sink's progress in the results topic.
  *
- * <p>A batch is reported only once the log has reserved its last position, and the next poll
- * records that position as committed. So the position in Kafka never exceeds the reserved one,
- * unless the log was restored from a backup, and the committed one replaces it if Kafka has expired
- * it. See {@code journal/sink-progress-in-the-log.md}.
+ * <p>A batch is reported only once the log has reserved its last position, and a later poll records
+ * that position as committed. So no position in Kafka exceeds the reserved one, unless the log was
+ * restored from a backup, and the committed one replaces Kafka's if that has expired. See {@code
+ * journal/sink-progress-in-the-log.md}.
  */
 public final class SinkFeed {
   /** Of stored results, whose JSON is several times as long. */
   private static final long MAX_BATCH_BYTES = 4 << 20;
 
   private static final int MAX_BATCH_CHANGE_COUNT = 8_192;
-  private static final UUID UNKNOWN_TOPIC_ID = new UUID(0, 0);
 
   private final JobResults job;
 
@@ -38,26 +36,16 @@ public final class SinkFeed {
     return UUID.nameUUIDFromBytes(topic.getBytes(UTF_8));
   }
 
-  /**
-   * Reports a time by the log's clock. The log knows of every message that was sent to {@code
-   * topic} earlier. Must precede {@link #openSubscription}.
-   */
-  public void registerTopic(String topic, Callback<Long> callback) {
-    UUID topicKey = computeTopicKey(topic);
+  /** Reports whether the log has ever reserved a version for {@code topic}. */
+  public void checkReservation(String topic, Callback<Boolean> callback) {
     runAfterBarrier(
         callback,
-        () -> {
-          SinkState state = job.getIndex().findSinkState(topicKey);
-          if (state != null) {
-            callback.handleSuccess(state.committedAtMillis());
-            return;
-          }
-          long timeMillis = job.getIndex().getMaxAppendTimeMillis();
-          appendProgress(
-              new ResultRecord.SinkProgress(
-                  topicKey, UNKNOWN_TOPIC_ID, SinkPosition.START, SinkPosition.START),
-              Callback.of(_ -> callback.handleSuccess(timeMillis), callback::handleFailure));
-        });
+        () ->
+            callback.handleSuccess(
+                job.getIndex()
+                    .getSinkProgress(computeTopicKey(topic))
+                    .reserved()
+                    .isAfter(SinkPosition.START)));
   }
 
   /** Fails if the topic has versions that the log lacks, since no continuation is right then. */
@@ -67,10 +55,9 @@ public final class SinkFeed {
     runAfterBarrier(
         callback,
         () -> {
-          ResultRecord.SinkProgress progress =
-              Objects.requireNonNull(job.getIndex().findSinkState(topicKey)).progress();
+          ResultRecord.SinkProgress progress = job.getIndex().getSinkProgress(topicKey);
           SinkPosition position = findWrittenPosition(progress, topicState);
-          if (position.isAfter(progress.reserved())
+          if (topicState.reservedPosition().isAfter(progress.reserved())
               || (progress.reserved().equals(SinkPosition.START)
                   && hasUnknownLegacyPosition(topicState))) {
             callback.handleFailure(
@@ -93,19 +80,30 @@ public final class SinkFeed {
    */
   public void pollSubscription(
       SinkSubscription subscription, Callback<SinkSubscription.Batch> callback) {
-    if (tryServeBatch(subscription, callback)) {
+    SinkPosition committed = subscription.position();
+    if (tryServeBatch(subscription, committed, callback)) {
       return;
     }
-    ResultRecord.SinkProgress progress =
-        Objects.requireNonNull(job.getIndex().findSinkState(subscription.topicKey())).progress();
-    if (subscription.position().isAfter(progress.committed())) {
-      appendProgress(
-          createProgress(subscription, subscription.position()), Callback.ignoreOutcome());
+    if (committed.isAfter(job.getIndex().getSinkProgress(subscription.topicKey()).committed())) {
+      appendProgress(subscription, committed, committed, Callback.ignoreOutcome());
     }
     job.addPoll(
-        () -> tryServeBatch(subscription, callback),
-        () -> callback.handleSuccess(new SinkSubscription.Batch(List.of(), subscription)),
+        () -> tryServeBatch(subscription, committed, callback),
+        () -> callback.handleSuccess(SinkSubscription.Batch.createEmpty(subscription)),
         callback);
+  }
+
+  /**
+   * Reports the next batch without waiting for one, while Kafka has committed only the versions up
+   * to {@code committed}.
+   */
+  public void pollAhead(
+      SinkSubscription subscription,
+      SinkPosition committed,
+      Callback<SinkSubscription.Batch> callback) {
+    if (!tryServeBatch(subscription, committed, callback)) {
+      callback.handleSuccess(SinkSubscription.Batch.createEmpty(subscription));
+    }
   }
 
   /** Reports once this gateway has applied {@code assignment}, or a concurrent one instead. */
@@ -137,7 +135,9 @@ public final class SinkFeed {
   }
 
   private boolean tryServeBatch(
-      SinkSubscription subscription, Callback<SinkSubscription.Batch> callback) {
+      SinkSubscription subscription,
+      SinkPosition committed,
+      Callback<SinkSubscription.Batch> callback) {
     ChangeCursor cursor = job.getIndex().openChangeCursor(subscription.position());
     List<ServedResult> results = new ArrayList<>();
     SinkPosition position = subscription.position();
@@ -166,7 +166,9 @@ public final class SinkFeed {
     Callback<Map<Long, byte[]>> readCallback =
         Callback.of(_ -> callback.handleSuccess(batch), callback::handleFailure);
     appendProgress(
-        createProgress(subscription, position),
+        subscription,
+        committed,
+        position,
         Callback.of(
             _ ->
                 job.readFirstFragments(
@@ -175,13 +177,14 @@ public final class SinkFeed {
     return true;
   }
 
-  private static ResultRecord.SinkProgress createProgress(
-      SinkSubscription subscription, SinkPosition reserved) {
-    return new ResultRecord.SinkProgress(
-        subscription.topicKey(), subscription.topicId(), subscription.position(), reserved);
-  }
-
-  private void appendProgress(ResultRecord.SinkProgress progress, Callback<Long> callback) {
+  private void appendProgress(
+      SinkSubscription subscription,
+      SinkPosition committed,
+      SinkPosition reserved,
+      Callback<Long> callback) {
+    ResultRecord.SinkProgress progress =
+        new ResultRecord.SinkProgress(
+            subscription.topicKey(), subscription.topicId(), committed, reserved);
     job.appendRecord(
         ResultRecordCodec.encodeSinkProgress(progress),
         Log.AppendMode.IMMEDIATE,

@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * A sink session's state. The topic has the versions up to {@code position}, and those of each
- * query up to its entry in {@code legacyPositions}.
+ * A sink session's state. The feed has served the versions up to {@code position}, and the topic
+ * has those of each query up to its entry in {@code legacyPositions}.
  */
 public record SinkSubscription(
     UUID topicKey,
@@ -16,7 +16,11 @@ public record SinkSubscription(
     Map<Integer, StreamPosition> legacyPositions) {
 
   /** The versions of one transaction, which may be none, and the state once it has committed. */
-  public record Batch(List<ServedResult> results, SinkSubscription next) {}
+  public record Batch(List<ServedResult> results, SinkSubscription next) {
+    public static Batch createEmpty(SinkSubscription subscription) {
+      return new Batch(List.of(), subscription);
+    }
+  }
 
   SinkSubscription moveTo(SinkPosition newPosition) {
     return new SinkSubscription(topicKey, topicId, newPosition, legacyPositions);

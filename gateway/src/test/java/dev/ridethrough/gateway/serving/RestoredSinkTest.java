@@ -33,6 +33,15 @@ class RestoredSinkTest {
   }
 
   @Test
+  void stopsIfEveryTransactionSinceTheBackupWasAborted() {
+    original.publishResult(WINDOW_MILLIS, EXACT, "after the backup");
+    topic.runSession(original, 1, /* commitsBatches= */ false);
+    restored.publishResult(WINDOW_MILLIS, UNAVAILABLE, "");
+
+    assertThatThrownBy(() -> topic.copyResults(restored)).hasMessageContaining("restore");
+  }
+
+  @Test
   void writesAllResultsToANewTopicAndStillRefusesTheEarlierOne() {
     divergeHistories();
     IntStream.rangeClosed(3, 50)

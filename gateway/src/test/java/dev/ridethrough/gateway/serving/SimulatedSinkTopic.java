@@ -15,6 +15,7 @@ final class SimulatedSinkTopic {
   final List<ResultVersion> messages = new ArrayList<>();
   UUID topicId = new UUID(7, 1);
   SinkPosition groupPosition;
+  SinkPosition reservedPosition = SinkPosition.START;
   Map<Integer, StreamPosition> legacyPositions = Map.of();
 
   SimulatedSinkTopic(String name) {
@@ -30,14 +31,14 @@ final class SimulatedSinkTopic {
   void runSession(ResultFixture fixture, int maxBatchCount, boolean commitsBatches) {
     SimulatedProcess<ResultService> gateway = fixture.startGateway("sink");
     try {
-      SimulatedSinkTopic.<Long>callFeed(
-          fixture, gateway, (feed, callback) -> feed.registerTopic(name, callback));
       SinkPosition messagePosition =
           messages.isEmpty()
               ? SinkPosition.START
               : new SinkPosition(
                   messages.getLast().version(), 0, messages.getLast().windowEndMillis());
-      var state = new SinkTopicState(topicId, groupPosition, messagePosition, legacyPositions);
+      var state =
+          new SinkTopicState(
+              topicId, groupPosition, messagePosition, reservedPosition, legacyPositions);
       SinkSubscription subscription =
           callFeed(
               fixture, gateway, (feed, callback) -> feed.openSubscription(name, state, callback));
@@ -47,6 +48,7 @@ final class SimulatedSinkTopic {
             callFeed(
                 fixture, gateway, (feed, callback) -> feed.pollSubscription(current, callback));
         subscription = batch.next();
+        reservedPosition = reservedPosition.selectLater(subscription.position());
         if (subscription.equals(current) || !commitsBatches) {
           return;
         }

@@ -23,23 +23,24 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The consumer groups in which Kafka stores a sink's position, as the metadata of an offset of the
- * topic's first partition. It thus commits together with the messages.
+ * The consumer groups in which Kafka stores a sink's positions, as the metadata of an offset of the
+ * topic's first partition. They thus commit together with the messages.
  *
  * <p>Versions 1 and 2 had a group for each query. Those are never written, so that an earlier
  * release can resume after a rollback.
  */
 record PositionGroups(UUID jobId, TopicPartition partition) {
-  private static final Pattern POSITION = Pattern.compile("(\\d{1,18})\\.(\\d{1,9})\\.(\\d{1,18})");
+  private static final String POSITION = "(\\d{1,18})\\.(\\d{1,9})\\.(\\d{1,18})";
+  private static final Pattern METADATA = Pattern.compile(POSITION + "/" + POSITION);
 
-  /** {@code position} is null if Kafka has none, and {@code legacyPositions} is by query index. */
+  /** {@code positions} is null if Kafka has none, and {@code legacyPositions} is by query index. */
   record StoredPositions(
-      @Nullable SinkPosition position, Map<Integer, StreamPosition> legacyPositions) {}
+      @Nullable TopicPositions positions, Map<Integer, StreamPosition> legacyPositions) {}
 
   @SuppressWarnings("removal") // Only a consumer creates group metadata otherwise.
-  void addToTransaction(KafkaProducer<?, ?> producer, SinkPosition position) {
+  void addToTransaction(KafkaProducer<?, ?> producer, TopicPositions positions) {
     String metadata =
-        position.version() + "." + position.queryIndex() + "." + position.windowEndMillis();
+        formatPosition(positions.committed()) + "/" + formatPosition(positions.reserved());
     producer.sendOffsetsToTransaction(
         Map.of(partition, new OffsetAndMetadata(0, metadata)),
         new ConsumerGroupMetadata(formatGroupId("v3")));
@@ -59,7 +60,7 @@ record PositionGroups(UUID jobId, TopicPartition partition) {
       }
     }
     String metadata = metadataByGroupId.get(formatGroupId("v3"));
-    return new StoredPositions(metadata == null ? null : parsePosition(metadata), legacyPositions);
+    return new StoredPositions(metadata == null ? null : parseMetadata(metadata), legacyPositions);
   }
 
   private Map<String, String> readMetadata(Admin admin, List<String> groupIds)
@@ -82,17 +83,25 @@ record PositionGroups(UUID jobId, TopicPartition partition) {
     return metadataByGroupId;
   }
 
-  private SinkPosition parsePosition(String metadata) {
-    Matcher matcher = POSITION.matcher(metadata);
+  private TopicPositions parseMetadata(String metadata) {
+    Matcher matcher = METADATA.matcher(metadata);
     if (!matcher.matches()) {
       throw new KafkaException(
           "the offset of group=%s has metadata='%s', which is not a sink's position; delete that group"
               .formatted(formatGroupId("v3"), metadata));
     }
+    return new TopicPositions(parsePosition(matcher, 1), parsePosition(matcher, 4));
+  }
+
+  private static SinkPosition parsePosition(Matcher matcher, int firstGroup) {
     return new SinkPosition(
-        Long.parseLong(matcher.group(1)),
-        Integer.parseInt(matcher.group(2)),
-        Long.parseLong(matcher.group(3)));
+        Long.parseLong(matcher.group(firstGroup)),
+        Integer.parseInt(matcher.group(firstGroup + 1)),
+        Long.parseLong(matcher.group(firstGroup + 2)));
+  }
+
+  private static String formatPosition(SinkPosition position) {
+    return position.version() + "." + position.queryIndex() + "." + position.windowEndMillis();
   }
 
   /** Lists the older format first. */

@@ -27,7 +27,7 @@ public final class ResultSinks {
   private final Map<Sink, Thread> threads = new HashMap<>();
   private final Map<String, Set<UUID>> fencedJobIdsByServers = new HashMap<>();
 
-  /** A runner keeps its adapted limits while other gateways have its sink. */
+  /** A runner keeps its adapted message size while other gateways have its sink. */
   private final Map<Sink, SinkRunner> runners = new HashMap<>();
 
   public ResultSinks(EndpointSettings settings, NodeRuntime runtime, GatewayNode gateway) {
@@ -44,6 +44,7 @@ public final class ResultSinks {
 
   private void updateSessions() {
     try {
+      coordinator.recordInitialJobs();
       Set<Sink> assignedSinks = coordinator.listAssignedSinks();
       runners.keySet().retainAll(coordinator.listAllSinks());
       threads.values().removeIf(thread -> !thread.isAlive());

@@ -4,10 +4,12 @@ import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.result.codec.ResultRecord.SinkAssignment;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.entry.EndpointRole;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.node.NodeRuntime;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the sinks of one gateway read from the cluster and report to it. Its calls block. */
@@ -22,6 +25,9 @@ final class SinkCoordinator {
   private final AgentCaller caller;
   private final GatewayNode gateway;
   private final NodeIdentity identity;
+
+  /** The jobs that existed when this gateway started. A restore of the log ends every gateway. */
+  private volatile @Nullable Set<UUID> initialJobIds;
 
   SinkCoordinator(NodeRuntime runtime, GatewayNode gateway) {
     this.caller = new AgentCaller(runtime);
@@ -32,6 +38,21 @@ final class SinkCoordinator {
   SinkSession createSession(Sink sink) {
     return new SinkSession(
         caller, gateway.getResultService(), sink.jobId(), sink.endpoint().topic());
+  }
+
+  /** Must have returned once before the first session starts. */
+  void recordInitialJobs() {
+    if (initialJobIds == null) {
+      initialJobIds =
+          caller.callAndRead(
+              gateway::readClusterState,
+              (ClusterState state) ->
+                  state.listJobs().stream().map(JobState::getId).collect(Collectors.toSet()));
+    }
+  }
+
+  SinkAssignment readAssignment(Sink sink) {
+    return caller.readState(() -> gateway.getResultService().getSinkAssignment(sink.jobId()));
   }
 
   Set<Sink> listAllSinks() {
@@ -54,7 +75,8 @@ final class SinkCoordinator {
         state ->
             new SinkSession.JobContext(
                 Objects.requireNonNull(state.findJob(sink.jobId())).getPlan().queries().size(),
-                state.listRetiredJobIds()));
+                state.listRetiredJobIds(),
+                Objects.requireNonNull(initialJobIds).contains(sink.jobId())));
   }
 
   void clearError(Sink sink) {
@@ -62,7 +84,7 @@ final class SinkCoordinator {
   }
 
   /** Does nothing if another gateway has the sink by now, since its fence may be the cause. */
-  void reportFailure(Sink sink, String cause, boolean reassignsSink) {
+  void reportFailure(Sink sink, String cause, boolean reassignsSink, Duration transactionTimeout) {
     SinkRotation rotation =
         readIfAssigned(sink, state -> createRotation(state, sink.jobId())).orElse(null);
     if (rotation == null) {
@@ -81,7 +103,10 @@ final class SinkCoordinator {
                   .callSinkFeed(
                       sink.jobId(),
                       callback,
-                      feed -> feed.assignSink(rotation.createNextAssignment(identity), callback)));
+                      feed ->
+                          feed.assignSink(
+                              rotation.createNextAssignment(identity, transactionTimeout),
+                              callback)));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.result.codec.ResultRecord.SinkAssignment;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -27,14 +28,15 @@ record SinkRotation(List<NodeIdentity> gateways, SinkAssignment assignment) {
   /**
    * Names the successor of {@code gateway} in a cycle of all members that alternates their racks.
    */
-  SinkAssignment createNextAssignment(NodeIdentity gateway) {
+  SinkAssignment createNextAssignment(NodeIdentity gateway, Duration transactionTimeout) {
     List<NodeIdentity> cycle =
         gateways.stream()
             .sorted(
                 Comparator.comparingLong(this::findIndexInRack).thenComparing(NodeIdentity::rack))
             .toList();
     NodeIdentity successor = cycle.get((cycle.indexOf(gateway) + 1) % cycle.size());
-    return new SinkAssignment(assignment.number() + 1, computeKey(successor));
+    return new SinkAssignment(
+        assignment.number() + 1, computeKey(successor), transactionTimeout.toMillis());
   }
 
   private long findIndexInRack(NodeIdentity gateway) {

@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.result.codec.ResultRecord.SinkAssignment;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.kafka.KafkaErrors;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It passes the sink to the next gateway if it cannot open the topic, or at the second failure
  * in a row. The one retry keeps a transient error from moving the sink, and tells an outage from a
- * slow transaction.
+ * slow transaction. The next gateway continues with this one's transaction timeout.
  */
 final class SinkRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkRunner.class);
@@ -50,6 +51,7 @@ final class SinkRunner {
   private final Set<UUID> fencedJobIds;
   private int maxMessageBytes = SinkTopic.MAX_MESSAGE_BYTES;
   private Duration transactionTimeout = SinkTopic.MIN_TRANSACTION_TIMEOUT;
+  private long assignmentNumber;
   private boolean isRetry;
 
   /** For {@code fencedJobIds}, see {@link SinkTopic#fenceRetiredJobs}. */
@@ -73,10 +75,13 @@ final class SinkRunner {
       if (coordinator.readJobContext(sink).isEmpty()) {
         return;
       }
-      SinkSession session = coordinator.createSession(sink);
-      long scanFromMillis = session.registerTopic();
+      SinkAssignment assignment = coordinator.readAssignment(sink);
+      if (assignment.number() != assignmentNumber) {
+        assignmentNumber = assignment.number();
+        transactionTimeout = Duration.ofMillis(assignment.transactionTimeoutMillis());
+      }
       if (memory.tryResize(SESSION_BYTES)) {
-        writeTopic(session, scanFromMillis);
+        writeTopic(coordinator.createSession(sink));
       } else {
         handleFailure(
             "the gateway cannot reserve %d bytes for the sink; increase its heap"
@@ -88,7 +93,7 @@ final class SinkRunner {
     }
   }
 
-  private void writeTopic(SinkSession session, long scanFromMillis) {
+  private void writeTopic(SinkSession session) {
     KafkaEndpoint endpoint = sink.endpoint();
     boolean hasFencedWriters = false;
     try (SinkTopic topic =
@@ -100,11 +105,7 @@ final class SinkRunner {
             transactionTimeout)) {
       try {
         session.copyResults(
-            topic,
-            scanFromMillis,
-            () -> coordinator.readJobContext(sink),
-            fencedJobIds,
-            this::handleProgress);
+            topic, () -> coordinator.readJobContext(sink), fencedJobIds, this::handleProgress);
       } catch (ServingException e) {
         throw Thread.currentThread().isInterrupted()
             ? new InterruptException("the session has ended")
@@ -139,7 +140,7 @@ final class SinkRunner {
       transactionTimeout = SinkTopic.MIN_TRANSACTION_TIMEOUT;
     }
     isRetry = hasFencedWriters && !isRetry;
-    coordinator.reportFailure(sink, cause, /* reassignsSink= */ !isRetry);
+    coordinator.reportFailure(sink, cause, /* reassignsSink= */ !isRetry, transactionTimeout);
   }
 
   private static boolean isMessageTooLarge(Throwable failure) {

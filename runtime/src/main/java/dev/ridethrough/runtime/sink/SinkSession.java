@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.ResultService;
 import dev.ridethrough.gateway.serving.SinkFeed;
 import dev.ridethrough.gateway.serving.SinkSubscription;
@@ -22,6 +23,10 @@ import java.util.function.Supplier;
  * <p>A session first fences all earlier sessions, and then passes a read barrier. So its index
  * holds every version that they wrote, and it writes no older one. That also holds for a consumer
  * that reads aborted transactions, since an aborted version was once current too.
+ *
+ * <p>Each transaction writes the batch that the previous one has reserved, and reserves the next.
+ * So Kafka has a committed trace of every version that was sent, even in an aborted transaction, by
+ * which a restored log sees that it lacks one.
  *
  * <p>A job's first write also follows a fence of the cancelled jobs. That misses a session which
  * obtains its producer epoch later, so each session then checks that its job still exists.
@@ -46,25 +51,20 @@ final class SinkSession {
    * The job after a control barrier.
    *
    * @param retiredJobIds the cancelled and refused jobs of the cluster
+   * @param mayBeRestored false if the job was submitted while this gateway ran, which no restore of
+   *     the log permits
    */
-  record JobContext(int queryCount, List<UUID> retiredJobIds) {}
-
-  /** See {@link SinkFeed#registerTopic}. It needs no connection to Kafka. */
-  long registerTopic() {
-    return this.<Long>callFeed((feed, callback) -> feed.registerTopic(topicName, callback));
-  }
+  record JobContext(int queryCount, List<UUID> retiredJobIds, boolean mayBeRestored) {}
 
   /**
    * Runs until it fails or is interrupted, or returns at once if the job has been cancelled.
    *
-   * @param scanFromMillis the result of {@link #registerTopic}
    * @param contextReader yields nothing if the job no longer exists, or has another topic
    * @param fencedJobIds see {@link SinkTopic#fenceRetiredJobs}
    * @param progressHandler follows each good cycle
    */
   void copyResults(
       SinkTopic topic,
-      long scanFromMillis,
       Supplier<Optional<JobContext>> contextReader,
       Set<UUID> fencedJobIds,
       Runnable progressHandler)
@@ -74,27 +74,39 @@ final class SinkSession {
     if (context == null) {
       return;
     }
-    SinkTopicState topicState = topic.readState(context.queryCount, scanFromMillis);
+    boolean hasLogReservation =
+        callFeed((feed, callback) -> feed.checkReservation(topicName, callback));
+    SinkTopicState topicState =
+        topic.readState(context.queryCount, hasLogReservation, context.mayBeRestored);
     SinkSubscription subscription =
         callFeed((feed, callback) -> feed.openSubscription(topicName, topicState, callback));
     // The session that stored a position has fenced them.
     if (topicState.groupPosition() == null && topicState.legacyPositions().isEmpty()) {
       topic.fenceRetiredJobs(context.retiredJobIds, fencedJobIds);
     }
+    SinkPosition committed = subscription.position();
+    SinkPosition reserved = topicState.reservedPosition();
+    SinkSubscription.Batch batch = SinkSubscription.Batch.createEmpty(subscription);
     while (true) {
-      subscription = copyBatch(topic, subscription);
-      progressHandler.run();
+      SinkSubscription.Batch nextBatch = pollBatch(batch.next(), committed);
+      committed = batch.next().position();
+      reserved = reserved.selectLater(nextBatch.next().position());
+      topic.writeResults(
+          batch.results(),
+          new TopicPositions(committed, reserved),
+          result -> new RecordLoader(caller, results, result));
+      // A reservation alone does not show that the topic accepts messages.
+      if (!batch.results().isEmpty() || nextBatch.results().isEmpty()) {
+        progressHandler.run();
+      }
+      batch = nextBatch;
     }
   }
 
-  private SinkSubscription copyBatch(SinkTopic topic, SinkSubscription subscription) {
-    SinkSubscription.Batch batch =
-        callFeed((feed, callback) -> feed.pollSubscription(subscription, callback));
-    topic.writeResults(
-        batch.results(),
-        batch.next().position(),
-        result -> new RecordLoader(caller, results, result));
-    return batch.next();
+  private SinkSubscription.Batch pollBatch(SinkSubscription subscription, SinkPosition committed) {
+    return subscription.position().equals(committed)
+        ? callFeed((feed, callback) -> feed.pollSubscription(subscription, callback))
+        : callFeed((feed, callback) -> feed.pollAhead(subscription, committed, callback));
   }
 
   private <T> T callFeed(BiConsumer<SinkFeed, Callback<T>> call) {

@@ -1,7 +1,6 @@
 package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.core.result.codec.SinkPosition;
-import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.gateway.serving.SinkTopicState;
 import dev.ridethrough.runtime.kafka.BoundedClients;
@@ -78,6 +77,7 @@ final class SinkTopic implements AutoCloseable {
   private long nextRenewalNanos = System.nanoTime();
   private @Nullable Long transactionStartNanos;
   private boolean hasFencedWriters;
+  private SinkPosition reservedPosition = SinkPosition.START;
   private Uuid topicId = Uuid.ZERO_UUID;
 
   SinkTopic(
@@ -167,25 +167,46 @@ final class SinkTopic implements AutoCloseable {
         : Duration.ofNanos(System.nanoTime() - transactionStartNanos);
   }
 
-  /** Must follow {@link #fenceOtherWriters}. */
-  SinkTopicState readState(int queryCount, long scanFromMillis)
+  /**
+   * Must follow {@link #fenceOtherWriters}. Without stored positions, it reads the whole topic
+   * unless that cannot have a message of the job.
+   *
+   * @param hasLogReservation whether the log has ever reserved a version for this topic
+   * @param mayBeRestored whether the log may have lost such a reservation in a restore
+   */
+  SinkTopicState readState(int queryCount, boolean hasLogReservation, boolean mayBeRestored)
       throws ExecutionException, InterruptedException {
     PositionGroups.StoredPositions stored = positionGroups.readPositions(admin, queryCount);
+    TopicPositions positions = stored.positions();
+    if (positions == null) {
+      // The groups of an earlier release are older, so Kafka would have expired them first.
+      boolean mayHaveMessages =
+          hasLogReservation || (mayBeRestored && stored.legacyPositions().isEmpty());
+      positions = mayHaveMessages ? scanner.findLastPositions() : TopicPositions.START;
+    }
+    boolean hasGroup = stored.positions() != null;
+    // A reservation that only the scan has found is not stored yet.
+    reservedPosition = hasGroup ? positions.reserved() : SinkPosition.START;
     return new SinkTopicState(
         new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()),
-        stored.position(),
-        stored.position() == null ? scanner.findLastPosition(scanFromMillis) : SinkPosition.START,
+        hasGroup ? positions.committed() : null,
+        hasGroup ? SinkPosition.START : positions.committed(),
+        positions.reserved(),
         stored.legacyPositions());
   }
 
-  /** Commits {@code results} with {@code position}, or the position alone if its renewal is due. */
+  /**
+   * Commits {@code results} with {@code positions}, or those alone if they reserve more or their
+   * renewal is due. An earlier call must have reserved {@code results}.
+   */
   void writeResults(
       List<ServedResult> results,
-      SinkPosition position,
+      TopicPositions positions,
       Function<ServedResult, IntFunction<byte[]>> recordSourceFactory) {
     long nowNanos = System.nanoTime();
     if (results.isEmpty()
-        && (nowNanos - nextRenewalNanos < 0 || position.equals(SinkPosition.START))) {
+        && !positions.reserved().isAfter(reservedPosition)
+        && nowNanos - nextRenewalNanos < 0) {
       return;
     }
     transactionStartNanos = nowNanos;
@@ -196,9 +217,10 @@ final class SinkTopic implements AutoCloseable {
               result, recordSourceFactory.apply(result), maxMessageBytes - RECORD_OVERHEAD_BYTES)
           .writeMessages(value -> sendMessage(SinkMessages.createMessage(topic, result, value)));
     }
-    positionGroups.addToTransaction(producer, position);
+    positionGroups.addToTransaction(producer, positions);
     producer.commitTransaction();
     transactionStartNanos = null;
+    reservedPosition = positions.reserved();
   }
 
   @Override
@@ -280,14 +302,5 @@ final class SinkTopic implements AutoCloseable {
 
   private static String formatTransactionalId(UUID jobId) {
     return "ridethrough." + jobId + ".sink";
-  }
-
-  private static String formatGroupId(QueryHandle query) {
-    return formatVersion1GroupId(query) + ".v2";
-  }
-
-  /** This group is never written, so that an earlier release can resume after a rollback. */
-  private static String formatVersion1GroupId(QueryHandle query) {
-    return "ridethrough." + query.jobId() + ".sink." + query.queryIndex();
   }
 }

@@ -4,87 +4,77 @@ import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
-/** Finds a job's last committed message in its topic, for a sink whose position Kafka lacks. */
+/**
+ * Finds a job's last messages in its topic, for a sink whose positions Kafka lacks. It reads the
+ * whole topic, since a message's timestamp says nothing certain about its order.
+ */
 record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
-  /** The tolerated difference between the log's clock and the timestamps of messages. */
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
-
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
   /**
-   * Returns the highest position of the job's committed messages from {@code fromMillis} on, or the
-   * start. The job's own transactions must have ended.
+   * Returns the highest positions of the job's committed messages, and of all its messages. The
+   * job's own transactions must have ended.
    *
    * <p>Another writer's open transaction hides later messages from {@code read_committed}. So a
    * first pass finds the job's messages, and the second waits only for those.
    */
-  SinkPosition findLastPosition(long fromMillis) {
+  TopicPositions findLastPositions() {
     Map<TopicPartition, Long> startOffsets = new HashMap<>();
     Map<TopicPartition, Long> endOffsets = new HashMap<>();
+    SinkPosition sentPosition;
     try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_uncommitted")) {
-      Map<TopicPartition, Long> offsets =
-          findOffsets(consumer, Math.max(0, fromMillis - MAX_CLOCK_SKEW.toMillis()));
-      scanMessages(
-          consumer,
-          offsets,
-          consumer.endOffsets(offsets.keySet()),
-          (message, _) -> {
-            TopicPartition partition = new TopicPartition(topic, message.partition());
-            startOffsets.putIfAbsent(partition, message.offset());
-            endOffsets.put(partition, message.offset() + 1);
-          });
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(partition -> new TopicPartition(topic, partition.partition()))
+              .toList();
+      sentPosition =
+          scanMessages(
+              consumer,
+              consumer.beginningOffsets(partitions),
+              consumer.endOffsets(partitions),
+              message -> {
+                TopicPartition partition = new TopicPartition(topic, message.partition());
+                startOffsets.putIfAbsent(partition, message.offset());
+                endOffsets.put(partition, message.offset() + 1);
+              });
     }
-    AtomicReference<SinkPosition> lastPosition = new AtomicReference<>(SinkPosition.START);
-    if (!startOffsets.isEmpty()) {
-      try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_committed")) {
-        scanMessages(
-            consumer,
-            startOffsets,
-            endOffsets,
-            (_, position) -> lastPosition.accumulateAndGet(position, SinkPosition::selectLater));
-      }
+    if (startOffsets.isEmpty()) {
+      return TopicPositions.START;
     }
-    return Objects.requireNonNull(lastPosition.get());
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_committed")) {
+      return new TopicPositions(
+          scanMessages(consumer, startOffsets, endOffsets, _ -> {}), sentPosition);
+    }
   }
 
-  /** Omits the partitions that have no message from {@code timeMillis} on. */
-  private Map<TopicPartition, Long> findOffsets(
-      KafkaConsumer<byte[], byte[]> consumer, long timeMillis) {
-    Map<TopicPartition, Long> times = new HashMap<>();
-    consumer
-        .partitionsFor(topic)
-        .forEach(
-            partition -> times.put(new TopicPartition(topic, partition.partition()), timeMillis));
-    return consumer.offsetsForTimes(times).entrySet().stream()
-        .filter(entry -> entry.getValue() != null)
-        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
-  }
-
-  /** Passes the job's messages to {@code handler}, at least those before {@code endOffsets}. */
-  private void scanMessages(
+  /**
+   * Passes the job's messages to {@code handler}, at least those before {@code endOffsets}, and
+   * returns their highest position.
+   */
+  private SinkPosition scanMessages(
       KafkaConsumer<byte[], byte[]> consumer,
       Map<TopicPartition, Long> startOffsets,
       Map<TopicPartition, Long> endOffsets,
-      BiConsumer<ConsumerRecord<byte[], byte[]>, SinkPosition> handler) {
+      Consumer<ConsumerRecord<byte[], byte[]>> handler) {
+    SinkPosition lastPosition = SinkPosition.START;
     consumer.assign(startOffsets.keySet());
     startOffsets.forEach(consumer::seek);
     long progressNanos = System.nanoTime();
     for (long unreadCount = countUnreadOffsets(consumer, endOffsets); unreadCount > 0; ) {
       for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL_TIMEOUT)) {
         if (SinkMessages.findPosition(message, jobId) instanceof SinkPosition position) {
-          handler.accept(message, position);
+          handler.accept(message);
+          lastPosition = lastPosition.selectLater(position);
         }
       }
       long previousCount = unreadCount;
@@ -97,6 +87,7 @@ record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
                 .formatted(STALL_TIMEOUT.toSeconds()));
       }
     }
+    return lastPosition;
   }
 
   private static long countUnreadOffsets(

@@ -3,7 +3,6 @@ package dev.ridethrough.runtime.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,7 +71,6 @@ class CancelledSinkTest {
       new SinkSession(null, null, JOB_ID, "output")
           .copyResults(
               topic,
-              0,
               () -> {
                 fenceStatesAtBarrier.add(topic.hasFencedWriters());
                 return Optional.empty();
@@ -141,7 +139,7 @@ class CancelledSinkTest {
               () ->
                   topic.writeResults(
                       Collections.singletonList(null),
-                      SinkPosition.START,
+                      TopicPositions.START,
                       _ -> {
                         topic.sendMessage(new ProducerRecord<>("output", new byte[1]));
                         throw new IllegalStateException("the job is deleted");

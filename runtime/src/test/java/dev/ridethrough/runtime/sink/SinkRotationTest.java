@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.result.codec.ResultRecord.SinkAssignment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ class SinkRotationTest {
     for (int failureCount = 0; failureCount < 5; failureCount++) {
       NodeIdentity writer = findOnlyWriter(rotation);
       writerIds.add(writer.id());
-      rotation = new SinkRotation(GATEWAYS, rotation.createNextAssignment(writer));
+      rotation = new SinkRotation(GATEWAYS, rotation.createNextAssignment(writer, Duration.ZERO));
     }
 
     assertThat(writerIds).containsExactly("a1", "b1", "a2", "b2", "a1");
@@ -33,7 +34,8 @@ class SinkRotationTest {
   @Test
   void returnsTheSinkToTheOwnerOnceItsWriterHasLeft() {
     SinkAssignment assignment =
-        new SinkRotation(GATEWAYS, SinkAssignment.NONE).createNextAssignment(GATEWAYS.getFirst());
+        new SinkRotation(GATEWAYS, SinkAssignment.NONE)
+            .createNextAssignment(GATEWAYS.getFirst(), Duration.ZERO);
 
     assertThat(findOnlyWriter(new SinkRotation(GATEWAYS.subList(0, 2), assignment)).id())
         .isEqualTo("a1");

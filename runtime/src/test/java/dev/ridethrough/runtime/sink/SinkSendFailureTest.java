@@ -2,7 +2,6 @@ package dev.ridethrough.runtime.sink;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -38,7 +37,7 @@ class SinkSendFailureTest {
               () ->
                   topic.writeResults(
                       Collections.singletonList(null),
-                      SinkPosition.START,
+                      TopicPositions.START,
                       _ -> {
                         topic.sendMessage(new ProducerRecord<>("output", new byte[1]));
                         throw new IllegalStateException("sendMessage has ignored its timeout");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.result.codec.SinkPosition;
+import dev.ridethrough.gateway.serving.SinkTopicState;
 import dev.ridethrough.gateway.serving.StreamPosition;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
@@ -57,20 +58,28 @@ class SinkTopicTest {
               new StreamPosition(JOB_ID, false, 7, 10_000),
               1,
               new StreamPosition(JOB_ID, false, 9, 20_000, 21_000));
-      assertThat(topic.readState(3, 0).legacyPositions()).isEqualTo(expected);
-      assertThat(topic.readState(3, 0).groupPosition()).isNull();
+      assertThat(topic.readState(3, false, true).legacyPositions()).isEqualTo(expected);
+      assertThat(topic.readState(3, false, true).groupPosition()).isNull();
 
-      topic.writeResults(List.of(), new SinkPosition(12, 2, 30_000), _ -> null);
+      topic.writeResults(
+          List.of(),
+          new TopicPositions(new SinkPosition(12, 2, 30_000), new SinkPosition(14, 0, 40_000)),
+          _ -> null);
 
-      assertThat(topic.readState(3, 0).legacyPositions()).isEqualTo(expected);
-      assertThat(topic.readState(3, 0).groupPosition()).isEqualTo(new SinkPosition(12, 2, 30_000));
+      // Only a new session's fence waits until the commit has reached the group.
+      try (SinkTopic nextTopic = openTopic("upgraded")) {
+        SinkTopicState state = nextTopic.readState(3, false, true);
+        assertThat(state.legacyPositions()).isEqualTo(expected);
+        assertThat(state.groupPosition()).isEqualTo(new SinkPosition(12, 2, 30_000));
+        assertThat(state.reservedPosition()).isEqualTo(new SinkPosition(14, 0, 40_000));
+      }
     }
   }
 
   @Test
   void createsAMissingTopicWithAReplicaOnEachOfTwoBrokers() throws Exception {
     try (SinkTopic topic = openTopic("replicated")) {
-      topic.writeResults(List.of(), new SinkPosition(1, 0, 1), _ -> null);
+      topic.writeResults(List.of(), TopicPositions.START, _ -> null);
       var description =
           admin.describeTopics(List.of("replicated")).allTopicNames().get().get("replicated");
 
@@ -79,7 +88,7 @@ class SinkTopicTest {
   }
 
   @Test
-  void findsTheLastCommittedMessageOfItsJobWithoutAGroupPosition() throws Exception {
+  void findsTheLastMessagesOfItsJobAtAnyTimestampWithoutAGroupPosition() throws Exception {
     admin.createTopics(List.of(new NewTopic("shared", 2, (short) 1))).all().get();
     Map<String, Object> properties = kafka.createSettings().createProducerProperties();
     properties.put("transactional.id", "earlier-session");
@@ -98,7 +107,14 @@ class SinkTopicTest {
       producer.beginTransaction();
       producer.send(createMessage(1, new UUID(9, 9) + "/0", 71)).get();
 
-      assertThat(topic.readState(4, 0).messagePosition()).isEqualTo(new SinkPosition(6, 2, 10_000));
+      for (boolean isRestored : List.of(false, true)) {
+        SinkTopicState state = topic.readState(4, !isRestored, isRestored);
+        assertThat(state.messagePosition()).isEqualTo(new SinkPosition(6, 2, 10_000));
+        assertThat(state.reservedPosition()).isEqualTo(new SinkPosition(8, 0, 10_000));
+      }
+      assertThat(topic.readState(4, false, false).reservedPosition())
+          .as("a new job does not read the topic")
+          .isEqualTo(SinkPosition.START);
     }
   }
 
@@ -107,7 +123,13 @@ class SinkTopicTest {
     String json =
         "{\"part\":0,\"window_end\":\"1970-01-01T00:00:10Z\",\"version\":%d,\"groups\":[]}"
             .formatted(version);
-    var message = new ProducerRecord<>("shared", partition, new byte[1], json.getBytes(UTF_8));
+    var message =
+        new ProducerRecord<>(
+            "shared",
+            partition,
+            System.currentTimeMillis() - Duration.ofHours(1).toMillis(),
+            new byte[1],
+            json.getBytes(UTF_8));
     message.headers().add("query_id", queryId.getBytes(UTF_8));
     return message;
   }

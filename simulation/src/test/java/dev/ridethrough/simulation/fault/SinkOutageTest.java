@@ -184,8 +184,9 @@ class SinkOutageTest {
   /** Runs a session that commits one batch each second. */
   private void runSink(int seconds) {
     long endMillis = scheduler.getEpochMillis() + seconds * 1_000L;
-    this.<Long>callFeed((feed, callback) -> feed.registerTopic("output", callback));
-    var state = new SinkTopicState(new UUID(1, 1), sinkPosition, SinkPosition.START, Map.of());
+    var state =
+        new SinkTopicState(
+            new UUID(1, 1), sinkPosition, SinkPosition.START, sinkPosition, Map.of());
     SinkSubscription subscription =
         callFeed((feed, callback) -> feed.openSubscription("output", state, callback));
     while (scheduler.getEpochMillis() < endMillis) {

@@ -459,15 +459,17 @@ class KafkaSinkIT {
     return "ridethrough." + jobId + ".sink.v3";
   }
 
-  /** A position commits together with the messages of its result. */
+  /** A position after the start commits together with the messages of its result. */
   private static boolean hasPosition(Admin admin, String groupId) {
-    return !admin
+    return admin
         .listConsumerGroupOffsets(groupId)
         .partitionsToOffsetAndMetadata()
         .toCompletionStage()
         .toCompletableFuture()
         .join()
-        .isEmpty();
+        .values()
+        .stream()
+        .anyMatch(offset -> offset != null && !offset.metadata().startsWith("0.0.0/"));
   }
 
   private static Void answerInHttp(ServerSocket server) throws Exception {

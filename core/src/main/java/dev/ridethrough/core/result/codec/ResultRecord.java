@@ -86,23 +86,38 @@ public sealed interface ResultRecord {
     public ByteWriter writeTo(ByteWriter writer) {
       return reserved.writeTo(committed.writeTo(writer.writeUuid(topicKey).writeUuid(topicId)));
     }
+
+    /**
+     * Positions only grow, so a repeated record or one of a fenced session has no effect. A
+     * recreated topic restarts the committed position.
+     */
+    public SinkProgress mergeProgress(SinkProgress later) {
+      SinkProgress newest =
+          !later.topicId.equals(topicId) || later.committed.isAfter(committed) ? later : this;
+      return new SinkProgress(
+          topicKey, newest.topicId, newest.committed, reserved.selectLater(later.reserved));
+    }
   }
 
   /**
    * Passes the job's sink to a gateway. The first record with the highest {@code number} applies.
    *
    * @param gatewayKey a hash of the gateway's ID, which bounds the size as in {@link SinkProgress}
+   * @param transactionTimeoutMillis the timeout that the previous gateway would have tried next
    */
-  record SinkAssignment(long number, UUID gatewayKey) implements ResultRecord {
-    /** Names no gateway. */
-    public static final SinkAssignment NONE = new SinkAssignment(0, new UUID(0, 0));
+  record SinkAssignment(long number, UUID gatewayKey, long transactionTimeoutMillis)
+      implements ResultRecord {
+    /** Names no gateway, and has no stored timeout. */
+    public static final SinkAssignment NONE = new SinkAssignment(0, new UUID(0, 0), 0);
 
     public static SinkAssignment readFrom(ByteReader reader) {
-      return new SinkAssignment(reader.readVarLong(), reader.readUuid());
+      long number = reader.readVarLong();
+      return new SinkAssignment(number, reader.readUuid(), number == 0 ? 0 : reader.readVarLong());
     }
 
     public ByteWriter writeTo(ByteWriter writer) {
-      return writer.writeVarLong(number).writeUuid(gatewayKey);
+      writer.writeVarLong(number).writeUuid(gatewayKey);
+      return number == 0 ? writer : writer.writeVarLong(transactionTimeoutMillis);
     }
   }
 
