@@ -16,7 +16,7 @@ A running job keeps its value, because its readers may rely on `exact` being fin
 | a periodic sender's schedule | deleted | Its delayed message revises the result. |
 | the memory of fast clocks, pause detection, the deferred read | deleted | An accepted message is at most 1 minute ahead of the clock. |
 | no close over messages that Kafka has and the reader has not read (`BacklogTimeLimit`) | kept | Without it, a few fast clocks would close a minute of nearly empty `exact` windows in every outage. |
-| the median of a backlog | kept, of one read and without state | In history, a clock may be wrong by hours, which no lateness covers. |
+| the median of a backlog | kept at first, and later replaced by [a scan](backlog-scan.md) | In history, a clock may be wrong by hours, which no lateness covers. |
 | the wait for producers' retries | kept after an outage above half of the lateness | Lateness is measured in event time. When a longer outage ends, the watermark passes it at once. |
 
 ## Costs

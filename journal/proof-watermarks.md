@@ -46,4 +46,4 @@ This does not cover a gateway that still writes a ledger entry in each `producer
 
 All three hold over HTTP, given the documented closing rules. They show that some threshold must exist, and not that it must be two batches or 1 s.
 
-For a Kafka backfill, the first holds only if the older message is not yet in the topic. Otherwise the reader sees an unread backlog, so the runs differ. The row in the fault model excludes that case too, and `source.mode` does not prevent it.
+For a Kafka backfill, the first holds only if the older message is not yet in the topic. Otherwise the reader sees an unread backlog, so the runs differ. The reader [scans that backlog](backlog-scan.md) before it closes a window.

@@ -96,7 +96,7 @@ final class SourceLeadLimit {
     if (limitMillis == Long.MAX_VALUE) {
       return rows.toRow();
     }
-    // During a backlog, a partition's event time is this far behind its rows.
+    // During a backlog, a partition's event time may be this far behind its rows.
     long untilMillis = limitMillis + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
     int endRow = rows.toRow();
     int excessCount = 0;

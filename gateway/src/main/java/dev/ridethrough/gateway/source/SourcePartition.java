@@ -1,6 +1,7 @@
 package dev.ridethrough.gateway.source;
 
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.block.RowSlice;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
@@ -12,6 +13,7 @@ import dev.ridethrough.gateway.entry.SourceReport.IdleTime;
 import dev.ridethrough.gateway.entry.SourceReport.WritePattern;
 import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
 import dev.ridethrough.gateway.source.SourceWatermark.Observation;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The event time and the idle timeout of one partition of a Kafka source, in one reader. */
@@ -140,10 +142,8 @@ final class SourcePartition {
     } else if (isCaughtUp) {
       silentMillis += SourceTopicTime.limitObservedInterval(intervalMillis);
     }
-    reachedMillis =
-        Math.max(
-            reachedMillis,
-            backlogLimit.limitTime(tracker.getReachedMillis(), rows, read, observation));
+    backlogLimit.addRead(read, tracker.getReachedMillis(), observation);
+    updateReachedTime(observation);
     boolean isIdle =
         isCaughtUp
             && silentMillis >= getTimeoutMillis(observation.isLive())
@@ -155,6 +155,25 @@ final class SourcePartition {
       holdReason = reason;
       holdSinceMillis = reason == HoldReason.SILENT ? clockMillis - silentMillis : clockMillis;
     }
+  }
+
+  OptionalLong findScanOffset(Observation observation) {
+    return backlogLimit.findScanOffset(tracker.getReachedMillis(), reachedMillis, observation);
+  }
+
+  void addScan(RowSlice rows, long startOffset, long nextOffset, Observation observation) {
+    backlogLimit.addScan(rows, startOffset, nextOffset, observation);
+    updateReachedTime(observation);
+  }
+
+  /** Returns whether the partition's time follows its rows only once it has read further ones. */
+  boolean isHeldByBacklog() {
+    return tracker.getReachedMillis() - reachedMillis > EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+  }
+
+  private void updateReachedTime(Observation observation) {
+    long limitMillis = backlogLimit.getLimitMillis(observation.isLive());
+    reachedMillis = Math.max(reachedMillis, Math.min(tracker.getReachedMillis(), limitMillis));
   }
 
   void stopReading(long nextOffset, Observation observation) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
@@ -33,8 +34,9 @@ public final class SourceWatermark {
   public record Observation(
       long clockMillis,
       long closingMillis,
+      long floorMillis,
       boolean isLive,
-      boolean isLogNearLimit,
+      boolean isNearCapacity,
       IdleTime idleTime) {}
 
   /** The parts of a report whose change may move a close. */
@@ -108,8 +110,9 @@ public final class SourceWatermark {
     return new Observation(
         progress.clockMillis(),
         progress.closingMillis(),
+        progress.floorMillis(),
         progress.isLive(),
-        progress.isLogNearLimit(),
+        progress.isLogNearLimit() || progress.isResultIndexFull(),
         new IdleTime(
             followsClock ? progress.clockMillis() : topicTime.getEventTimeMillis(), followsClock));
   }
@@ -117,6 +120,21 @@ public final class SourceWatermark {
   /** {@code observation} precedes the fetch that made {@code read}. */
   public void addRead(int index, RowBatch rows, SourceRead read, Observation observation) {
     getPartition(index).addRead(rows, read, observation);
+    leadLimit.recordRead(observation.clockMillis());
+  }
+
+  /**
+   * Returns the offset from which a partition's backlog should be scanned before its next read, if
+   * any. See {@link BacklogTimeLimit}.
+   */
+  public OptionalLong findScanOffset(int index, Observation observation) {
+    return getPartition(index).findScanOffset(observation);
+  }
+
+  /** {@code rows} are the messages from {@code startOffset} to {@code nextOffset}. */
+  public void addScan(
+      int index, RowSlice rows, long startOffset, long nextOffset, Observation observation) {
+    getPartition(index).addScan(rows, startOffset, nextOffset, observation);
     leadLimit.recordRead(observation.clockMillis());
   }
 
@@ -185,8 +203,10 @@ public final class SourceWatermark {
   /**
    * Returns the end of a partition's {@code rows} that are not too far ahead of a large backlog.
    */
-  public int findEndRow(RowSlice rows, Observation observation) {
-    return leadLimit.findEndRow(rows, observation.clockMillis());
+  public int findEndRow(int index, RowSlice rows, Observation observation) {
+    return getPartition(index).isHeldByBacklog()
+        ? rows.toRow()
+        : leadLimit.findEndRow(rows, observation.clockMillis());
   }
 
   private List<Integer> listPartitionsAfter(long timeMillis) {

@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delayed messages of a Kafka source, after a producer's pause or a reader's replacement. */
 class SourceBacklogTest {
@@ -65,9 +64,6 @@ class SourceBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the median event time of one read limits the watermark, also with a backlog",
-      withExceptions = AssertionError.class)
   void countsAnUnreadBacklogAfterAReadThatIsAnHourAhead() {
     topic = new SourceTopicModel(1, 1, "", "mode: backfill");
     topic.startBackfill();
@@ -80,6 +76,70 @@ class SourceBacklogTest {
     topic.runProducers(1_000);
 
     assertThat(topic.getRejectedCount()).isZero();
+  }
+
+  /** Each partition has two loads of the same 20 minutes, one after the other. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, true", "1, false", "3, false"})
+  void countsEveryMessageOfAnUnorderedBacklog(int partitionCount, boolean isBackfill) {
+    topic = new SourceTopicModel(1, partitionCount, "");
+    if (isBackfill) {
+      topic.startBackfill();
+    }
+    topic.setMaxReadCount(500);
+    long startMillis = topic.getClockMillis() - 1_200_000;
+    for (int load = 0; load < 2 * partitionCount; load++) {
+      topic.writeMessages(load % partitionCount, startMillis, startMillis + 1_200_000, 400);
+    }
+
+    topic.runProducers(5_000);
+
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getWatermarkMillis()).isGreaterThan(startMillis + 1_190_000);
+  }
+
+  @Test
+  void closesTheWindowsOfAnOrderedBacklogWithGapsAsItIsRead() {
+    topic.startBackfill();
+    topic.setMaxReadCount(1_000);
+    long startMillis = topic.getClockMillis() - 50_000 * 900_000L;
+    topic.writeMessages(0, startMillis, topic.getClockMillis(), 900_000);
+
+    topic.runProducers(1_000);
+
+    assertThat(topic.getWatermarkMillis())
+        .isBetween(startMillis + 9_990 * 900_000L, startMillis + 10_000 * 900_000L);
+    assertThat(topic.getScannedCount()).isEqualTo(49_000);
+  }
+
+  @Test
+  void holdsWindowsForAnOldUnreadMessageUntilAForcedWatermarkPassesIt() {
+    topic.startBackfill();
+    topic.setMaxReadCount(1_000);
+    long startMillis = topic.getClockMillis() - 86_400_000;
+    topic.writeMessages(0, startMillis, startMillis + 1_000_000, 100);
+    topic.writeMessages(0, startMillis + 350_000, startMillis + 350_001, 1);
+    topic.writeMessages(0, startMillis - 3_600_000, startMillis - 3_599_999, 1);
+    topic.runProducers(300);
+    assertThat(topic.getWatermarkMillis()).isLessThan(startMillis - 3_600_000);
+
+    topic.forceFloor(startMillis);
+    topic.runProducers(300);
+
+    assertThat(topic.getWatermarkMillis()).isEqualTo(startMillis + 349_500);
+  }
+
+  @Test
+  void scansNothingWhileALiveReaderFallsBehind() {
+    topic.runProducers(1_000, 100);
+    topic.setMaxReadCount(2);
+    for (int step = 0; step < 6_000; step++) {
+      topic.writeMessages(0, topic.getClockMillis(), topic.getClockMillis() + 100, 25);
+      topic.readTopic();
+    }
+
+    assertThat(topic.getScannedCount()).isZero();
+    assertThat(topic.getLateCount()).isZero();
   }
 
   @Test

@@ -48,6 +48,8 @@ final class SourceTopicModel {
   private long watermarkMillis;
   private long maxWatermarkMillis;
 
+  private long floorMillis;
+  private long scannedCount;
   private long lateCount;
   private long rejectedCount;
   private long reportClockMillis;
@@ -142,6 +144,7 @@ final class SourceTopicModel {
     if (!partition.isReadable || reader.listPartitionsBeyondLeadLimit().contains(index)) {
       return;
     }
+    scanPartition(index);
     List<List<Long>> rows = new ArrayList<>();
     int endOffset = partition.eventTimes.size();
     while (!partition.isTransactionOpen
@@ -151,6 +154,7 @@ final class SourceTopicModel {
     }
     int endRow =
         reader.findEndRow(
+ index,
             new RowSlice(RowBatch.fromRows(plan, rows), 0, rows.size()),
             observations[index % readers.length]);
     partition.nextOffset -= rows.size() - endRow;
@@ -178,6 +182,33 @@ final class SourceTopicModel {
             topicId, null, List.of(new SourceAdvance.Step(index, 0, committedOffset))));
     reader.finishCommit(index);
     sendReports(reader);
+  }
+
+  /** Takes no time. */
+  private void scanPartition(int index) {
+    Partition partition = partitions.get(index);
+    SourceWatermark reader = readers[index % readers.length];
+    SourceWatermark.Observation observation = observations[index % readers.length];
+    while (!partition.isTransactionOpen && reader.findScanOffset(index, observation).isPresent()) {
+      long offset = reader.findScanOffset(index, observation).orElseThrow();
+      List<List<Long>> rows =
+          partition.eventTimes.subList((int) offset, partition.eventTimes.size()).stream()
+              .limit(maxReadCount)
+              .map(timeMillis -> List.of(0L, timeMillis))
+              .toList();
+      RowSlice slice = new RowSlice(RowBatch.fromRows(plan, rows), 0, rows.size());
+      reader.addScan(index, slice, offset, offset + rows.size(), observation);
+      scannedCount += rows.size();
+    }
+  }
+
+  /** Makes the messages before {@code timeMillis} late, as {@code POST /watermark} can. */
+  void forceFloor(long timeMillis) {
+    floorMillis = timeMillis;
+  }
+
+  long getScannedCount() {
+    return scannedCount;
   }
 
   private void sendReports(SourceWatermark reader) {
@@ -209,7 +240,7 @@ final class SourceTopicModel {
         false,
         false,
         0,
-        0,
+        floorMillis,
         clockMillis);
   }
 

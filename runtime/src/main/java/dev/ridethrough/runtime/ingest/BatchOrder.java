@@ -1,11 +1,8 @@
 package dev.ridethrough.runtime.ingest;
 
-import java.util.ArrayList;
+import dev.ridethrough.runtime.kafka.BatchRange;
 import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * Finds corrupt base offsets in a fetch response, which no checksum covers. Compaction leaves gaps,
@@ -14,21 +11,11 @@ import org.apache.kafka.common.requests.FetchResponse;
 final class BatchOrder {
   private BatchOrder() {}
 
-  static List<RecordBatch> listBatches(PartitionData data) {
-    List<RecordBatch> batches = new ArrayList<>();
-    FetchResponse.recordsOrFail(data).batches().forEach(batches::add);
-    return batches;
-  }
-
-  static boolean hasBaseOffset(RecordBatch batch) {
-    return batch.magic() >= RecordBatch.MAGIC_VALUE_V2;
-  }
-
   /** Returns the index of the first batch that starts before its predecessor's end, or the size. */
-  static int findOverlapIndex(List<RecordBatch> batches) {
+  static int findOverlapIndex(List<BatchRange> batches) {
     for (int index = 1; index < batches.size(); index++) {
-      RecordBatch batch = batches.get(index);
-      if (hasBaseOffset(batch) && batch.baseOffset() < batches.get(index - 1).nextOffset()) {
+      BatchRange batch = batches.get(index);
+      if (batch.hasBaseOffset() && batch.baseOffset() < batches.get(index - 1).nextOffset()) {
         return index;
       }
     }
@@ -41,12 +28,12 @@ final class BatchOrder {
    * whether it has removed any.
    */
   static boolean removeSuspectBatches(PartitionData data, long fetchOffset) {
-    List<RecordBatch> batches = listBatches(data);
+    List<BatchRange> batches = BatchRange.listRanges(data);
     int count = findOverlapIndex(batches);
-    if (count == 0 || !hasBaseOffset(batches.get(count - 1))) {
+    if (count == 0 || !batches.get(count - 1).hasBaseOffset()) {
       return false;
     }
-    RecordBatch last = batches.get(count - 1);
+    BatchRange last = batches.get(count - 1);
     long expectedOffset = count == 1 ? fetchOffset : batches.get(count - 2).nextOffset();
     boolean isPlausible =
         batches.size() == 1
@@ -57,9 +44,7 @@ final class BatchOrder {
     if (last.baseOffset() != expectedOffset && !isPlausible) {
       count--;
     }
-    int byteCount = batches.stream().limit(count).mapToInt(RecordBatch::sizeInBytes).sum();
-    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
-    data.setRecords(MemoryRecords.readableRecords(records.buffer().slice().limit(byteCount)));
+    BatchRange.truncateResponse(data, batches.subList(0, count));
     return count < batches.size();
   }
 }

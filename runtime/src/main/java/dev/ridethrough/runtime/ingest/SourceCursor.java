@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ final class SourceCursor {
   private final int partitionIndex;
   private final long stopOffset;
   private final long startNanos = System.nanoTime();
+  private final BooleanSupplier isCompacted;
   private final SourceGapCheck gapCheck;
   private final List<SourceBatch.Part> pendingParts = new ArrayList<>();
 
@@ -49,14 +51,37 @@ final class SourceCursor {
   /** When the last fetch was sent, if it has reached the partition's end. */
   private @Nullable Long caughtUpNanos;
 
+  /** Runs ahead of this cursor, and commits nothing. */
+  private @Nullable SourceCursor scanCursor;
+
   SourceCursor(int partitionIndex, SourceProgress.Partition stored, BooleanSupplier isCompacted) {
     this.partitionIndex = partitionIndex;
     stopOffset = stored.stopOffset();
+    this.isCompacted = isCompacted;
     gapCheck = new SourceGapCheck(isCompacted);
     committedOffset = stored.committedOffset();
     position = new SourcePosition(committedOffset.offset(), committedOffset.leaderEpoch());
     truncations = committedOffset.truncations();
     needsReset = committedOffset.needsReset();
+  }
+
+  /** Returns the cursor that scans the partition, after moving it to {@code offset}. */
+  SourceCursor seekScanCursor(long offset) {
+    if (scanCursor == null || (scanCursor.position.offset() != offset && !scanCursor.needsReset)) {
+      var start = new CommittedSourceOffset(0, offset, null, 0, truncations, false);
+      scanCursor =
+          new SourceCursor(
+              partitionIndex, new SourceProgress.Partition(start, stopOffset, null, 0), isCompacted);
+    }
+    return scanCursor;
+  }
+
+  /** Returns this cursor or its scan cursor, whichever still has its one of {@code positions}. */
+  @Nullable SourceCursor findFetchedCursor(Map<SourceCursor, SourcePosition> positions) {
+    if (position.equals(positions.get(this))) {
+      return this;
+    }
+    return scanCursor == null ? null : scanCursor.findFetchedCursor(positions);
   }
 
   boolean needsReset() {
@@ -123,16 +148,15 @@ final class SourceCursor {
                 != Math.floorDiv(caughtUpNanos, intervalNanos));
   }
 
-  void addRead(
-      SourceBatch.Part part,
-      SourcePosition next,
-      boolean isAtEnd,
-      @Nullable Long newCaughtUpNanos) {
-    hasRead = true;
-    mayHaveBacklog = !isAtEnd;
+  void addRows(SourceBatch.Part part) {
     if (part.rows().getRowCount() > 0) {
       pendingParts.add(part);
     }
+  }
+
+  void advancePosition(SourcePosition next, boolean isAtEnd, @Nullable Long newCaughtUpNanos) {
+    hasRead = true;
+    mayHaveBacklog = !isAtEnd;
     if (next.offset() != position.offset()) {
       progressNanos = System.nanoTime();
       retryDelay = MIN_RETRY_DELAY;

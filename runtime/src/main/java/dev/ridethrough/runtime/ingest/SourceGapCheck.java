@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.runtime.kafka.BatchRange;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -8,7 +9,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -111,10 +111,10 @@ final class SourceGapCheck {
       return false;
     }
     boolean isCorrupt = BatchOrder.removeSuspectBatches(data, fetchOffset);
-    List<RecordBatch> batches = BatchOrder.listBatches(data);
+    List<BatchRange> batches = BatchRange.listRanges(data);
     isCorrupt &= batches.isEmpty();
     long baseOffset =
-        batches.isEmpty() || !BatchOrder.hasBaseOffset(batches.getFirst())
+        batches.isEmpty() || !batches.getFirst().hasBaseOffset()
             ? fetchOffset
             : batches.getFirst().baseOffset();
     long checksum = batches.isEmpty() ? -1 : batches.getFirst().checksum();
@@ -143,7 +143,7 @@ final class SourceGapCheck {
         isCorrupt
             || (!allowsGaps(fetchOffset, baseOffset)
                 && CommittedRecords.truncateAtDiscontinuity(data, fetchOffset));
-    batches = BatchOrder.listBatches(data);
+    batches = BatchRange.listRanges(data);
     boolean hasBatches = !batches.isEmpty();
     if (hasBatches) {
       acceptedStartOffset = fetchOffset;
@@ -173,16 +173,16 @@ final class SourceGapCheck {
     if (isPredecessor && data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
       return true;
     }
-    List<RecordBatch> batches = BatchOrder.listBatches(data);
+    List<BatchRange> batches = BatchRange.listRanges(data);
     if (!batches.isEmpty()) {
-      RecordBatch first = batches.getFirst();
+      BatchRange first = batches.getFirst();
       int overlapIndex = BatchOrder.findOverlapIndex(batches);
       boolean hasOverlap =
           overlapIndex < batches.size()
               && batches.get(overlapIndex - 1).baseOffset()
                   <= Math.max(suspect.fetchOffset, suspect.baseOffset);
       boolean isSameBatch =
-          BatchOrder.hasBaseOffset(first)
+          first.hasBaseOffset()
               && first.baseOffset() == suspect.baseOffset
               && first.checksum() == suspect.checksum;
       boolean precedesSuspect = isPredecessor && first.nextOffset() <= suspect.baseOffset;
@@ -209,8 +209,8 @@ final class SourceGapCheck {
    * A base offset that is too low overlaps its predecessor. If it is too high, the leader's index
    * has another batch at that offset.
    */
-  private boolean needsProbe(RecordBatch first, long fetchOffset) {
-    if (!BatchOrder.hasBaseOffset(first)
+  private boolean needsProbe(BatchRange first, long fetchOffset) {
+    if (!first.hasBaseOffset()
         || first.baseOffset() == fetchOffset
         || (fetchOffset >= acceptedStartOffset
             && fetchOffset < acceptedEndOffset
@@ -225,7 +225,7 @@ final class SourceGapCheck {
         probeOffsets.add(Math.max(0, Math.min(fetchOffset, first.baseOffset()) - 1));
       }
       if (first.baseOffset() > fetchOffset) {
-        probeOffsets.add(first.lastOffset());
+        probeOffsets.add(first.nextOffset() - 1);
       }
     }
     return !probeOffsets.isEmpty();

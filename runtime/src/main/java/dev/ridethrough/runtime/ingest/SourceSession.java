@@ -22,10 +22,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -120,13 +122,13 @@ final class SourceSession implements AutoCloseable {
     if (failure != null) {
       fetch.positions().keySet().forEach(cursor -> cursor.handleFetchFailure(failure));
     }
-    pendingMemory.forceResize(pendingMemory.getSizeBytes() + response.sumRecordBytes());
     Map<Integer, Long> lostOffsets = new HashMap<>();
-    List<PartitionData> readPartitions = new ArrayList<>();
+    Map<SourceCursor, PartitionData> readPartitions = new LinkedHashMap<>();
     for (PartitionData data : response.partitions()) {
-      SourceCursor cursor = cursors.get(data.partitionIndex());
+      SourceCursor reader = cursors.get(data.partitionIndex());
+      SourceCursor cursor = reader == null ? null : reader.findFetchedCursor(fetch.positions());
       Errors error = Errors.forCode(data.errorCode());
-      if (cursor == null || !cursor.getPosition().equals(fetch.positions().get(cursor))) {
+      if (cursor == null) {
         continue;
       }
       long offset = cursor.getPosition().offset();
@@ -140,7 +142,7 @@ final class SourceSession implements AutoCloseable {
       if (!cursor.getGapCheck().filterResponse(data, offset)) {
         continue;
       }
-      if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      if (error == Errors.OFFSET_OUT_OF_RANGE && !isScanning(cursor)) {
         lostOffsets.put(data.partitionIndex(), offset);
       } else if (error != Errors.NONE) {
         cursor.handleFetchFailure(KafkaErrors.describeCauses(error.exception()));
@@ -157,10 +159,19 @@ final class SourceSession implements AutoCloseable {
           && cursor.getStopOffset() != TopicRanges.UNBOUNDED_OFFSET) {
         cursor.handleMissingTail();
       } else {
-        readPartitions.add(data);
+        readPartitions.put(cursor, data);
       }
     }
-    readMessages(readPartitions, fetch, response.sumRecordBytes() > 0);
+    long recordBytes = response.sumRecordBytes();
+    try (MemoryPool.Reservation scanMemory = resources.reservations().get()) {
+      Map<SourceCursor, PartitionData> scannedPartitions = new LinkedHashMap<>(readPartitions);
+      scannedPartitions.keySet().removeIf(cursor -> !isScanning(cursor));
+      readPartitions.keySet().removeIf(this::isScanning);
+      MemoryPool.Reservation responseMemory = readPartitions.isEmpty() ? scanMemory : pendingMemory;
+      responseMemory.forceResize(responseMemory.getSizeBytes() + recordBytes);
+      readMessages(readPartitions, fetch, recordBytes > 0, pendingMemory);
+      readMessages(scannedPartitions, fetch, recordBytes > 0, scanMemory);
+    }
     if (!lostOffsets.isEmpty()) {
       resources
           .queryTopic(topic -> topic.fetchNearestOffsets(lostOffsets))
@@ -293,7 +304,7 @@ final class SourceSession implements AutoCloseable {
         format1SourceOffset != null
             ? Set.of()
             : Set.copyOf(
-                progress.isLogNearLimit() || progress.isResultIndexFull()
+                observation.isNearCapacity()
                     ? watermark.listLeadingPartitions()
                     : watermark.listPartitionsBeyondLeadLimit());
     List<SourceCursor> dueCursors = new ArrayList<>();
@@ -303,24 +314,44 @@ final class SourceSession implements AutoCloseable {
             cursor.getPartitionIndex(), cursor.getPosition().offset(), observation);
       } else if (cursor.isFetchDue(nowNanos, intervalNanos)
           && !pausedIndexes.contains(cursor.getPartitionIndex())) {
-        dueCursors.add(cursor);
+        dueCursors.add(selectCursor(cursor, observation, nowNanos, intervalNanos));
       }
     }
     fetcher.sendFetches(dueCursors, progress, topic, observation, pendingMemory.getLimitBytes());
   }
 
-  private void readMessages(List<PartitionData> partitions, Fetch fetch, boolean hasRecords) {
+  /** While a scan cannot continue, the reader goes on, and reports the cause when it gets there. */
+  private SourceCursor selectCursor(
+      SourceCursor cursor, Observation observation, long nowNanos, long intervalNanos) {
+    OptionalLong scanOffset = watermark.findScanOffset(cursor.getPartitionIndex(), observation);
+    if (scanOffset.isEmpty() || format1SourceOffset != null) {
+      return cursor;
+    }
+    SourceCursor scanCursor = cursor.seekScanCursor(scanOffset.getAsLong());
+    return scanCursor.isFetchDue(nowNanos, intervalNanos) ? scanCursor : cursor;
+  }
+
+  private boolean isScanning(SourceCursor cursor) {
+    return !cursor.equals(cursors.get(cursor.getPartitionIndex()));
+  }
+
+  private void readMessages(
+      Map<SourceCursor, PartitionData> partitions,
+      Fetch fetch,
+      boolean hasRecords,
+      MemoryPool.Reservation memory) {
     List<SourceDecoder.Input> inputs = new ArrayList<>();
-    List<PartitionData> validPartitions = new ArrayList<>();
-    for (PartitionData data : partitions) {
+    Map<SourceCursor, PartitionData> validPartitions = new LinkedHashMap<>();
+    for (Map.Entry<SourceCursor, PartitionData> entry : partitions.entrySet()) {
+      SourceCursor cursor = entry.getKey();
+      PartitionData data = entry.getValue();
       int index = data.partitionIndex();
-      SourceCursor cursor = getCursor(index);
       try {
         CommittedRecords records =
             CommittedRecords.fromResponse(data, cursor.getPosition())
                 .skipRestoredMessages(cursor.listTruncations());
         inputs.add(new SourceDecoder.Input(index, records, getEndOffset(index)));
-        validPartitions.add(data);
+        validPartitions.put(cursor, data);
       } catch (CorruptRecordException _) {
         cursor.pauseReading(
             "the next batch has a wrong checksum",
@@ -328,43 +359,58 @@ final class SourceSession implements AutoCloseable {
                 + " --offset`");
       }
     }
-    Iterator<SourceDecoder.Output> outputs =
-        decoder.decodeInputs(inputs, floorMillis, pendingMemory).iterator();
-    for (PartitionData data : validPartitions) {
-      SourceDecoder.Output output = limitLead(outputs.next(), fetch.observation());
-      SourceCursor cursor = getCursor(data.partitionIndex());
-      long nextOffset = output.next().offset();
-      boolean isAtEnd =
-          nextOffset >= Math.min(data.lastStableOffset(), getEndOffset(data.partitionIndex()));
-      cursor.addRead(
-          output.part(), output.next(), isAtEnd, isAtEnd || !hasRecords ? fetch.sendNanos() : null);
-      if (isAtEnd
-          && format1SourceOffset != null
-          && hasReadRange(data.partitionIndex(), nextOffset)) {
-        finishedCursors.add(cursor);
-      }
-      if (output.failure() != null) {
-        cursor.handleDecodeFailure(output.failure());
-      }
-      RowSlice rows = output.part().rows();
-      HoldReason backlogReason = fetcher.isThrottled() ? HoldReason.THROTTLED : HoldReason.BACKLOG;
-      SourceRead read =
-          new SourceRead(
-              rows.fromRow(),
-              rows.toRow(),
-              nextOffset,
-              Math.min(data.highWatermark(), cursor.getStopOffset()),
-              isAtEnd ? HoldReason.OPEN_TRANSACTION : backlogReason);
-      watermark.addRead(data.partitionIndex(), rows.batch(), read, fetch.observation());
-      logWarnings(rows.batch());
+    if (!inputs.isEmpty()) {
+      Iterator<SourceDecoder.Output> outputs =
+          decoder.decodeInputs(inputs, floorMillis, memory).iterator();
+      validPartitions.forEach(
+          (cursor, data) -> applyOutput(cursor, data, outputs.next(), fetch, hasRecords));
     }
   }
 
+  private void applyOutput(
+      SourceCursor cursor,
+      PartitionData data,
+      SourceDecoder.Output decoded,
+      Fetch fetch,
+      boolean hasRecords) {
+    int index = data.partitionIndex();
+    SourceDecoder.Output output =
+        isScanning(cursor) ? decoded : limitLead(index, decoded, fetch.observation());
+    long startOffset = cursor.getPosition().offset();
+    long nextOffset = output.next().offset();
+    boolean isAtEnd = nextOffset >= Math.min(data.lastStableOffset(), getEndOffset(index));
+    cursor.advancePosition(
+        output.next(), isAtEnd, isAtEnd || !hasRecords ? fetch.sendNanos() : null);
+    if (output.failure() != null) {
+      cursor.handleDecodeFailure(output.failure());
+    }
+    RowSlice rows = output.part().rows();
+    if (isScanning(cursor)) {
+      watermark.addScan(index, rows, startOffset, nextOffset, fetch.observation());
+      return;
+    }
+    cursor.addRows(output.part());
+    if (isAtEnd && format1SourceOffset != null && hasReadRange(index, nextOffset)) {
+      finishedCursors.add(cursor);
+    }
+    HoldReason backlogReason = fetcher.isThrottled() ? HoldReason.THROTTLED : HoldReason.BACKLOG;
+    SourceRead read =
+        new SourceRead(
+            rows.fromRow(),
+            rows.toRow(),
+            nextOffset,
+            Math.min(data.highWatermark(), cursor.getStopOffset()),
+            isAtEnd ? HoldReason.OPEN_TRANSACTION : backlogReason);
+    watermark.addRead(index, rows.batch(), read, fetch.observation());
+    logWarnings(rows.batch());
+  }
+
   /** Leaves the rows that are too far ahead of the other partitions to a later fetch. */
-  private SourceDecoder.Output limitLead(SourceDecoder.Output output, Observation observation) {
+  private SourceDecoder.Output limitLead(
+      int index, SourceDecoder.Output output, Observation observation) {
     RowSlice rows = output.part().rows();
     int endRow =
-        format1SourceOffset == null ? watermark.findEndRow(rows, observation) : rows.toRow();
+        format1SourceOffset == null ? watermark.findEndRow(index, rows, observation) : rows.toRow();
     return endRow == rows.toRow() ? output : output.truncateRows(endRow, null);
   }
 

@@ -72,25 +72,18 @@ public record CommittedRecords(SourcePosition start, SourcePosition end, List<Ba
    * length.
    */
   public static boolean truncateAtDiscontinuity(PartitionData data, long startOffset) {
-    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    List<BatchRange> batches = BatchRange.listRanges(data);
     long expectedOffset = startOffset;
-    int byteCount = 0;
-    int confirmedByteCount = 0;
-    for (RecordBatch batch : records.batches()) {
-      if (batch.magic() < RecordBatch.MAGIC_VALUE_V2) {
-        return false;
-      }
+    int confirmedCount = 0;
+    for (int index = 0; index < batches.size() && batches.get(index).hasBaseOffset(); index++) {
+      BatchRange batch = batches.get(index);
       boolean isAligned = batch.baseOffset() == expectedOffset;
       if (!isAligned
-          && (byteCount > 0
-              || batch.baseOffset() > startOffset
-              || batch.nextOffset() <= startOffset)) {
-        data.setRecords(
-            MemoryRecords.readableRecords(records.buffer().slice().limit(confirmedByteCount)));
+          && (index > 0 || batch.baseOffset() > startOffset || batch.nextOffset() <= startOffset)) {
+        BatchRange.truncateResponse(data, batches.subList(0, confirmedCount));
         return true;
       }
-      byteCount += batch.sizeInBytes();
-      confirmedByteCount = isAligned ? byteCount : 0;
+      confirmedCount = isAligned ? index + 1 : 0;
       expectedOffset = batch.nextOffset();
     }
     return false;

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -187,21 +188,25 @@ public final class MessageCursor implements AutoCloseable {
   }
 
   /** Kafka decompresses a message set of magic 0 or 1 at once, so its size is checked first. */
-  private Batch convertLegacy(Batch batch, Record wrapper) {
+  static void checkLegacySize(RecordBatch header, Record wrapper) {
+    Compression compression = Compression.of(header.compressionType()).build();
+    try (InputStream input =
+        compression.wrapForInput(wrapper.value(), header.magic(), BufferSupplier.NO_CACHING)) {
+      input.skipNBytes(MAX_VALUE_BYTES + 1);
+      throw new InvalidRecordException(
+          "the message set that ends at offset=%d has more than %d bytes"
+              .formatted(header.lastOffset(), MAX_VALUE_BYTES));
+    } catch (EOFException _) {
+      // The message set is within the limit.
+    } catch (IOException e) {
+      throw new KafkaException(e);
+    }
+  }
+
+  private static Batch convertLegacy(Batch batch, Record wrapper) {
     RecordBatch header = batch.header();
     if (header.isCompressed()) {
-      Compression compression = Compression.of(header.compressionType()).build();
-      try (InputStream input =
-          compression.wrapForInput(wrapper.value(), header.magic(), bufferSupplier)) {
-        input.skipNBytes(MAX_VALUE_BYTES + 1);
-        throw new InvalidRecordException(
-            "the message set that ends at offset=%d has more than %d bytes"
-                .formatted(header.lastOffset(), MAX_VALUE_BYTES));
-      } catch (EOFException _) {
-        // The message set is within the limit.
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      checkLegacySize(header, wrapper);
     }
     MemoryRecordsBuilder builder =
         MemoryRecords.builder(

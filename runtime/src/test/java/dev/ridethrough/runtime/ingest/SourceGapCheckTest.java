@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceGapCheckTest {
   private static final long[] CONTIGUOUS_OFFSETS = {0, 4, 8, 12, 16, 20, 24, 28};
@@ -29,7 +28,12 @@ class SourceGapCheckTest {
   /**
    * A log whose batch at {@code corruptIndex} claims a base offset that is off by {@code error}.
    */
-  private record Replica(long[] offsets, int maxBatchCount, int corruptIndex, long error) {
+  private record Replica(
+      long[] offsets, int maxBatchCount, int corruptIndex, long error, byte magic) {
+    Replica(long[] offsets, int maxBatchCount, int corruptIndex, long error) {
+      this(offsets, maxBatchCount, corruptIndex, error, RecordBatch.MAGIC_VALUE_V2);
+    }
+
     PartitionData fetchBatches(long fetchOffset) {
       ByteBuffer buffer = ByteBuffer.allocate(4_096);
       int batchCount = 0;
@@ -39,12 +43,15 @@ class SourceGapCheckTest {
             || Math.min(offsets[index], baseOffset) + BATCH_MESSAGE_COUNT > fetchOffset) {
           SimpleRecord[] messages =
               streamOffsets(offsets[index])
-                  .mapToObj(offset -> new SimpleRecord(offset, new byte[1]))
+                  .mapToObj(offset -> new SimpleRecord(new byte[] {(byte) offset}))
                   .toArray(SimpleRecord[]::new);
+          boolean isLegacy = magic < RecordBatch.MAGIC_VALUE_V2;
+          Compression compression = isLegacy ? Compression.gzip().build() : Compression.NONE;
+          // The header of a compressed legacy message set has its last offset.
           buffer.put(
-              MemoryRecords.withRecords(Compression.NONE, messages)
+              MemoryRecords.withRecords(magic, offsets[index], compression, messages)
                   .buffer()
-                  .putLong(0, baseOffset));
+                  .putLong(0, baseOffset + (isLegacy ? BATCH_MESSAGE_COUNT - 1 : 0)));
           batchCount++;
         }
       }
@@ -98,9 +105,6 @@ class SourceGapCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the offsets of message sets with magic 0 or 1 are not checked",
-      withExceptions = AssertionError.class)
   void refusesAGapBeforeALegacyMessageSet() {
     MemoryRecords records =
         MemoryRecords.withRecords(
@@ -109,6 +113,23 @@ class SourceGapCheckTest {
     PartitionData data = new PartitionData().setHighWatermark(10_000).setRecords(records);
 
     assertThat(new SourceGapCheck(() -> false).filterResponse(data, 0)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 3", "1, 1", "1, 3"})
+  void skipsNoMessageOfCompressedLegacyMessageSets(byte magic, int maxBatchCount) {
+    for (long[] offsets : List.of(CONTIGUOUS_OFFSETS, COMPACTED_OFFSETS)) {
+      assertThat(readMessages(new Replica(offsets, maxBatchCount, 0, 0, magic)))
+          .isEqualTo(listOffsets(offsets));
+    }
+    Replica follower = new Replica(CONTIGUOUS_OFFSETS, maxBatchCount, 0, 0, magic);
+    for (long error : new long[] {-8, -2, 1, 8, 4_096}) {
+      Replica leader = new Replica(CONTIGUOUS_OFFSETS, maxBatchCount, 3, error, magic);
+      assertThat(readMessages(leader, follower)).isEqualTo(listOffsets(CONTIGUOUS_OFFSETS));
+      List<Long> messages = readMessages(leader);
+      assertThat(messages).isEqualTo(listOffsets(CONTIGUOUS_OFFSETS).subList(0, messages.size()));
+      assertThat(hasReportedCorruption).as("error=%d", error).isTrue();
+    }
   }
 
   @Test
@@ -143,7 +164,7 @@ class SourceGapCheckTest {
     }
   }
 
-  /** Returns the messages' timestamps, which are their true offsets. The first replica leads. */
+  /** Returns the messages' values, which are their true offsets. The first replica leads. */
   private List<Long> readMessages(Replica... replicas) {
     gapCheck = new SourceGapCheck(() -> Arrays.equals(replicas[0].offsets, COMPACTED_OFFSETS));
     hasReportedCorruption = false;
@@ -163,7 +184,7 @@ class SourceGapCheckTest {
       } else if (gapCheck.filterResponse(data, offset)) {
         for (Record message : FetchResponse.recordsOrFail(data).records()) {
           if (message.offset() >= offset) {
-            messages.add(message.timestamp());
+            messages.add((long) message.value().get());
             offset = message.offset() + 1;
           }
         }

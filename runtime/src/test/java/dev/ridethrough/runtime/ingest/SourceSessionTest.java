@@ -10,6 +10,7 @@ import dev.ridethrough.gateway.entry.SourceReport;
 import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.source.SourceBinding;
 import dev.ridethrough.gateway.source.SourceProgress;
+import dev.ridethrough.runtime.kafka.BatchRange;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import dev.ridethrough.sql.ClusterSize;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -232,6 +234,34 @@ class SourceSessionTest {
                   .sum())
           .isEqualTo(partitionCount == 1 ? 0 : 3);
     }
+  }
+
+  @Test
+  void scansABacklogInsteadOfPassingItsUnreadMessages() {
+    long startMillis = System.currentTimeMillis() - 86_400_000;
+    try (var producer =
+        new KafkaProducer<byte[], byte[]>(kafka.createSettings().createProducerProperties())) {
+      for (int index = 0; index < 40_000; index++) {
+        long timeMillis = startMillis + index + (index < 39_000 ? 3_600_000 : 0);
+        String value =
+            "{\"meter_id\": 1, \"ts\": \"%s\"}".formatted(Instant.ofEpochMilli(timeMillis));
+        producer.send(new ProducerRecord<>("input", value.getBytes(UTF_8)));
+      }
+    }
+    startSession(null);
+    SourceReport report = null;
+    for (long clockMillis = 1_000;
+        report == null || report.times().reachedMillis() == 0;
+        clockMillis += 1_000) {
+      var response = fetchResponse();
+      List<BatchRange> batches = BatchRange.listRanges(response.partitions().getFirst());
+      BatchRange.truncateResponse(response.partitions().getFirst(), batches.subList(0, 1));
+      session.handleResponse(response);
+      report = session.takeReports(clockMillis).orElseThrow().getFirst();
+    }
+
+    assertThat(report.nextOffset()).isLessThan(30_000);
+    assertThat(report.times().reachedMillis()).isEqualTo(startMillis + 39_000);
   }
 
   private Path getSegmentPath(int brokerId) {
