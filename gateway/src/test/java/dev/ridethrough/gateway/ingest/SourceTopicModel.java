@@ -154,7 +154,7 @@ final class SourceTopicModel {
     }
     int endRow =
         reader.findEndRow(
- index,
+            index,
             new RowSlice(RowBatch.fromRows(plan, rows), 0, rows.size()),
             observations[index % readers.length]);
     partition.nextOffset -= rows.size() - endRow;

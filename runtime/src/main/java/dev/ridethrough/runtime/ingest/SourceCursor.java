@@ -71,7 +71,9 @@ final class SourceCursor {
       var start = new CommittedSourceOffset(0, offset, null, 0, truncations, false);
       scanCursor =
           new SourceCursor(
-              partitionIndex, new SourceProgress.Partition(start, stopOffset, null, 0), isCompacted);
+              partitionIndex,
+              new SourceProgress.Partition(start, stopOffset, null, 0),
+              isCompacted);
     }
     return scanCursor;
   }
