@@ -37,8 +37,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
-    <!-- One test JVM for every ten cores, since an integration test runs a whole cluster. -->
-    <forkCount>0.1C</forkCount>
+    <!-- One test JVM for every eight cores, since an integration test runs a whole cluster. -->
+    <forkCount>0.125C</forkCount>
     <checkstyle.file>${project.basedir}/../tools/checkstyle.xml</checkstyle.file>
     <google-java-format.version>1.37.0</google-java-format.version>
     <kafka.version>4.4.0</kafka.version>
