@@ -290,10 +290,12 @@ paths:
         - {name: to, in: query, description: Windows start before this time., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {$ref: "#/components/parameters/Cursor"}
+        - {name: format, in: query, description: Overrides Accept., schema: {type: string, enum: [json, csv]}}
       responses:
         "200":
-          description: One page. Large results make it shorter than `limit`.
+          description: One page. Large results make it shorter than `limit`. CSV has the whole range.
           content:
+            text/csv: {schema: {type: string}}
             application/json:
               schema:
                 type: object

@@ -1,6 +1,8 @@
 package dev.ridethrough.cli.job;
 
 import dev.ridethrough.client.QueryResult;
+import dev.ridethrough.runtime.result.CsvFormat;
+import dev.ridethrough.runtime.result.RowLayout;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -8,8 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,12 +25,6 @@ import tools.jackson.databind.node.MissingNode;
  */
 final class RowResultPrinter implements ResultPrinter {
   private static final JsonNode ABSENT = MissingNode.getInstance();
-
-  /** What a spreadsheet takes for a formula, or for the apostrophe that marks text. */
-  private static final Pattern FORMULA_START = Pattern.compile("\\s*[-=+@]|'");
-
-  /** A quoted CSV field keeps its tabs and line feeds. */
-  private static final Pattern NON_LAYOUT_CHARACTERS = Pattern.compile("[^\\t\\n]+");
 
   /** Text that a table would show like NULL, like no value, or like other text. */
   private static final Pattern AMBIGUOUS_TEXT = Pattern.compile("(?s)|NULL|[\" ].*|.* ");
@@ -56,7 +50,7 @@ final class RowResultPrinter implements ResultPrinter {
     List<String> header = createHeader(asCsv);
     table = asCsv ? null : new TextTable(output, header);
     if (asCsv) {
-      printCsvLine(output, header.stream().map(RowResultPrinter::formatCsvText).toList());
+      output.println(CsvFormat.formatLine(header));
     }
   }
 
@@ -89,26 +83,11 @@ final class RowResultPrinter implements ResultPrinter {
     output.flush();
   }
 
-  /** The query's columns keep their names. Any other gets underscores until its name is unique. */
   private List<String> createHeader(boolean asCsv) {
-    List<String> header = new ArrayList<>(List.of("window_start", "window_end", "status"));
-    if (hasRevisions) {
-      header.addAll(List.of("revision", "final"));
-    }
-    header.add(asCsv ? "version" : "bounds");
-    if (asCsv) {
-      valueColumns.forEach(name -> header.addAll(List.of(name + "_lower", name + "_upper")));
-    }
-    List<String> queryColumns = Stream.concat(keyColumns.stream(), rowColumns.stream()).toList();
-    Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    usedNames.addAll(queryColumns);
-    for (int index = 0; index < header.size(); index++) {
-      while (!usedNames.add(header.get(index))) {
-        header.set(index, "_" + header.get(index));
-      }
-    }
-    header.addAll(2, queryColumns);
-    return header;
+    return RowLayout.listColumnNames(
+        Stream.concat(keyColumns.stream(), rowColumns.stream()).toList(),
+        hasRevisions,
+        asCsv ? RowLayout.listVersionColumnNames(valueColumns) : List.of("bounds"));
   }
 
   private void printRow(QueryResult result, QueryResult.Status status, JsonNode key, JsonNode row) {
@@ -144,7 +123,7 @@ final class RowResultPrinter implements ResultPrinter {
       cells.add(formatValue(bounds.path(column).path(0)));
       cells.add(formatValue(bounds.path(column).path(1)));
     }
-    printCsvLine(output, cells);
+    output.println(String.join(",", cells));
   }
 
   private String formatValue(JsonNode value) {
@@ -154,33 +133,10 @@ final class RowResultPrinter implements ResultPrinter {
     if (value.isString()) {
       String text = value.asString();
       if (table == null) {
-        return formatCsvText(text);
+        return CsvFormat.formatValue(text);
       }
       return AMBIGUOUS_TEXT.matcher(text).matches() ? '"' + text + '"' : text;
     }
     return value.isBigDecimal() ? value.decimalValue().toPlainString() : value.asString("");
-  }
-
-  private static void printCsvLine(PrintWriter output, List<String> cells) {
-    output.println(String.join(",", cells));
-  }
-
-  /** Keeps text as text in a spreadsheet and a terminal, and apart from NULL. */
-  private static String formatCsvText(String text) {
-    String escaped =
-        NON_LAYOUT_CHARACTERS
-            .matcher(text)
-            .replaceAll(
-                match ->
-                    Matcher.quoteReplacement(TextTable.escapeControlCharacters(match.group())));
-    return quoteField(FORMULA_START.matcher(escaped).lookingAt() ? "'" + escaped : escaped);
-  }
-
-  private static String quoteField(String field) {
-    boolean needsQuotes =
-        field.isEmpty()
-            || !field.equals(field.strip())
-            || field.chars().anyMatch(character -> ",;\t\"\n".indexOf(character) >= 0);
-    return needsQuotes ? '"' + field.replace("\"", "\"\"") + '"' : field;
   }
 }

@@ -2,6 +2,7 @@ package dev.ridethrough.cli.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ridethrough.runtime.result.CsvFormat;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -12,10 +13,6 @@ import java.util.regex.Pattern;
 /** Aligns rows in columns. It prints in parts of bounded size, and columns only ever widen. */
 final class TextTable {
   private static final int MAX_BUFFERED_ROWS = 2000;
-
-  /** Also matches a backslash that would be read as the start of an escape. */
-  private static final Pattern CONTROL_CHARACTER =
-      Pattern.compile("\\p{Cc}|\\\\(?=x\\p{XDigit}{2})");
 
   /** Line separators, and the bidirectional controls that reorder the rest of a line. */
   private static final Pattern LAYOUT_CHARACTER =
@@ -46,14 +43,11 @@ final class TextTable {
   /** Replaces control characters, so that data cannot break a row or drive the terminal. */
   static String escapeText(String text) {
     return LAYOUT_CHARACTER
-        .matcher(LAYOUT_ESCAPE_START.matcher(escapeControlCharacters(text)).replaceAll("\\\\x5c"))
+        .matcher(
+            LAYOUT_ESCAPE_START
+                .matcher(CsvFormat.escapeControlCharacters(text))
+                .replaceAll("\\\\x5c"))
         .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));
-  }
-
-  static String escapeControlCharacters(String text) {
-    return CONTROL_CHARACTER
-        .matcher(text)
-        .replaceAll(match -> "\\\\x%02x".formatted((int) match.group().charAt(0)));
   }
 
   void addRow(List<String> cells) {

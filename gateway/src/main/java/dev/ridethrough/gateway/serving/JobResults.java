@@ -193,11 +193,14 @@ final class JobResults {
     return barrier;
   }
 
-  void listResults(
-      QueryHandle query, long fromMillis, long toMillis, int limit, Callback<ResultPage> callback) {
+  void listResultsByEnd(
+      QueryHandle query,
+      long fromEndMillis,
+      long toEndMillis,
+      int limit,
+      Callback<ResultPage> callback) {
     NavigableMap<Long, ResultVersion> windows =
-        getQuery(query.queryIndex())
-            .selectWindows(query.getWindowEnd(fromMillis), query.getWindowEnd(toMillis));
+        getQuery(query.queryIndex()).selectWindows(fromEndMillis, toEndMillis);
     List<ResultVersion> versions = takeVersions(windows.values(), _ -> true, limit, MAX_PAGE_BYTES);
     Long nextEnd =
         versions.isEmpty() ? null : windows.higherKey(versions.getLast().windowEndMillis());

@@ -114,11 +114,28 @@ public final class ResultService implements Agent {
       int limit,
       long barrierTimeoutMillis,
       Callback<ResultPage> callback) {
+    listResultsByEnd(
+        query,
+        query.getWindowEnd(fromMillis),
+        query.getWindowEnd(toMillis),
+        limit,
+        barrierTimeoutMillis,
+        callback);
+  }
+
+  /** Reports at most {@code limit} windows with {@code fromEndMillis <= end < toEndMillis}. */
+  public void listResultsByEnd(
+      QueryHandle query,
+      long fromEndMillis,
+      long toEndMillis,
+      int limit,
+      long barrierTimeoutMillis,
+      Callback<ResultPage> callback) {
     callAfterBarrier(
         query,
         barrierTimeoutMillis,
         callback,
-        job -> job.listResults(query, fromMillis, toMillis, limit, callback));
+        job -> job.listResultsByEnd(query, fromEndMillis, toEndMillis, limit, callback));
   }
 
   /** Reports at most {@code limit} of the newest windows, oldest first. */

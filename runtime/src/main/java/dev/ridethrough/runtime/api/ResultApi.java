@@ -1,6 +1,8 @@
 package dev.ridethrough.runtime.api;
 
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.QueryHandle;
@@ -9,17 +11,25 @@ import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.result.RecordLoader;
+import dev.ridethrough.runtime.result.RowCursor;
+import dev.ridethrough.runtime.result.RowDecoder;
 import dev.ridethrough.runtime.security.AccessRight;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * Opens reads and streams of a query's results, within the gateway's memory. See {@link
  * GatewayApi}.
  */
-public final class ResultApi {
+public final class ResultApi implements RowApi {
   public static final double STREAM_POOL_SHARE = 0.5;
+
+  /** A cursor of rows holds a page's versions, two records of one version, and one fragment. */
+  private static final RequestMemory ROW_MEMORY = new RequestMemory("row cursors", 0.25, 2 << 20);
 
   /**
    * What the protocol servers can afford.
@@ -33,6 +43,7 @@ public final class ResultApi {
   private final MemoryPool pool;
   private final RequestMemory streams;
   private final int maxStreamCount;
+  private final RowDecoder rowDecoder;
 
   ResultApi(AgentCaller caller, GatewayNode gateway, MemoryPool pool, StreamLimits limits) {
     this.caller = caller;
@@ -40,6 +51,7 @@ public final class ResultApi {
     this.pool = pool;
     this.streams = new RequestMemory("result streams", STREAM_POOL_SHARE, limits.idleStreamBytes);
     this.maxStreamCount = limits.maxStreamCount;
+    this.rowDecoder = new RowDecoder(pool, this::createRecordSource);
   }
 
   /** Holds the memory of one page while {@code reader} runs, so it must also write its response. */
@@ -73,8 +85,62 @@ public final class ResultApi {
     return new RecordLoader(caller, gateway.getResultService(), result);
   }
 
+  @Override
+  public List<QueryHandle> listQueries(Principal principal) {
+    principal.checkRight(AccessRight.READ);
+    return caller.callAndRead(
+        gateway::readClusterState,
+        state -> state.listUserJobs().stream().flatMap(ResultApi::streamQueries).toList());
+  }
+
+  @Override
+  public RowCursor openScan(
+      Principal principal, QueryHandle query, RowSelection selection, Runnable cancellationCheck) {
+    return openCursor(
+        principal,
+        query,
+        (context, memory) ->
+            new RowScan(new ResultRead(context), rowDecoder, selection, cancellationCheck, memory));
+  }
+
+  @Override
+  public RowFeed openFeed(Principal principal, QueryHandle query) {
+    return openCursor(
+        principal,
+        query,
+        (context, memory) -> new RowSubscription(new ResultStream(context), rowDecoder, memory));
+  }
+
   public int getStreamCount() {
     return streams.countRequests(pool);
+  }
+
+  private static Stream<QueryHandle> streamQueries(JobState job) {
+    JobPlan plan = job.getPlan();
+    return Stream.concat(
+            plan.listCurrentQueryIndexes().stream(), plan.listRemovedQueryIndexes().stream())
+        .map(queryIndex -> new QueryHandle(job.getId(), plan, queryIndex));
+  }
+
+  private <T> T openCursor(
+      Principal principal,
+      QueryHandle query,
+      BiFunction<QueryContext, MemoryPool.Reservation, T> factory) {
+    principal.checkRight(AccessRight.READ);
+    MemoryPool.Reservation memory = ROW_MEMORY.reserveMemory(pool);
+    try {
+      return factory.apply(
+          new QueryContext(
+              caller,
+              gateway.getResultService(),
+              pool,
+              query,
+              ResultService.BARRIER_TIMEOUT_MILLIS),
+          memory);
+    } catch (RuntimeException e) {
+      memory.close();
+      throw e;
+    }
   }
 
   private QueryContext resolveQuery(String jobName, String queryName) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.api;
 
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultPage;
 import dev.ridethrough.gateway.serving.ResultService;
@@ -27,6 +28,14 @@ public final class ResultRead {
 
   /** A page of large versions has fewer than the selection's limit. */
   public ResultPage readPage(WindowSelection selection) {
+    WindowSpec window = getQuery().getQuery().window();
+    return readPageByEnd(
+        window.getFirstEndStartingFrom(selection.fromMillis()),
+        window.getFirstEndStartingFrom(selection.toMillis()),
+        selection.limit());
+  }
+
+  ResultPage readPageByEnd(long fromEndMillis, long toEndMillis, int limit) {
     long timeoutMillis = takeBarrierTimeoutMillis();
     ResultPage page =
         context
@@ -36,11 +45,11 @@ public final class ResultRead {
                 callback ->
                     context
                         .results()
-                        .listResults(
+                        .listResultsByEnd(
                             getQuery(),
-                            selection.fromMillis(),
-                            selection.toMillis(),
-                            selection.limit(),
+                            fromEndMillis,
+                            toEndMillis,
+                            limit,
                             timeoutMillis,
                             callback));
     return new ResultPage(ServedResult.dropRecords(page.results()), page.nextFromMillis());

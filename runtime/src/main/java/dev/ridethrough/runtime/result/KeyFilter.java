@@ -3,8 +3,8 @@ package dev.ridethrough.runtime.result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * Selects groups. A group must match every filtered key column, with any of that column's values.
  */
 public final class KeyFilter {
+  public static final KeyFilter ALL_KEYS = new KeyFilter(Map.of());
+
   /** {@code values} is a sorted set, so that 7 and 7.0 are equal. */
-  private record Condition(int keyIndex, Set<Object> values, boolean acceptsNull) {}
+  private record Condition(int keyIndex, NavigableSet<Object> values, boolean acceptsNull) {}
 
   private final List<Condition> conditions = new ArrayList<>();
 
@@ -21,7 +23,7 @@ public final class KeyFilter {
   public KeyFilter(Map<Integer, List<@Nullable Object>> valuesByKeyIndex) {
     valuesByKeyIndex.forEach(
         (keyIndex, values) -> {
-          Set<Object> sortedValues = new TreeSet<>();
+          NavigableSet<Object> sortedValues = new TreeSet<>(KeyRangeIndex.VALUE_ORDER);
           values.stream().filter(Objects::nonNull).forEach(sortedValues::add);
           conditions.add(
               new Condition(keyIndex, sortedValues, values.stream().anyMatch(Objects::isNull)));
@@ -32,7 +34,20 @@ public final class KeyFilter {
     return conditions.isEmpty();
   }
 
-  boolean acceptsKey(List<@Nullable Object> key) {
+  /** Returns false only if no key within {@code ranges}, one for each key column, can match. */
+  boolean overlapsRanges(List<KeyRangeIndex.Range> ranges) {
+    for (Condition condition : conditions) {
+      KeyRangeIndex.Range range = ranges.get(condition.keyIndex());
+      if (!(range.hasNull && condition.acceptsNull())
+          && (range.minimum == null
+              || condition.values().subSet(range.minimum, true, range.maximum, true).isEmpty())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public boolean acceptsKey(List<@Nullable Object> key) {
     for (Condition condition : conditions) {
       Object value = key.get(condition.keyIndex());
       if (value == null ? !condition.acceptsNull() : !condition.values().contains(value)) {

@@ -10,11 +10,16 @@ import dev.ridethrough.gateway.serving.ResultPage;
 import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.runtime.api.ResultApi;
 import dev.ridethrough.runtime.api.ResultRead;
+import dev.ridethrough.runtime.api.RowSelection;
 import dev.ridethrough.runtime.http.LoadSheddingHandler;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.QueryParameters;
+import dev.ridethrough.runtime.result.CsvWriter;
 import dev.ridethrough.runtime.result.KeyFilter;
 import dev.ridethrough.runtime.result.ResultStreamer;
+import dev.ridethrough.runtime.result.RowCursor;
+import dev.ridethrough.runtime.result.RowLayout;
+import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.Handler;
 import io.helidon.webserver.http.HttpRules;
@@ -26,12 +31,13 @@ public record ResultRoutes(ResultApi api, ResultStreamer streamer) implements Ht
   @Override
   public void routing(HttpRules rules) {
     rules
-        .get(PATH, createHandler(this::readPage))
-        .get(PATH + "/latest", createHandler(this::readLatest));
+        .get(PATH, createHandler(this::readPage, false))
+        .get(PATH + "/latest", createHandler(this::readLatest, true));
   }
 
   private Handler createHandler(
-      BiFunction<ResultRead, QueryParameters, ResultResponses.BodyWriter> reader) {
+      BiFunction<ResultRead, QueryParameters, ResultResponses.BodyWriter> reader,
+      boolean isLatestOnly) {
     return new LoadSheddingHandler(
         (request, response) -> {
           var path = request.path().pathParameters();
@@ -41,7 +47,24 @@ public record ResultRoutes(ResultApi api, ResultStreamer streamer) implements Ht
               path.get("query"),
               read -> {
                 ResultResponses.setQueryId(response, read.getQuery());
-                var writer = reader.apply(read, QueryParameters.fromQuery(request.query()));
+                QueryParameters parameters = QueryParameters.fromQuery(request.query());
+                response.header("Vary", "Accept");
+                String acceptedTypes = request.headers().value(HeaderNames.ACCEPT).orElse("");
+                if (CsvRequest.isRequested(parameters, acceptedTypes)) {
+                  QueryHandle query = read.getQuery();
+                  RowSelection selection =
+                      CsvRequest.parseSelection(query.getQuery(), parameters, isLatestOnly);
+                  try (RowCursor rows =
+                      api.openScan(getPrincipal(request), query, selection, () -> {})) {
+                    ResultResponses.sendBody(
+                        response,
+                        read::isNearMemoryLimit,
+                        CsvRequest.CONTENT_TYPE,
+                        output -> CsvWriter.writeRows(output, RowLayout.fromQuery(query), rows));
+                  }
+                  return;
+                }
+                var writer = reader.apply(read, parameters);
                 ResultResponses.sendBody(
                     response, read::isNearMemoryLimit, "application/json", writer);
               });

@@ -1,0 +1,137 @@
+package dev.ridethrough.runtime.result;
+
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.result.codec.GroupHeader;
+import dev.ridethrough.gateway.serving.PayloadReader;
+import dev.ridethrough.gateway.serving.ResultVersion;
+import dev.ridethrough.gateway.serving.ServedResult;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one version as rows of a {@link RowLayout}. An unavailable group or window is one row with
+ * NULL values, so that it never looks empty. The row of a window passes every key filter.
+ */
+public final class VersionRows implements RowCursor {
+  private static final List<String> STATUS_NAMES =
+      Stream.of(ResultStatus.values()).map(each -> each.name().toLowerCase(Locale.ROOT)).toList();
+
+  private final RowLayout layout;
+  private final ServedResult result;
+  private final IntFunction<byte[]> recordSource;
+  private final KeyFilter filter;
+  private final @Nullable KeyRangeIndex index;
+  private final @Nullable Object[] windowRow;
+  private PayloadReader reader;
+  private boolean isWindowRowPending;
+  private int nextGroupIndex;
+
+  /** {@code index} is optional, and only saves time. */
+  public VersionRows(
+      RowLayout layout,
+      ServedResult result,
+      IntFunction<byte[]> recordSource,
+      KeyFilter filter,
+      @Nullable KeyRangeIndex index) {
+    this.layout = layout;
+    this.result = result;
+    this.recordSource = recordSource;
+    this.filter = filter;
+    this.index = index;
+    this.reader = new PayloadReader(result, recordSource, null);
+    this.windowRow = createWindowRow(layout, result);
+    this.isWindowRowPending = result.version().status() == ResultStatus.UNAVAILABLE;
+  }
+
+  /** Returns a row with the version's window, status and number, and no key or value. */
+  public static @Nullable Object[] createWindowRow(RowLayout layout, ServedResult result) {
+    ResultVersion version = result.version();
+    @Nullable Object[] row = new Object[layout.columns().size()];
+    row[RowLayout.WINDOW_START_INDEX] = Instant.ofEpochMilli(result.getWindowStartMillis());
+    row[RowLayout.WINDOW_END_INDEX] = Instant.ofEpochMilli(version.windowEndMillis());
+    row[layout.getStatusIndex()] = STATUS_NAMES.get(version.status().ordinal());
+    if (layout.hasRevisions()) {
+      row[layout.getStatusIndex() + 1] = version.revision().number();
+      row[layout.getStatusIndex() + 2] = version.revision().isFinal();
+    }
+    row[layout.getVersionIndex()] = version.version();
+    return row;
+  }
+
+  @Override
+  public @Nullable Object @Nullable [] readRow() {
+    if (isWindowRowPending) {
+      isWindowRowPending = false;
+      return windowRow;
+    }
+    while (!reader.hasNextRow()) {
+      if (!reader.hasNextGroup() || !seekMatchingBlock()) {
+        return null;
+      }
+      GroupHeader group = reader.readGroup();
+      nextGroupIndex++;
+      if (!filter.acceptsKey(group.key())) {
+        while (reader.hasNextRow()) {
+          reader.readRow();
+        }
+      } else if (group.status() == ResultStatus.UNAVAILABLE) {
+        return createGroupRow(group);
+      }
+    }
+    @Nullable Object[] row = createGroupRow(reader.getCurrentGroup());
+    copyValues(reader.readRow(), row);
+    return row;
+  }
+
+  /** Returns false if no further block can match. Moves only at the start of a block. */
+  private boolean seekMatchingBlock() {
+    if (index == null || nextGroupIndex % KeyRangeIndex.GROUPS_PER_BLOCK != 0) {
+      return true;
+    }
+    int firstBlockIndex = nextGroupIndex / KeyRangeIndex.GROUPS_PER_BLOCK;
+    for (int blockIndex = firstBlockIndex; blockIndex < index.blocks().size(); blockIndex++) {
+      KeyRangeIndex.Block block = index.blocks().get(blockIndex);
+      if (filter.overlapsRanges(block.ranges())) {
+        if (blockIndex > firstBlockIndex) {
+          reader = new PayloadReader(result, recordSource, block.position());
+          nextGroupIndex = blockIndex * KeyRangeIndex.GROUPS_PER_BLOCK;
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Object[] createGroupRow(GroupHeader group) {
+    @Nullable Object[] row = windowRow.clone();
+    for (int keyIndex = 0; keyIndex < layout.keyCount(); keyIndex++) {
+      row[RowLayout.FIRST_KEY_INDEX + keyIndex] = group.key().get(keyIndex);
+    }
+    row[layout.getStatusIndex()] = STATUS_NAMES.get(group.status().ordinal());
+    return row;
+  }
+
+  private void copyValues(WindowResult.Row source, @Nullable Object[] row) {
+    int firstIndex = RowLayout.FIRST_KEY_INDEX + layout.keyCount();
+    for (int valueIndex = 0; valueIndex < layout.rowColumnCount(); valueIndex++) {
+      row[firstIndex + valueIndex] = source.values().get(valueIndex);
+    }
+    if (source.bounds().isEmpty()) {
+      return;
+    }
+    int lowerIndex = layout.getVersionIndex() + 1;
+    for (int aggregateIndex : layout.aggregateIndexes()) {
+      WindowResult.Bounds bounds = source.bounds().get(aggregateIndex);
+      if (bounds != null) {
+        row[lowerIndex] = bounds.lower();
+        row[lowerIndex + 1] = bounds.upper();
+      }
+      lowerIndex += 2;
+    }
+  }
+}
