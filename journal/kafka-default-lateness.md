@@ -9,7 +9,7 @@ Three tests were still expected to fail: a rare partition's delayed message and 
 ## Decision
 
 A new job defaults to 2 minutes: Kafka's default `delivery.timeout.ms`, and twice what an accepted clock may be ahead. The three tests pass.
-A running job keeps its value, because its readers may rely on `exact` being final.
+At first a running job kept `0s`, and so rejected more than before the upgrade. It now [gets the default too](lateness-update.md).
 
 | heuristic | outcome | reason |
 | --- | --- | --- |
@@ -21,7 +21,7 @@ A running job keeps its value, because its readers may rely on `exact` being fin
 
 ## Costs
 
-- In the cases of the deleted heuristics, the first `exact` result is too low until its revision. A job with `0s`, as every earlier job without the key has, now rejects those messages.
+- In the cases of the deleted heuristics, the first `exact` result is too low until its revision. A job that states `0s` rejects those messages.
 - A periodic sender's message that is 2 to 10 minutes late is rejected. So is the part of a backlog that is over 2 minutes older than a message before it in its partition.
 - Workers keep each window's state for 2 more minutes, and each window gets a second, final version.
 - `POST /watermark` and `idle_timeout` close a backfill's last windows, but leave 2 minutes of them not final.

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
   private static final String SOURCE_KEYS =
       "source\\.(?!columns\\.|(log_)?partitions$|optional_columns$"
+          + "|allowed_lateness$|revision_interval$"
           + "|max_log_size$|kafka\\.(compacted|subject|unknown_schema)$).*";
 
   /** Runs before the file is planned, whose queries might fail for lack of the column. */
@@ -98,6 +99,7 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
             .lineNumber(),
         ("an update cannot change %s; it can change error_budget, recovery.delay_target,"
                 + " results.retention, an existing results.kafka.topic, source.optional_columns,"
+                + " source.allowed_lateness, source.revision_interval,"
                 + " source.max_log_size, source.kafka.compacted, .subject and .unknown_schema,"
                 + " add and remove queries, and add columns. Otherwise,"
                 + " submit the file as a new job under another name")

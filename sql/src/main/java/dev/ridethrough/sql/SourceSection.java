@@ -103,7 +103,7 @@ final class SourceSection {
             .orElse(DEFAULT_MAX_LOG_BYTES),
         textFormat,
         source.findChild("kafka").map(Settings::readKafkaSource).orElse(null),
-        readLateness(source, running),
+        readLateness(source),
         source
             .findChild("mode")
             .map(value -> Settings.readChoice(value, SourceMode.values()))
@@ -129,28 +129,13 @@ final class SourceSection {
     return indexes.stream().map(index -> columns.get(index).name()).toList();
   }
 
-  /**
-   * A Kafka producer never learns that its record was late, so a Kafka source has lateness by
-   * default. A running job keeps its value.
-   */
-  private static long getDefaultLatenessMillis(
-      DefinitionValue source, @Nullable SourcePlan running) {
-    if (source.findChild("kafka").isEmpty()) {
-      return 0;
-    }
-    if (running == null) {
-      return DEFAULT_KAFKA_LATENESS_MILLIS;
-    }
-    return running.lateness() == null ? 0 : running.lateness().allowedMillis();
-  }
-
-  private static @Nullable LatenessPlan readLateness(
-      DefinitionValue source, @Nullable SourcePlan running) {
+  /** A Kafka producer never learns that its record was late, so its source has a default. */
+  static @Nullable LatenessPlan readLateness(DefinitionValue source) {
     long allowedMillis =
         source
             .findChild("allowed_lateness")
             .map(value -> Settings.readMillis(value, 0, Limits.MAX_WINDOW_MILLIS))
-            .orElse(getDefaultLatenessMillis(source, running));
+            .orElse(source.findChild("kafka").isPresent() ? DEFAULT_KAFKA_LATENESS_MILLIS : 0);
     Optional<DefinitionValue> interval = source.findChild("revision_interval");
     if (allowedMillis == 0) {
       if (interval.isPresent()) {

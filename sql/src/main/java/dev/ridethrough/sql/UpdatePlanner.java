@@ -8,10 +8,12 @@ import dev.ridethrough.core.plan.JobChange.Kind;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -80,6 +82,51 @@ public final class UpdatePlanner {
         .planUpdate(definition.sourceText(), new TreeSet<>(discardedNames));
   }
 
+  /**
+   * Returns the update that gives a Kafka job of an earlier release the default {@code
+   * allowed_lateness}, unless its file has that key. It changes nothing else, such as the parser.
+   */
+  public static Optional<JobUpdate> planDefaultLateness(String currentYaml, JobPlan current) {
+    if (current.source().allowsLateness()) {
+      return Optional.empty();
+    }
+    DefinitionValue source = JobDefinition.parseYaml(currentYaml).root().getChild("source");
+    return Optional.ofNullable(SourceSection.readLateness(source))
+        .map(
+            lateness ->
+                new JobUpdate(
+                    currentYaml,
+                    current.withSource(current.source().withLateness(lateness)),
+                    List.of(),
+                    List.of(),
+                    listLatenessChanges(null, lateness),
+                    current.history().epochs().getLast().parserVersion()));
+  }
+
+  private static List<JobChange> listLatenessChanges(
+      @Nullable LatenessPlan previous, @Nullable LatenessPlan next) {
+    List<JobChange> latenessChanges = new ArrayList<>();
+    latenessChanges.add(
+        createDurationChange(
+            "source.allowed_lateness",
+            previous == null ? 0 : previous.allowedMillis(),
+            next == null ? 0 : next.allowedMillis()));
+    if (previous != null && next != null) {
+      latenessChanges.add(
+          createDurationChange(
+              "source.revision_interval",
+              previous.revisionIntervalMillis(),
+              next.revisionIntervalMillis()));
+    }
+    latenessChanges.removeIf(change -> Objects.equals(change.previousValue(), change.value()));
+    return List.copyOf(latenessChanges);
+  }
+
+  private static JobChange createDurationChange(String key, long previousMillis, long millis) {
+    return new JobChange(
+        Kind.SETTING, key, Settings.formatMillis(previousMillis), Settings.formatMillis(millis), 0);
+  }
+
   private JobUpdate planUpdate(String sourceText, Set<String> discardedNames) {
     target.source().columns().stream()
         .skip(current.source().columns().size())
@@ -141,6 +188,7 @@ public final class UpdatePlanner {
         "source.max_log_size",
         Settings.formatBytes(current.source().maxLogBytes()),
         Settings.formatBytes(target.source().maxLogBytes()));
+    changes.addAll(listLatenessChanges(current.source().lateness(), target.source().lateness()));
     KafkaEndpoint previous = current.source().kafka();
     KafkaEndpoint kafka = target.source().kafka();
     if (previous != null && kafka != null) {

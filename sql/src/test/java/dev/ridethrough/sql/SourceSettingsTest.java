@@ -185,14 +185,25 @@ class SourceSettingsTest {
   }
 
   @Test
-  void defaultsToLatenessOnlyInNewKafkaJob() {
+  void defaultsToLatenessInKafkaJobUnlessItsFileStatesIt() {
     String file = formatFile("kafka: {topic: input}");
-    JobPlan stored = JobFiles.planFile(formatFile("kafka: {topic: input}", "allowed_lateness: 0s"));
+    String explicitFile = formatFile("kafka: {topic: input}", "allowed_lateness: 0s");
+    JobPlan stored = JobFiles.planFile(explicitFile);
     JobPlan submitted = JobFiles.planFile(file);
+    LatenessPlan updated =
+        new LatenessPlan(120_000, 30_000, new LatenessPlan.History(0, 0, 120_000));
 
     assertThat(submitted.source().lateness()).isEqualTo(new LatenessPlan(120_000, 30_000));
     assertThat(JobFiles.planFile(FILE).source().lateness()).isNull();
-    assertThat(applyUpdate(file, stored, file + "error_budget: 1%").source().lateness()).isNull();
+    assertThat(applyUpdate(file, stored, file + "error_budget: 1%").source().lateness())
+        .isEqualTo(updated);
+    assertThat(UpdatePlanner.planDefaultLateness(explicitFile, stored)).isEmpty();
+    assertThat(UpdatePlanner.planDefaultLateness(file, submitted)).isEmpty();
+    JobPlan upgraded =
+        applyUpdate(
+            stored, UpdatePlanner.planDefaultLateness(file, stored).orElseThrow().encodeUpdate());
+    assertThat(upgraded.source()).isEqualTo(stored.source().withLateness(updated));
+    assertThat(upgraded.history().epochs()).isEqualTo(stored.history().epochs());
     assertThat(applyUpdate(file, submitted, file + "error_budget: 1%").source())
         .isEqualTo(submitted.source());
   }

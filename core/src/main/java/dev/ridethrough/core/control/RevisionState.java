@@ -1,5 +1,7 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.LatePosition;
@@ -109,7 +111,9 @@ public final class RevisionState {
 
   /** Returns whether no round will start for the window. */
   public boolean isLastRevision(int queryIndex, long endMillis) {
-    return endMillis <= finalMillis && !getEnds(outdatedEnds, queryIndex).containsTime(endMillis);
+    return (endMillis <= finalMillis && !getEnds(outdatedEnds, queryIndex).containsTime(endMillis))
+        || (job.getPlan().source().lateness() instanceof LatenessPlan lateness
+            && lateness.isFinalAtClose(endMillis));
   }
 
   /** Returns the windows whose last exact result is durable, or that stay empty. */
@@ -174,8 +178,15 @@ public final class RevisionState {
     }
   }
 
+  void applyPlan(JobPlan plan) {
+    plan.listDiscardedQueryIndexes().forEach(this::discardQuery);
+    if (plan.source().lateness() instanceof LatenessPlan lateness) {
+      finalMillis = Math.max(finalMillis, lateness.findEnabledAtMillis());
+    }
+  }
+
   /** Ends the revisions of a query that an update has discarded. */
-  void discardQuery(int queryIndex) {
+  private void discardQuery(int queryIndex) {
     outdatedEnds.remove(queryIndex);
     dueEnds.remove(queryIndex);
     for (RevisionRound round : List.copyOf(rounds.values())) {
@@ -213,7 +224,8 @@ public final class RevisionState {
   }
 
   private RevisionRound computeUnblockedWindows(RevisionRound round, TimeRanges lostPanes) {
-    long latenessMillis = Objects.requireNonNull(job.getPlan().source().lateness()).allowedMillis();
+    long latenessMillis =
+        Objects.requireNonNull(job.getPlan().source().lateness()).findMaxAllowedMillis();
     TimeRanges earlierPanes =
         lostPanes.intersectRanges(TimeRanges.of(0, round.position().getEndMillis()));
     TimeRanges lostTimes =

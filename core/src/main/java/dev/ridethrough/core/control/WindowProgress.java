@@ -127,7 +127,7 @@ public final class WindowProgress {
 
   /** Finishes the windows for which {@code plan}, the job's current one, publishes no result. */
   void applyPlan(JobPlan plan) {
-    plan.listDiscardedQueryIndexes().forEach(revisions::discardQuery);
+    revisions.applyPlan(plan);
     addFinishedEnds(
         IntStream.range(0, plan.queries().size()).mapToObj(plan::getInactiveEnds).toList());
   }

@@ -69,14 +69,18 @@ public record JobUpdate(
             || plan.source().columns().size() > current.source().columns().size()
             || !parserVersion.equals(current.history().epochs().getLast().parserVersion())
             || !plan.source().optionalColumns().equals(current.source().optionalColumns());
-    return plan.withHistory(
-        new PlanHistory(
-            lifetimes,
-            changesInput
-                ? listEpochs(version, lifetimes, position.boundaryMillis)
-                : current.history().epochs(),
-            listPreviousBudgets(current, position),
-            List.copyOf(updates)));
+    LatenessPlan lateness =
+        LatenessPlan.applyUpdate(
+            current.source().lateness(), plan.source().lateness(), position.closingMillis);
+    return plan.withSource(plan.source().withLateness(lateness))
+        .withHistory(
+            new PlanHistory(
+                lifetimes,
+                changesInput
+                    ? listEpochs(version, lifetimes, position.boundaryMillis)
+                    : current.history().epochs(),
+                listPreviousBudgets(current, position),
+                List.copyOf(updates)));
   }
 
   private List<QueryLifetime> listLifetimes(int version, long boundaryMillis) {

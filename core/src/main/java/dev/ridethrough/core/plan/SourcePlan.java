@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The input of a job.
  *
  * @param maxLogBytes the size of one replica of the input log at which ingest answers 429
- * @param lateness null if a record is rejected once any of its windows has closed
+ * @param lateness null if no version of the job has accepted a record of a closed window
  * @param mode null if the first records decide it
  * @param optionalColumns the columns that a record may lack although it has undeclared keys. A
  *     parser takes them from the record's {@link InputEpoch}.
@@ -77,6 +77,22 @@ public record SourcePlan(
         optionalColumns);
   }
 
+  public SourcePlan withLateness(@Nullable LatenessPlan newLateness) {
+    return new SourcePlan(
+        name,
+        columns,
+        partitionKeyIndex,
+        eventTimeIndex,
+        watermarkDelayMillis,
+        producerTimeoutMillis,
+        maxLogBytes,
+        textFormat,
+        kafka,
+        newLateness,
+        mode,
+        optionalColumns);
+  }
+
   /** Returns this source with those settings of {@code updated} that an update may change. */
   public SourcePlan withUpdatableSettings(SourcePlan updated) {
     return new SourcePlan(
@@ -89,7 +105,7 @@ public record SourcePlan(
         updated.maxLogBytes,
         textFormat,
         kafka == null || updated.kafka == null ? kafka : kafka.withUpdatableSettings(updated.kafka),
-        lateness,
+        updated.lateness,
         mode,
         updated.optionalColumns);
   }

@@ -100,6 +100,10 @@ final class BatchSetBounds {
     return plan.history().hasNewerEpoch(minRejectingPlanVersion, Long.MAX_VALUE);
   }
 
+  long getRowsEndMillis() {
+    return rowsEndMillis;
+  }
+
   boolean hasSequences() {
     return !sequences.isEmpty();
   }

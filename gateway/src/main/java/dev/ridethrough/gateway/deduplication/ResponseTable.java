@@ -3,6 +3,7 @@ package dev.ridethrough.gateway.deduplication;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BatchExtent;
@@ -161,6 +162,18 @@ public final class ResponseTable {
    */
   public boolean mayConflictWithEvictedBatch(
       BatchRequest request, BatchExtent extent, JobPlan plan, boolean hasLateBlocks) {
+    // Without lateness, a response expires while its pane is open. An update may then add lateness.
+    LatenessPlan lateness = plan.source().lateness();
+    if (hasLateBlocks
+        && (lateness == null || lateness.history() != null)
+        && mayContainBatch(
+            expiredBatches,
+            request,
+            extent,
+            plan,
+            bounds -> bounds.getRowsEndMillis() > finalMillis)) {
+      return true;
+    }
     return mayContainBatch(
         evictedBatches,
         request,

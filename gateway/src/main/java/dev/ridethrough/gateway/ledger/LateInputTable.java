@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -44,7 +45,6 @@ public final class LateInputTable {
     }
   }
 
-  private final LatenessPlan lateness;
   private final PlanState planState;
   private final LoggedWatermark watermark;
   private final Deque<Boundary> unsealedBoundaries = new ArrayDeque<>();
@@ -57,13 +57,21 @@ public final class LateInputTable {
   private long intervalEndMillis;
   private boolean hasRecordsInInterval;
 
-  LateInputTable(LatenessPlan lateness, PlanState planState, LoggedWatermark watermark) {
-    this.lateness = lateness;
+  LateInputTable(PlanState planState, LoggedWatermark watermark) {
     this.planState = planState;
     this.watermark = watermark;
   }
 
+  /** Starts a new table in a running job. No row before {@code closingMillis} is admitted. */
+  void startAfterClose(long closingMillis, long closedMillis) {
+    current = new Boundary(LatePosition.fromTime(closingMillis), closingMillis, false);
+    unsealedBoundaries.add(current);
+    sealedPosition = LatePosition.fromTime(closedMillis);
+    finalMillis = closedMillis;
+  }
+
   void readFrom(ByteReader reader) {
+    unsealedBoundaries.clear();
     unsealedBoundaries.addAll(reader.readList(() -> Boundary.readFrom(reader)));
     reader
         .readList(() -> LateArrival.readFrom(reader))
@@ -164,7 +172,7 @@ public final class LateInputTable {
   }
 
   void advancePosition(long closingMillis, long appendTimeMillis) {
-    limitIntervalEnd(appendTimeMillis + lateness.revisionIntervalMillis());
+    limitIntervalEnd(appendTimeMillis + getLateness().revisionIntervalMillis());
     boolean closes = closingMillis > current.position.timeMillis();
     assignStepsToArrivals();
     if (!closes && !isPositionDue(appendTimeMillis)) {
@@ -176,7 +184,7 @@ public final class LateInputTable {
       mergeOldStep();
     }
     startPosition(
-        assignStep(position), closes, appendTimeMillis, lateness.revisionIntervalMillis());
+        assignStep(position), closes, appendTimeMillis, getLateness().revisionIntervalMillis());
   }
 
   /** Bounds the current revision interval, because the leader's clock may step back. */
@@ -235,7 +243,7 @@ public final class LateInputTable {
   }
 
   private long computeAdmittedFromMillis() {
-    long timeMillis = watermark.getTimeMillis() - lateness.allowedMillis();
+    long timeMillis = watermark.getTimeMillis() - getLateness().allowedMillis();
     return Math.max(
         current.fromMillis, planState.getPlan().getLastWindowEnd(Math.max(0, timeMillis)));
   }
@@ -247,10 +255,14 @@ public final class LateInputTable {
     }
     long paneMillis =
         planState.getPlan().createPaneLayout().getPaneMillis(current.position.timeMillis());
-    if (!watermark.isLive() || paneMillis > lateness.revisionIntervalMillis()) {
+    if (!watermark.isLive() || paneMillis > getLateness().revisionIntervalMillis()) {
       return appendTimeMillis >= intervalEndMillis;
     }
     return appendTimeMillis
         >= intervalEndMillis + (closes ? -paneMillis / 2 : paneMillis + CLOSE_MARGIN_MILLIS);
+  }
+
+  private LatenessPlan getLateness() {
+    return Objects.requireNonNull(planState.getPlan().source().lateness());
   }
 }

@@ -36,6 +36,7 @@ final class LedgerSnapshotCodec {
   static void readState(ByteReader reader, int version, LedgerState state) {
     state.getTime().readFrom(reader);
     state.getPlanState().readFrom(reader);
+    state.handlePlanChange();
     state.getPlanState().getSupersededPlans().readFrom(reader);
     state.getWatermark().readFrom(reader);
     state.advanceClosingTime(reader.readVarLong());

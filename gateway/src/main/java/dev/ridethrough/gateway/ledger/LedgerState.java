@@ -1,7 +1,6 @@
 package dev.ridethrough.gateway.ledger;
 
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.gateway.deduplication.FirstCommitTable;
 import dev.ridethrough.gateway.deduplication.LoadTable;
@@ -36,7 +35,7 @@ public final class LedgerState {
   private final LoggedWatermark watermark;
   private final SourceState source;
   private final ManifestTable manifests;
-  private final @Nullable LateInputTable lateInput;
+  private @Nullable LateInputTable lateInput;
   private ClosedInput closedInput = ClosedInput.INITIAL;
   private long closingMillis;
   private boolean needsInputUpgrade;
@@ -46,8 +45,15 @@ public final class LedgerState {
     watermark = new LoggedWatermark(plan.source().watermarkDelayMillis());
     source = new SourceState(plan.source().watermarkDelayMillis());
     manifests = new ManifestTable(plan.layout().logPartitionCount());
-    LatenessPlan lateness = plan.source().lateness();
-    lateInput = lateness == null ? null : new LateInputTable(lateness, planState, watermark);
+    lateInput = plan.source().allowsLateness() ? new LateInputTable(planState, watermark) : null;
+  }
+
+  /** Must follow each change of the plan, which may be the first version with lateness. */
+  void handlePlanChange() {
+    if (lateInput == null && getPlan().source().allowsLateness()) {
+      lateInput = new LateInputTable(planState, watermark);
+      lateInput.startAfterClose(closingMillis, getClosedMillis());
+    }
   }
 
   /** Returns the version in force, which the control topic may not have yet. */

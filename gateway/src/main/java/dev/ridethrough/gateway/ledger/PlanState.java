@@ -102,6 +102,7 @@ public final class PlanState {
     plan = update.createPlan(previous, position);
     supersededPlans.addUpdate(previous, plan, rowsEndMillis, ledger.getTime().getActiveMillis());
     latestUpdate = new ControlRecord.JobUpdated(command.jobId(), update.sourceText(), plan);
+    ledger.handlePlanChange();
   }
 
   /** Returns the pane boundary from which an update at {@code clockMillis} would apply. */

@@ -56,10 +56,15 @@ final class QueryIndex {
   /** Empty without allowed lateness, where every exact version is final. */
   private TimeRanges finalEnds = TimeRanges.EMPTY;
 
-  private final boolean allowsLateness;
+  private boolean allowsLateness;
 
   QueryIndex(boolean allowsLateness) {
     this.allowsLateness = allowsLateness;
+  }
+
+  /** The existing exact versions stay final. */
+  void enableLateness() {
+    allowsLateness = true;
   }
 
   static QueryIndex readFrom(ByteReader reader, boolean allowsLateness) {
@@ -86,13 +91,14 @@ final class QueryIndex {
 
   /** Returns a writer of the current state that may run later, on any thread. */
   Consumer<ByteWriter> captureState() {
+    boolean hasRevisions = allowsLateness;
     TimeRanges capturedEnds = finishedEnds;
     TimeRanges capturedFinalEnds = finalEnds;
     List<ResultVersion> versions = new ArrayList<>(versionsByEnd.values());
     Map<Long, byte[]> groupStatuses = new TreeMap<>(groupStatusesByEnd);
     byte[] assemblyBytes = encodeAssemblies();
     return writer -> {
-      if (allowsLateness) {
+      if (hasRevisions) {
         capturedFinalEnds.writeTo(writer);
       }
       capturedEnds.writeTo(writer);
@@ -100,7 +106,7 @@ final class QueryIndex {
           versions,
           version -> {
             version.writeTo(writer);
-            if (allowsLateness) {
+            if (hasRevisions) {
               version.revision().writeTo(writer);
             }
             writer.writeBytes(groupStatuses.getOrDefault(version.windowEndMillis(), new byte[0]));

@@ -28,10 +28,13 @@ final class ResultIndex {
   /** Longer than the interval between an idle job's barriers. */
   private static final long MIN_CLOCK_STEP_MILLIS = 120_000;
 
-  /** Version 2 adds open windows, 3 the fields on the log's clock, and 4 the sink's states. */
+  /**
+   * Version 2 adds open windows, 3 the fields on the log's clock, and 4 the sink's states and
+   * {@link #allowsLateness}.
+   */
   private static final int SNAPSHOT_VERSION = 4;
 
-  private final boolean allowsLateness;
+  private boolean allowsLateness;
   private final List<QueryIndex> queries;
   private final SortedMap<UUID, ResultRecord.SinkProgress> sinkProgressByTopicKey = new TreeMap<>();
   private ResultRecord.SinkAssignment sinkAssignment = ResultRecord.SinkAssignment.NONE;
@@ -65,10 +68,10 @@ final class ResultIndex {
   static ResultIndex decodeSnapshot(JobPlan plan, byte[] snapshot) {
     ByteReader reader = new ByteReader(snapshot);
     int version = reader.readVersion("result snapshot", SNAPSHOT_VERSION);
+    boolean allowsLateness = version >= 4 ? reader.readBoolean() : plan.source().allowsLateness();
     ResultIndex resultIndex =
-        new ResultIndex(
-            plan,
-            reader.readList(() -> QueryIndex.readFrom(reader, plan.source().allowsLateness())));
+        new ResultIndex(plan, reader.readList(() -> QueryIndex.readFrom(reader, allowsLateness)));
+    resultIndex.allowsLateness = allowsLateness;
     resultIndex.nextOffset = reader.readVarLong();
     resultIndex.maxAppendTimeMillis = reader.readVarLong();
     if (version >= 3) {
@@ -89,6 +92,7 @@ final class ResultIndex {
   Supplier<byte[]> captureSnapshot() {
     List<Consumer<ByteWriter>> queryWriters =
         queries.stream().map(QueryIndex::captureState).toList();
+    boolean hasRevisions = allowsLateness;
     long capturedOffset = nextOffset;
     long capturedTimeMillis = maxAppendTimeMillis;
     boolean wasLogClockBehind = isLogClockBehind;
@@ -97,7 +101,7 @@ final class ResultIndex {
     ResultRecord.SinkAssignment capturedAssignment = sinkAssignment;
     ResultRecord.Retention capturedRetention = retention;
     return () -> {
-      ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION);
+      ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION).writeBoolean(hasRevisions);
       writer.writeList(queryWriters, queryWriter -> queryWriter.accept(writer));
       writer.writeVarLong(capturedOffset).writeVarLong(capturedTimeMillis);
       writer.writeBoolean(wasLogClockBehind).writeVarLong(capturedExpiryStartMillis);
@@ -189,15 +193,23 @@ final class ResultIndex {
     }
     maxAppendTimeMillis = Math.max(maxAppendTimeMillis, appendTimeMillis);
     switch (record) {
-      case ResultRecord.Candidate candidate ->
-          openQuery(candidate.queryIndex()).applyCandidate(offset, maxAppendTimeMillis, candidate);
-      case ResultRecord.Progress(var finishedEnds) -> {
+      case ResultRecord.Candidate candidate -> {
+        if (!candidate.isFinal()) {
+          enableLateness();
+        }
+        openQuery(candidate.queryIndex()).applyCandidate(offset, maxAppendTimeMillis, candidate);
+      }
+      case ResultRecord.Progress(var finishedEnds, boolean isRevisable) -> {
+        if (isRevisable) {
+          enableLateness();
+        }
         for (int queryIndex = 0; queryIndex < finishedEnds.size(); queryIndex++) {
           openQuery(queryIndex)
               .applyProgress(offset, maxAppendTimeMillis, finishedEnds.get(queryIndex));
         }
       }
       case ResultRecord.Finalization(var finalEnds) -> {
+        enableLateness();
         for (int queryIndex = 0; queryIndex < finalEnds.size(); queryIndex++) {
           openQuery(queryIndex)
               .applyFinalization(offset, maxAppendTimeMillis, finalEnds.get(queryIndex));
@@ -234,6 +246,14 @@ final class ResultIndex {
   private void applySinkProgress(ResultRecord.SinkProgress progress) {
     sinkProgressByTopicKey.merge(
         progress.topicKey(), progress, ResultRecord.SinkProgress::mergeProgress);
+  }
+
+  /** Follows the first record whose writer has a plan with lateness, which an update may add. */
+  private void enableLateness() {
+    if (!allowsLateness) {
+      allowsLateness = true;
+      queries.forEach(QueryIndex::enableLateness);
+    }
   }
 
   private QueryIndex openQuery(int queryIndex) {

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.InputEpoch;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.IngestReply;
 import java.util.List;
@@ -97,6 +99,32 @@ class ExpiredResponseTest {
 
     assertThat(fixture.postBatch(2, batch)).isEqualTo(firstReply);
     assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
+  }
+
+  @Test
+  void refusesRepeatOfExpiredBatchThatAnUpdateWouldAdmitAsLate() {
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), OPEN_MILLIS);
+    fixture.postBatch(0, batch);
+    sendLaterBatches();
+    expireResponses();
+    JobUpdate update =
+        new JobUpdate(
+            "",
+            IngestFixture.planJob("allowed_lateness: 24h", 10),
+            List.of(),
+            List.of(),
+            List.of(),
+            InputEpoch.CURRENT_PARSER_VERSION);
+    fixture.<UpdateOutcome>awaitResult(
+        fixture.callGateway(
+            0,
+            (gateway, callback) ->
+                gateway.service().updatePlan(IngestFixture.JOB_ID, update, 0, callback)));
+    fixture.awaitResult(fixture.closeWindows(0, OPEN_MILLIS + 20_000));
+
+    assertThatThrownBy(() -> fixture.postBatch(0, batch))
+        .hasCauseInstanceOf(IngestRefusedException.class);
+    assertThat(fixture.postHistory(createHeaders("a", 1), 3_601)).isEmpty();
   }
 
   @Test

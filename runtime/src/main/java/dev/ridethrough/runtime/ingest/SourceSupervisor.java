@@ -2,13 +2,16 @@ package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.gateway.ingest.IngestService;
+import dev.ridethrough.gateway.ingest.UpdateOutcome;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.KafkaErrors;
 import dev.ridethrough.runtime.kafka.SourceClient;
+import dev.ridethrough.sql.UpdatePlanner;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -89,8 +92,11 @@ final class SourceSupervisor {
     KafkaEndpoint endpoint = Objects.requireNonNull(job.getPlan().source().kafka());
     try {
       while (sourceJobIds.contains(job.getId())) {
-        try (SourceReader reader = createReader(job, endpoint)) {
-          runCycles(job, reader);
+        try {
+          applyDefaultLateness(job);
+          try (SourceReader reader = createReader(job, endpoint)) {
+            runCycles(job, reader);
+          }
         } catch (RuntimeException | LinkageError e) {
           // A compression codec whose native library cannot be loaded throws a LinkageError.
           Throwable cause =
@@ -104,6 +110,21 @@ final class SourceSupervisor {
     } finally {
       runningJobIds.remove(job.getId());
     }
+  }
+
+  /**
+   * Updates a job of an earlier release before this gateway reads a message for it. Of the
+   * gateways' concurrent updates, one applies.
+   */
+  private void applyDefaultLateness(JobState job) {
+    Map.Entry<String, JobPlan> version =
+        client.readService(_ -> Map.entry(job.getSourceText(), job.getPlan()));
+    UpdatePlanner.planDefaultLateness(version.getKey(), version.getValue())
+        .ifPresent(
+            update -> {
+              client.<UpdateOutcome>callService(
+                  (service, callback) -> service.updatePlan(job.getId(), update, 0, callback));
+            });
   }
 
   private void runCycles(JobState job, SourceReader reader) {

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -112,6 +113,7 @@ class LogImportIT {
           .extracting(result -> result.at("/groups/0/rows/0/row_count").asInt())
           .containsExactly(2 * ROWS_PER_BATCH, 3 * ROWS_PER_BATCH);
     }
+    assertRevisesOnlyWindowThatWasOpen(gateway);
     List<String> expectedMessages =
         gateway.listResults("counting", CountingJob.QUERY).stream()
             .map(LogImportIT::summarizeResult)
@@ -144,6 +146,26 @@ class LogImportIT {
     assertRefused(runImport(defaultKafkaOption), expectedText);
   }
 
+  /** The job {@code source} states no {@code allowed_lateness}, so it gets today's default. */
+  private void assertRevisesOnlyWindowThatWasOpen(ApiClient gateway) throws IOException {
+    String format = "{\"id\": 0, \"ts\": %d}\n";
+    produceMessages(format.formatted(START_MILLIS) + format.formatted(LAST_BATCH_MILLIS));
+    Supplier<List<Integer>> rowCounts =
+        () ->
+            gateway.listResults("source", CountingJob.QUERY).stream()
+                .map(result -> result.at("/groups/0/rows/0/row_count").asInt())
+                .toList();
+    Waits.waitUntil(
+        "the revision", TIMEOUT, () -> rowCounts.get().contains(3 * ROWS_PER_BATCH + 1));
+    assertThat(rowCounts.get()).containsExactly(2 * ROWS_PER_BATCH, 3 * ROWS_PER_BATCH + 1);
+  }
+
+  private void produceMessages(String lines) throws IOException {
+    Path file = Files.writeString(directory.resolve("messages"), lines);
+    Commands.runChecked(
+        "kcat", "-P", "-b", kafka.getBootstrapServers(), "-t", "events", "-l", file.toString());
+  }
+
   private void startBrokers(int brokerCount) {
     kafka.startAllBrokers();
     machine.startCluster(
@@ -168,11 +190,7 @@ class LogImportIT {
 
   /** Follows the batch with an invalid message, whose rejection shows that all have been read. */
   private void produceBatch(ApiClient gateway) throws IOException {
-    Path file =
-        Files.writeString(
-            directory.resolve("messages"), formatBatch("{\"id\": %d, \"ts\": %d}\n") + "marker\n");
-    Commands.runChecked(
-        "kcat", "-P", "-b", kafka.getBootstrapServers(), "-t", "events", "-l", file.toString());
+    produceMessages(formatBatch("{\"id\": %d, \"ts\": %d}\n") + "marker\n");
     Waits.waitUntil(
         "the marker's rejection",
         TIMEOUT,

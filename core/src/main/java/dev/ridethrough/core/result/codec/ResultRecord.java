@@ -35,8 +35,12 @@ public sealed interface ResultRecord {
       Fragment payload)
       implements ResultRecord {}
 
-  /** For each query, the window ends that are empty or have an exact candidate earlier. */
-  record Progress(List<TimeRanges> finishedEnds) implements ResultRecord {}
+  /**
+   * For each query, the window ends that are empty or have an exact candidate earlier.
+   *
+   * @param isRevisable true if the writer's plan has lateness, which an update may have added
+   */
+  record Progress(List<TimeRanges> finishedEnds, boolean isRevisable) implements ResultRecord {}
 
   /** For each query, the window ends that get no further version. Only with allowed lateness. */
   record Finalization(List<TimeRanges> finalEnds) implements ResultRecord {}

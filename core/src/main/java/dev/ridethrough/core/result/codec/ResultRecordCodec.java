@@ -32,6 +32,7 @@ public final class ResultRecordCodec {
   private static final int UNAVAILABLE_WINDOWS = 11;
   private static final int SINK_PROGRESS = 12;
   private static final int SINK_ASSIGNMENT = 13;
+  private static final int REVISABLE_PROGRESS = 14;
   private static final int MAX_FRAGMENT_BYTES = Log.MAX_RECORD_BYTES / 2;
 
   /** More than the size limit of a plan allows. A reader may not know an added query yet. */
@@ -99,7 +100,7 @@ public final class ResultRecordCodec {
       throw new IllegalArgumentException(
           "finishedEnds has size=%d, expected %d".formatted(finishedEnds.size(), queryCount));
     }
-    ByteWriter writer = startRecord(PROGRESS);
+    ByteWriter writer = startRecord(allowsLateness ? REVISABLE_PROGRESS : PROGRESS);
     finishedEnds.forEach(ranges -> ranges.writeTo(writer));
     return writer.toByteArray();
   }
@@ -153,7 +154,7 @@ public final class ResultRecordCodec {
       case REVISABLE_CANDIDATE -> readCandidate(reader, reader.readVarLong(), reader.readBoolean());
       case FINALIZATION ->
           new ResultRecord.Finalization(reader.readList(() -> TimeRanges.readFrom(reader)));
-      case PROGRESS -> readProgress(reader);
+      case PROGRESS, REVISABLE_PROGRESS -> readProgress(reader, kind == REVISABLE_PROGRESS);
       case SNAPSHOT -> new ResultRecord.Snapshot(reader.readVarLong(), readFragment(reader));
       case BARRIER -> readBarrier(reader, Long.MAX_VALUE);
       case SINK_BARRIER -> readBarrier(reader, reader.readVarLong());
@@ -196,12 +197,12 @@ public final class ResultRecordCodec {
         readFragment(reader));
   }
 
-  private ResultRecord readProgress(ByteReader reader) {
+  private ResultRecord readProgress(ByteReader reader, boolean isRevisable) {
     List<TimeRanges> finishedEnds = new ArrayList<>();
     while (reader.getRemainingBytes() > 0) {
       finishedEnds.add(TimeRanges.readFrom(reader));
     }
-    return new ResultRecord.Progress(finishedEnds);
+    return new ResultRecord.Progress(finishedEnds, isRevisable);
   }
 
   private static Fragment readFragment(ByteReader reader) {

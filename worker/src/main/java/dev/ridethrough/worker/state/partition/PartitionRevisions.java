@@ -125,6 +125,14 @@ public final class PartitionRevisions {
     return limitCache(0) || hasQueuedPanes;
   }
 
+  int getOperatorCount() {
+    return operators.size();
+  }
+
+  void setLatenessMillis(long latenessMillis) {
+    operators.forEach(operator -> operator.setLatenessMillis(latenessMillis));
+  }
+
   void addOperator(RevisionOperator operator) {
     operators.add(operator);
   }

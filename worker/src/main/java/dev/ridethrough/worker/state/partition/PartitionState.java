@@ -313,13 +313,15 @@ public final class PartitionState {
       } else {
         AggregationState aggregation = aggregations.get(operator.aggregationIndex());
         operators.add(new WindowOperator(operator, aggregation, partition, paneLayout));
-        LatenessPlan lateness = plan.source().lateness();
-        if (lateness != null) {
-          revisions.addOperator(
-              new RevisionOperator(
-                  operators.getLast(), aggregation, partition, lateness.allowedMillis()));
-        }
       }
+    }
+    if (plan.source().lateness() instanceof LatenessPlan lateness) {
+      for (WindowOperator operator :
+          operators.subList(revisions.getOperatorCount(), operators.size())) {
+        AggregationState aggregation = aggregations.get(operator.getPlan().aggregationIndex());
+        revisions.addOperator(new RevisionOperator(operator, aggregation, partition));
+      }
+      revisions.setLatenessMillis(lateness.findMaxAllowedMillis());
     }
     keepsLastPane =
         operatorPlans.stream().anyMatch(operator -> !operator.errorBudget().allowsError());

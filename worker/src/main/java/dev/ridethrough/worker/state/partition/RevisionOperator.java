@@ -53,7 +53,6 @@ final class RevisionOperator {
   private final OperatorPlan plan;
   private final WindowSpec window;
   private final int partition;
-  private final long latenessMillis;
 
   private final SliceTree cache;
   private final LateSlices lateSlices;
@@ -64,6 +63,7 @@ final class RevisionOperator {
   private OperatorRevisions revisions =
       new OperatorRevisions(List.of(), LatePosition.ZERO, TimeRanges.EMPTY, TimeRanges.EMPTY);
   private TimeRanges cachedPanes = TimeRanges.EMPTY;
+  private long latenessMillis;
 
   /** Null after a change of the tasks. */
   private @Nullable TaskInput taskInput;
@@ -71,12 +71,7 @@ final class RevisionOperator {
   /** The earliest change of {@link #cachedPanes} since {@link #getTaskInput}, or Long.MAX_VALUE. */
   private long firstChangedPaneMillis = Long.MAX_VALUE;
 
-  RevisionOperator(
-      WindowOperator onTimeOperator,
-      AggregationState aggregation,
-      int partition,
-      long latenessMillis) {
-    this.latenessMillis = latenessMillis;
+  RevisionOperator(WindowOperator onTimeOperator, AggregationState aggregation, int partition) {
     this.onTimeOperator = onTimeOperator;
     this.partition = partition;
 
@@ -115,6 +110,12 @@ final class RevisionOperator {
         revisions.neededPanes().addRanges(TimeRanges.of(keptFromMillis, Long.MAX_VALUE)),
         revisions.minPosition().selectEarlier(LatePosition.fromTime(pendingEndMillis)));
     lateSlices.mergeSlices(revisions.finalEnds());
+  }
+
+  /** Sets an upper bound on the lateness of any stored row. */
+  void setLatenessMillis(long maxAllowedMillis) {
+    latenessMillis = maxAllowedMillis;
+    taskInput = null;
   }
 
   void restartTasks() {
