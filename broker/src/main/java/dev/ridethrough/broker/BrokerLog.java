@@ -121,7 +121,7 @@ public class BrokerLog implements Log, Agent {
 
   @Override
   public void getTopicBytes(String topic, Callback<Long> callback) {
-    if (Topics.isInputTopic(topic)) {
+    if (Topics.isBlockTopic(topic)) {
       blockClient.getTopicBytes(topic, callback);
     } else {
       orderedClient.getTopicBytes(topic, callback);
@@ -173,6 +173,6 @@ public class BrokerLog implements Log, Agent {
   }
 
   private static boolean isInput(LogPartition partition) {
-    return Topics.isInputTopic(partition.topic());
+    return Topics.isBlockTopic(partition.topic());
   }
 }

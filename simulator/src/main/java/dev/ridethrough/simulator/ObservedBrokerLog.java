@@ -57,6 +57,12 @@ final class ObservedBrokerLog implements Log {
   }
 
   @Override
+  public LogCursor openTimestampCursor(LogPartition partition, long timestampMillis, int attempt) {
+    return new BlockableCursor(
+        log.openTimestampCursor(partition, timestampMillis, attempt), partition, ReadClass.REPLAY);
+  }
+
+  @Override
   public void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback) {
     log.getOffsetRange(partition, callback);
   }

@@ -3,6 +3,7 @@ package dev.ridethrough.simulator;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.log.Topics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -106,7 +107,8 @@ public final class SimulatedBroker {
   }
 
   boolean drawPartialAppend(LogPartition partition) {
-    return isInputPartition(partition) && scheduler.drawBoolean(partialAppendProbability);
+    return Topics.isBlockTopic(partition.topic())
+        && scheduler.drawBoolean(partialAppendProbability);
   }
 
   /** Stores a record on one or two replicas. */

@@ -102,6 +102,17 @@ public final class SimulatedLog implements Log {
     return openReplicaCursor(partition, replicaIndex, start.offset(), readClass);
   }
 
+  @Override
+  public LogCursor openTimestampCursor(LogPartition partition, long timestampMillis, int attempt) {
+    return new SimulatedTimestampCursor(
+        scheduler,
+        broker,
+        process,
+        partition,
+        attempt % StoredPartition.REPLICA_COUNT,
+        timestampMillis);
+  }
+
   private LogCursor openReplicaCursor(
       LogPartition partition, int replicaIndex, long offset, ReadClass readClass) {
 
@@ -172,6 +183,15 @@ public final class SimulatedLog implements Log {
         partition,
         stored -> stored.isTruncatedBefore(offset) ? null : stored.trimBefore(offset),
         callback);
+  }
+
+  @Override
+  public void trimInput(LogPartition partition, InputPosition end, Callback<Long> callback) {
+    if (SimulatedBroker.isInputPartition(partition)) {
+      trimBefore(partition, end.offset(), callback);
+    } else {
+      callPartition(partition, stored -> stored.trimBeforeTime(end.timeMillis()), callback);
+    }
   }
 
   @Override

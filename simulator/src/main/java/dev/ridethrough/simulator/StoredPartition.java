@@ -28,6 +28,7 @@ public final class StoredPartition {
   private List<Runnable> appendWaiters = new ArrayList<>();
   private long startOffset;
   private long retainedBytes;
+  private long trimTimeMillis;
   private boolean wasTruncated;
 
   StoredPartition(boolean usesAppendTime) {
@@ -36,6 +37,11 @@ public final class StoredPartition {
 
   public OffsetRange getOffsetRange() {
     return new OffsetRange(startOffset, records.size());
+  }
+
+  /** Returns the time before which a block store has deleted all records, in any position. */
+  public long getTrimTimeMillis() {
+    return trimTimeMillis;
   }
 
   public LogRecord getRecord(long offset) {
@@ -109,10 +115,12 @@ public final class StoredPartition {
   /**
    * Trims the records that precede the first one with a timestamp of at least {@code timeMillis}.
    */
-  void trimBeforeTime(long timeMillis) {
+  long trimBeforeTime(long timeMillis) {
+    trimTimeMillis = Math.max(trimTimeMillis, timeMillis);
     while (startOffset < records.size() && getRecord(startOffset).timestampMillis() < timeMillis) {
       trimBefore(startOffset + 1);
     }
+    return trimTimeMillis;
   }
 
   public long trimBefore(long offset) {

@@ -59,7 +59,7 @@ public record BrokerMetadata(
     }
 
     public boolean isInput() {
-      return Topics.isInputTopic(name);
+      return Topics.isBlockTopic(name);
     }
   }
 

@@ -99,7 +99,7 @@ final class MetadataState {
 
   private Outcome createTopics(List<Command.NewTopic> newTopics) {
     for (Command.NewTopic topic : newTopics) {
-      int maxCount = Topics.isInputTopic(topic.name()) ? MAX_PARTITION_COUNT : 1;
+      int maxCount = Topics.isBlockTopic(topic.name()) ? MAX_PARTITION_COUNT : 1;
       if (topic.partitionCount() < 1 || topic.partitionCount() > maxCount) {
         return Outcome.fromError(
             "topic %s has partitionCount=%d, expected 1 to %d",
@@ -109,7 +109,7 @@ final class MetadataState {
     long previousCount = metadata.topics().size();
     for (Command.NewTopic topic : newTopics) {
       if (metadata.findTopic(topic.name()).isEmpty()) {
-        int storeSetCount = Topics.isInputTopic(topic.name()) ? topic.partitionCount() : 0;
+        int storeSetCount = Topics.isBlockTopic(topic.name()) ? topic.partitionCount() : 0;
         List<Topic> topics = new ArrayList<>(metadata.topics());
         topics.add(
             new Topic(

@@ -18,7 +18,7 @@ public final class Topics {
 
   private static final Pattern JOB_TOPIC =
       Pattern.compile(
-          "ridethrough\\.([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})\\.(?:input|input-v1-\\d+|ledger|results|rejected)");
+          "ridethrough\\.([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})\\.(?:input|checkpoints|input-v1-\\d+|ledger|results|rejected)");
 
   private Topics() {}
 
@@ -30,6 +30,11 @@ public final class Topics {
 
   public static boolean isInputTopic(String topic) {
     return topic.endsWith(".input");
+  }
+
+  /** Returns whether the block stores keep {@code topic}, whose records then have no order. */
+  public static boolean isBlockTopic(String topic) {
+    return isInputTopic(topic) || topic.endsWith(".checkpoints");
   }
 
   /** Returns whether {@code topics}, which are all topics of a log, hold a partial import. */
@@ -46,6 +51,11 @@ public final class Topics {
    */
   public static LogPartition getMigratedInput(UUID jobId, int logPartition) {
     return new LogPartition(formatName(jobId, "input-v1-" + logPartition), 0);
+  }
+
+  /** The first worker that writes a checkpoint creates this topic. */
+  public static LogPartition getCheckpoints(UUID jobId, int logPartition) {
+    return new LogPartition(formatName(jobId, "checkpoints"), logPartition);
   }
 
   public static LogPartition getLedger(UUID jobId) {

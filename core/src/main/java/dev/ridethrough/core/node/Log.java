@@ -60,6 +60,15 @@ public interface Log {
     return openCursor(partition, start.offset(), readClass);
   }
 
+  /**
+   * Opens a cursor on the records of a checkpoint partition that have {@code timestampMillis}. It
+   * may return others too, and is otherwise like one of {@link #openInputCursor}.
+   */
+  default LogCursor openTimestampCursor(LogPartition partition, long timestampMillis, int attempt) {
+    return openInputCursor(
+        partition, new InputPosition(0, timestampMillis), ReadClass.REPLAY, attempt);
+  }
+
   void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback);
 
   /**
