@@ -64,10 +64,14 @@ final class CountingJob {
 
   /** Sends four rows at {@code timeMillis}, without waiting for the answer. */
   static void postRows(GatewayNode gateway, JobState job, long timeMillis) {
+    postRows(gateway, job, timeMillis, 4);
+  }
+
+  static void postRows(GatewayNode gateway, JobState job, long timeMillis, int rowCount) {
     RowBatch rows =
         RowBatch.fromRows(
             job.getPlan(),
-            LongStream.range(0, 4).mapToObj(item -> List.of(item, timeMillis)).toList());
+            LongStream.range(0, rowCount).mapToObj(item -> List.of(item, timeMillis)).toList());
     gateway
         .getIngestService()
         .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, Callback.ignoreOutcome());

@@ -31,7 +31,15 @@ final class LiveJobFixture {
   final List<SimulatedProcess<WorkerNode>> workers = new ArrayList<>();
   final JobState job;
 
+  private final int rowCount;
+
   LiveJobFixture(int partitionCount) {
+    this(partitionCount, 4);
+  }
+
+  /** Posts {@code rowCount} rows for each window. */
+  LiveJobFixture(int partitionCount, int rowCount) {
+    this.rowCount = rowCount;
     cluster = new SimulatedCluster(1);
     scheduler = cluster.getScheduler();
     gateway = cluster.startProcess("gateway", Role.GATEWAY, "rack-3", GatewayNode::new).getAgent();
@@ -68,6 +76,10 @@ final class LiveJobFixture {
 
   /** Checks the window's result, and returns its delay from the time at which the close is due. */
   long measureDelayMillis(long endMillis) {
+    return measureDelayMillis(endMillis, rowCount);
+  }
+
+  long measureDelayMillis(long endMillis, int expectedRowCount) {
     assertThat(scheduler.runUntil(() -> findLatestEndMillis() >= endMillis, 30_000)).isTrue();
     long delayMillis = scheduler.getEpochMillis() - endMillis - getWatermarkDelayMillis();
     CompletableFuture<List<ServedResult>> page = new CompletableFuture<>();
@@ -81,7 +93,7 @@ final class LiveJobFixture {
     WindowResult result = page.resultNow().getFirst().decodeResult();
     assertThat(result.status()).isEqualTo(ResultStatus.EXACT);
     assertThat((BigDecimal) result.groups().getFirst().rows().getFirst().values().getLast())
-        .isEqualByComparingTo("4");
+        .isEqualByComparingTo(BigDecimal.valueOf(expectedRowCount));
     return delayMillis;
   }
 
@@ -96,7 +108,7 @@ final class LiveJobFixture {
   }
 
   private void postRowsRepeatedly() {
-    CountingJob.postRows(gateway, job, scheduler.getEpochMillis());
+    CountingJob.postRows(gateway, job, scheduler.getEpochMillis(), rowCount);
     scheduler.scheduleMillis(WINDOW_MILLIS, this::postRowsRepeatedly);
   }
 }

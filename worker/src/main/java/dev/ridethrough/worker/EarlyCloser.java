@@ -2,6 +2,7 @@ package dev.ridethrough.worker;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.worker.merge.EarlyMergeTree;
 import dev.ridethrough.worker.state.partition.Pane;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ final class EarlyCloser {
   private static final long MARGIN_MILLIS = 20;
 
   private final Clock clock;
+  private final EarlyMergeTree mergeTree;
 
   /** For recent panes, the time from the pane's end to its last row. */
   private final Deque<Long> arrivalDelays = new ArrayDeque<>();
@@ -28,7 +30,8 @@ final class EarlyCloser {
   private long rowCount;
   private long arrivalDelayMillis;
 
-  EarlyCloser(Clock clock) {
+  EarlyCloser(Clock clock, EarlyMergeTree mergeTree) {
+    this.mergeTree = mergeTree;
     this.clock = clock;
   }
 
@@ -56,11 +59,15 @@ final class EarlyCloser {
         !arrivalDelays.isEmpty()
             && clock.getEpochMillis() - paneEndMillis
                 >= Collections.max(arrivalDelays) + MARGIN_MILLIS;
-    return isInputComplete
-            && job.getPlan().source().lateness() == null
-            && partitions.stream().anyMatch(state -> state.closeEarly(paneStartMillis))
-        ? 1
-        : 0;
+    if (!isInputComplete || job.getPlan().source().lateness() != null) {
+      return 0;
+    }
+    for (PartitionState state : partitions) {
+      if (state.closeEarly(paneStartMillis, mergeTree::addBatch)) {
+        return 1;
+      }
+    }
+    return mergeTree.sendBatches() ? 1 : 0;
   }
 
   private long countRows(Collection<PartitionState> partitions) {

@@ -10,6 +10,7 @@ import dev.ridethrough.worker.memory.MemoryUsage;
 interface JobComponent {
   /** Memory that a job can free without a suspension, in the order in which it does. */
   enum ExpendableState {
+    EARLY_WINDOWS,
     REVISION_CACHE,
     DECODED_STANDBY_KEYS,
     HEDGES,

@@ -46,7 +46,7 @@ final class LiveComponent implements JobComponent {
     live = context.live();
     host = context.host();
     timeline = context.timeline();
-    earlyCloser = new EarlyCloser(clock);
+    earlyCloser = new EarlyCloser(clock, mergeService.getEarlyTree());
   }
 
   @Override

@@ -37,6 +37,7 @@ final class MergeComponent implements JobComponent {
   @Override
   public boolean dropState(ExpendableState kind) {
     return switch (kind) {
+      case EARLY_WINDOWS -> mergeService.dropEarlyWindows();
       case SCALE_HINTS -> mergeService.dropHints();
       case MERGER_BACKLOG -> mergeService.dropBacklog();
       default -> false;

@@ -3,6 +3,7 @@ package dev.ridethrough.core.control;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.ridethrough.core.block.PaneDigest;
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
@@ -68,10 +69,20 @@ public sealed interface ControlRecord {
    *
    * @param startOffsets where the later panes start, as in an {@code OffsetHints.Hint}; null in
    *     version 1
+   * @param lastPane null unless the job is live
    */
   record JobClosed(
-      UUID jobId, long closedTimeMillis, boolean live, @Nullable List<Long> startOffsets)
-      implements ControlRecord {}
+      UUID jobId,
+      long closedTimeMillis,
+      boolean live,
+      @Nullable List<Long> startOffsets,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PaneDigest lastPane)
+      implements ControlRecord {
+    public JobClosed(
+        UUID jobId, long closedTimeMillis, boolean live, @Nullable List<Long> startOffsets) {
+      this(jobId, closedTimeMillis, live, startOffsets, null);
+    }
+  }
 
   /** Replaces, for some partitions, the panes whose records the primary found on no replica. */
   record PanesLost(UUID jobId, Map<Integer, TimeRanges> panesByPartition)

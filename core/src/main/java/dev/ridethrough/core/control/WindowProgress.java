@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.block.PaneDigest;
 import dev.ridethrough.core.control.ClusterSnapshot.JobSnapshot;
 import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.plan.JobPlan;
@@ -16,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which windows of a job are closed, finished, being revised or blocked, and the input they need.
@@ -30,6 +32,9 @@ public final class WindowProgress {
   private List<TimeRanges> finishedEnds;
   private long closedTimeMillis;
   private boolean live;
+
+  /** Only accelerates results, so a snapshot omits it. */
+  private @Nullable PaneDigest lastPane;
 
   /** Scans ask for it at every record while a pane is incomplete. Empty after a change. */
   private OptionalLong inputFloorMillis = OptionalLong.empty();
@@ -49,6 +54,11 @@ public final class WindowProgress {
   /** Returns a hint where the records of the panes from {@code timeMillis} on start. */
   public long findStartOffset(int logPartition, long timeMillis) {
     return startOffsets.findOffset(logPartition, timeMillis);
+  }
+
+  /** Returns the digest of the last closed pane, if its close had one. */
+  public @Nullable PaneDigest findLastPaneDigest() {
+    return lastPane;
   }
 
   TimeRanges getFinishedEnds(int queryIndex) {
@@ -110,6 +120,7 @@ public final class WindowProgress {
   }
 
   void applyClose(ControlRecord.JobClosed close) {
+    lastPane = close.closedTimeMillis() > closedTimeMillis ? close.lastPane() : lastPane;
     closedTimeMillis = Math.max(closedTimeMillis, close.closedTimeMillis());
     live |= close.live();
     inputFloorMillis = OptionalLong.empty();

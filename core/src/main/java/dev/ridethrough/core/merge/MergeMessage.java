@@ -24,6 +24,15 @@ public sealed interface MergeMessage {
       implements MergeMessage {}
 
   /**
+   * Carries the exact partial of one window whose last pane is still open. It has no response.
+   *
+   * @param digestSum the sum of the {@code PaneDigest} terms of the partitions in {@code batch}
+   */
+  record EarlyDelivery(
+      UUID jobId, int planVersion, MergerId target, long digestSum, PartialBatch batch)
+      implements MergeMessage {}
+
+  /**
    * Answers a delivery. It holds only while the merger's assignment has that epoch.
    *
    * @param accepted false if the merger had no memory for the batch, which must be sent again
@@ -88,6 +97,13 @@ public sealed interface MergeMessage {
       case 4 -> new AppendRequest(jobId, reader.readLong(), reader.readBytes());
       case 5 -> new AppendResponse(jobId, reader.readLong());
       case 6 -> new KeepAlive(jobId, reader.readBoolean());
+      case 7 ->
+          new EarlyDelivery(
+              jobId,
+              reader.readVarInt(),
+              readMergerId(reader),
+              reader.readLong(),
+              PartialBatch.readFrom(reader));
       default -> throw new FormatException("merge message has unknown kind=" + kind);
     };
   }
@@ -124,6 +140,10 @@ public sealed interface MergeMessage {
       case AppendRequest request ->
           writer.writeByte(4).writeLong(request.sequence()).writeBytes(request.record());
       case AppendResponse response -> writer.writeByte(5).writeLong(response.sequence());
+      case EarlyDelivery early -> {
+        writeMergerId(writer.writeByte(7).writeVarLong(early.planVersion()), early.target());
+        early.batch().writeTo(writer.writeLong(early.digestSum()));
+      }
       case KeepAlive keepAlive -> writer.writeByte(6).writeBoolean(keepAlive.isReply());
     }
     return writer.toByteArray();

@@ -2,6 +2,7 @@ package dev.ridethrough.gateway.sealing;
 
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.PaneDigest;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
@@ -50,6 +51,7 @@ public final class Sealer {
   private long ownedMillis;
 
   private long sealedMillis;
+  private @Nullable PaneDigest lastPane;
   private int unfinishedAppendCount;
   private boolean hasFailedAppend;
   private long nextSealTimeMillis = Long.MIN_VALUE;
@@ -132,7 +134,8 @@ public final class Sealer {
               job.getId(),
               sealedMillis,
               state.getWatermark().isLive(),
-              OffsetHints.compactOffsets(state.getManifests().computeStartOffsets(sealedMillis))),
+              OffsetHints.compactOffsets(state.getManifests().computeStartOffsets(sealedMillis)),
+              lastPane != null && lastPane.endMillis() == sealedMillis ? lastPane : null),
           Callback.of(_ -> isReportInFlight = false, _ -> isReportInFlight = false));
     }
   }
@@ -143,6 +146,14 @@ public final class Sealer {
     if (manifests.isEmpty()) {
       sealedMillis = Math.max(sealedMillis, seal.timeMillis());
       return;
+    }
+    long paneStartMillis = state.getPlan().createPaneLayout().getPaneStart(seal.timeMillis() - 1);
+    if (state.getWatermark().isLive() && manifests.getFirst().startMillis() <= paneStartMillis) {
+      lastPane =
+          PaneDigest.fromManifests(
+              state.getPlan().layout(),
+              new TimeRange(paneStartMillis, seal.timeMillis()),
+              manifests);
     }
     List<Long> offsets = new ArrayList<>(Collections.nCopies(manifests.size(), Long.MAX_VALUE));
     var report =

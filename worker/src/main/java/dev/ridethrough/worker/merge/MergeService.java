@@ -14,20 +14,16 @@ import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.memory.BufferLimit;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.state.approximation.ScaleHints;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,89 +38,6 @@ public final class MergeService {
   /** Each revision round has its own mergers, so that no merge mixes two revisions of a window. */
   private record MergerKey(MergerId id, long round) {}
 
-  private final class Merger {
-    final long round;
-    final List<OperatorMerger> operatorMergers = new ArrayList<>();
-    final @Nullable ResultPublisher publisher;
-    long highestEpoch = Long.MIN_VALUE;
-
-    /** The epoch of the first root for which this merger has skipped oversized windows. */
-    OptionalLong oversizedRootEpoch = OptionalLong.empty();
-
-    final MergerId id;
-
-    /** The state of its revision round at the latest {@link #dropFinishedWindows}. */
-    @Nullable RevisionRound appliedRound;
-
-    /**
-     * Whether it belongs to a revision round and has only waited for input since {@link #idleBytes}
-     * was measured. Rounds with lost input stay so for good, and must then cost no time.
-     */
-    boolean isIdle;
-
-    long idleBytes;
-    boolean hasOutput;
-
-    Merger(MergerKey key) {
-      id = key.id;
-      round = key.round;
-      publisher =
-          id.equals(tree.getRoot())
-              ? new ResultPublisher(environment, controlClient, memory, job, plan, round)
-              : null;
-      applyPlan();
-      dropFinishedWindows();
-    }
-
-    void applyPlan() {
-      for (OperatorPlan operator : operators.subList(operatorMergers.size(), operators.size())) {
-        operatorMergers.add(
-            new OperatorMerger(plan, operator, tree.getFirstInput(id), tree.getInputCount(id)));
-      }
-      if (publisher != null) {
-        publisher.applyPlan(plan, operators);
-      }
-    }
-
-    long getRetainedBytes() {
-      return isIdle
-          ? idleBytes
-          : operatorMergers.stream().mapToLong(OperatorMerger::getRetainedBytes).sum()
-              + (publisher == null ? 0 : publisher.getRetainedBytes());
-    }
-
-    void compactWindows() {
-      operatorMergers.forEach(merger -> merger.compactWindows(job.getClosedTimeMillis()));
-      isIdle = false;
-    }
-
-    void dropFinishedWindows() {
-      if (oversizedRootEpoch.isEmpty()) {
-        oversizedRootEpoch = job.getOversizedWindows().findRootEpoch();
-      }
-      RevisionRound revision = job.getRevisions().findRound(round);
-      RevisionRound buildable =
-          revision == null ? null : job.getOversizedWindows().selectBuildableWindows(revision);
-      if (buildable != null && buildable.equals(appliedRound) && buildable.equals(revision)) {
-        return;
-      }
-      appliedRound = buildable;
-      isIdle = false;
-      IntFunction<TimeRanges> finishedEnds =
-          revision == null ? job::getFinishedEnds : revision::computeFinishedEnds;
-      IntFunction<TimeRanges> skippedEnds =
-          buildable == null ? job.getProgress()::findSkippedEnds : buildable::computeFinishedEnds;
-      for (OperatorPlan operator : operators) {
-        operatorMergers
-            .get(operator.index())
-            .dropFinishedWindows(operator.intersectEnds(skippedEnds));
-      }
-      if (publisher != null) {
-        publisher.dropFinishedWindows(finishedEnds);
-      }
-    }
-  }
-
   private record OldestWork(long endMillis, Optional<RevisionRound> round) {}
 
   private record QueuedDelivery(MergeRelay.Route returnRoute, MergeMessage.Delivery delivery) {}
@@ -136,8 +49,9 @@ public final class MergeService {
 
   private final PartialOutbox outbox;
   private final HintChannel hintChannel;
+  private final EarlyMergeTree earlyTree;
 
-  private final Map<MergerKey, Merger> mergers = new LinkedHashMap<>();
+  private final Map<MergerKey, TreeMerger> mergers = new LinkedHashMap<>();
   private final Deque<QueuedDelivery> deliveries = new ArrayDeque<>();
   private long incarnation;
   private long queuedBytes;
@@ -171,6 +85,12 @@ public final class MergeService {
     finished = FinishedWindows.fromJob(job, operators);
     outbox = new PartialOutbox(environment, controlClient, peers, memory);
     hintChannel = new HintChannel(environment, memory, job.getPlan(), tree, operators);
+    earlyTree =
+        new EarlyMergeTree(environment, controlClient.getState(), peers, memory, job, operators);
+  }
+
+  public EarlyMergeTree getEarlyTree() {
+    return earlyTree;
   }
 
   /** Delivers a partition's batch to its leaf merger, wherever that is or moves. */
@@ -195,17 +115,17 @@ public final class MergeService {
 
   /** Returns the memory of the windows that this worker's mergers have not passed on. */
   public long getPendingBytes() {
-    return mergers.values().stream().mapToLong(Merger::getRetainedBytes).sum();
+    return mergers.values().stream().mapToLong(TreeMerger::getRetainedBytes).sum();
   }
 
-  /** Returns the size of the batches that were received and not yet merged. */
+  /** Returns the size of the batches that were received and not yet merged, or merged early. */
   public long getQueuedBytes() {
-    return queuedBytes;
+    return queuedBytes + earlyTree.getRetainedBytes();
   }
 
   /** Returns why this worker's results wait for the log, or null if they do not. */
   public @Nullable String findAppendStallReason() {
-    for (Merger merger : mergers.values()) {
+    for (TreeMerger merger : mergers.values()) {
       String reason = merger.publisher == null ? null : merger.publisher.findAppendStallReason();
       if (reason != null) {
         return reason;
@@ -220,6 +140,11 @@ public final class MergeService {
 
   public long getReceivedHintBytes() {
     return hintChannel.getRetainedBytes();
+  }
+
+  /** Frees the windows that were merged early, or returns false if there are none. */
+  public boolean dropEarlyWindows() {
+    return earlyTree.dropWindows();
   }
 
   /** Frees the received scale hints, or returns false if there are none. */
@@ -253,10 +178,11 @@ public final class MergeService {
       plan = job.getPlan();
       operators = finishedWindows.operators();
       hintChannel.applyPlan(plan, operators);
-      mergers.values().forEach(Merger::applyPlan);
+      mergers.values().forEach(merger -> merger.applyPlan(plan, operators, tree));
     }
     outbox.handleJobChange(job, finishedWindows, !finishedWindows.equals(finished));
     finished = finishedWindows;
+    earlyTree.handleJobChange(job, finished);
     if (workAtShortage != null && !workAtShortage.equals(findOldestWork())) {
       workAtShortage = null;
     }
@@ -274,18 +200,19 @@ public final class MergeService {
     if (mergers.values().removeIf(merger -> oversized.hasRootChanged(merger.oversizedRootEpoch))) {
       incarnation++;
     }
-    mergers.values().forEach(Merger::dropFinishedWindows);
+    mergers.values().forEach(merger -> merger.dropFinishedWindows(job, operators));
   }
 
   public void handleMessage(MergeRelay.Route returnRoute, MergeMessage message) {
     switch (message) {
       case MergeMessage.Delivery delivery -> queueDelivery(returnRoute, delivery);
+      case MergeMessage.EarlyDelivery early -> earlyTree.queueDelivery(early);
       case MergeMessage.Acknowledgement acknowledgement ->
           outbox.handleAcknowledgement(acknowledgement);
       case MergeMessage.Hints hints -> hintChannel.handleHints(job, hints);
       case MergeMessage.Relayed relayed -> handleMessage(returnRoute, relayed.content());
       case MergeMessage.AppendResponse response -> {
-        for (Merger merger : mergers.values()) {
+        for (TreeMerger merger : mergers.values()) {
           if (merger.publisher != null) {
             merger.publisher.handleAppendResponse(returnRoute.peerAddress(), response);
           }
@@ -308,11 +235,33 @@ public final class MergeService {
         deliveries.isEmpty()
             ? 0
             : StepDeadline.startStep(environment.clock()).repeatAction(this::mergeNextDelivery);
-    for (Map.Entry<MergerKey, Merger> entry : mergers.entrySet()) {
+    workCount += earlyTree.doWork(this::publishEarlyWindow);
+    for (Map.Entry<MergerKey, TreeMerger> entry : mergers.entrySet()) {
       workCount += advanceMerger(entry.getKey().id, entry.getValue());
     }
 
     return workCount + outbox.sendDueBatches(job, finished, holdsBacklog);
+  }
+
+  private TreeMerger createMerger(MergerKey key) {
+    TreeMerger merger =
+        new TreeMerger(
+            key.id,
+            key.round,
+            key.id.equals(tree.getRoot())
+                ? new ResultPublisher(environment, controlClient, memory, job, plan, key.round)
+                : null);
+    merger.applyPlan(plan, operators, tree);
+    merger.dropFinishedWindows(job, operators);
+    return merger;
+  }
+
+  private void publishEarlyWindow(OperatorPlan operator, MergedBatch batch) {
+    TreeMerger root = mergers.computeIfAbsent(new MergerKey(tree.getRoot(), 0), this::createMerger);
+    root.highestEpoch = Math.max(root.highestEpoch, job.getMergerAssignment(root.id).epoch());
+    if (root.operatorMergers.get(operator.index()).completeWindows(batch.ends())) {
+      forwardBatch(root.id, root, operator, batch);
+    }
   }
 
   private void queueDelivery(MergeRelay.Route returnRoute, MergeMessage.Delivery delivery) {
@@ -346,7 +295,8 @@ public final class MergeService {
       acknowledgeDelivery(queued, round <= job.getRevisions().getRoundCount());
       return;
     }
-    Merger merger = mergers.computeIfAbsent(new MergerKey(delivery.target(), round), Merger::new);
+    TreeMerger merger =
+        mergers.computeIfAbsent(new MergerKey(delivery.target(), round), this::createMerger);
     merger.highestEpoch = Math.max(merger.highestEpoch, delivery.epoch());
     OperatorMerger operatorMerger = merger.operatorMergers.get(delivery.batch().operatorIndex());
     compactWindowsIfNeeded();
@@ -388,7 +338,7 @@ public final class MergeService {
   /** Windows that wait for a slow input would otherwise leave no memory for the current one. */
   private void compactWindowsIfNeeded() {
     if (getPendingBytes() > memory.getLimitBytes(BufferLimit.EXPANDED_WINDOWS)) {
-      mergers.values().forEach(Merger::compactWindows);
+      mergers.values().forEach(merger -> merger.compactWindows(job.getClosedTimeMillis()));
     }
   }
 
@@ -439,12 +389,12 @@ public final class MergeService {
         outbox.getUsage().getMergedBytes(id)
             + mergers.values().stream()
                 .filter(merger -> merger.id.equals(id))
-                .mapToLong(Merger::getRetainedBytes)
+                .mapToLong(TreeMerger::getRetainedBytes)
                 .sum();
     return byteCount < memory.getLimitBytes(limit) / mergerCount;
   }
 
-  private int advanceMerger(MergerId id, Merger merger) {
+  private int advanceMerger(MergerId id, TreeMerger merger) {
     if (merger.isIdle) {
       return 0;
     }
@@ -459,10 +409,13 @@ public final class MergeService {
       merger.idleBytes = merger.getRetainedBytes();
       merger.isIdle = true;
     }
-    return merger.publisher == null ? 0 : merger.publisher.doWork();
+    return merger.publisher instanceof ResultPublisher publisher
+        ? StepDeadline.startStep(environment.clock()).repeatAction(() -> publisher.doWork() > 0)
+        : 0;
   }
 
-  private void forwardBatch(MergerId id, Merger merger, OperatorPlan operator, MergedBatch batch) {
+  private void forwardBatch(
+      MergerId id, TreeMerger merger, OperatorPlan operator, MergedBatch batch) {
     merger.hasOutput = true;
     if (merger.publisher != null) {
       merger.publisher.addBatch(operator, batch);

@@ -190,6 +190,13 @@ final class OperatorMerger {
     removeWindows(finishedEnds);
   }
 
+  /** Takes no further input for {@code ends}. Returns false if they were complete already. */
+  boolean completeWindows(TimeRanges ends) {
+    boolean isNew = !completedEnds.containsAll(ends);
+    dropFinishedWindows(ends);
+    return isNew;
+  }
+
   /** Passes each window that has become answerable, or better, to {@code output}. */
   void emitBatches(long nowMillis, Consumer<MergedBatch> output) {
     if (hasNewExactInput) {

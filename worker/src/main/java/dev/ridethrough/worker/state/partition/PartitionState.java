@@ -1,10 +1,12 @@
 package dev.ridethrough.worker.state.partition;
 
+import dev.ridethrough.core.block.PaneDigest;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.operator.AggregationState;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -203,12 +206,20 @@ public final class PartitionState {
 
   /**
    * Runs one step of the close of the live pane at {@code startMillis} in advance, or returns
-   * false.
+   * false. {@code output} gets the window's batch and this partition's {@link PaneDigest} term.
    */
-  public boolean closeEarly(long startMillis) {
+  public boolean closeEarly(long startMillis, ObjLongConsumer<PartialBatch> output) {
     Pane pane = live.findOpenPane(startMillis);
-    return pane != null
-        && operators.stream().anyMatch(operator -> operator.computeEarlyPartials(pane));
+    for (WindowOperator operator : operators) {
+      if (pane != null && operator.computeEarlyPartials(pane)) {
+        TimeRange range = new TimeRange(startMillis, paneLayout.getPaneEnd(startMillis));
+        output.accept(
+            operator.createEarlyBatch(),
+            PaneDigest.computeTerm(partition, range, live.copyAppliedBlocks()));
+        return true;
+      }
+    }
+    return false;
   }
 
   public void dropFinishedWindows(List<TimeRanges> finishedEndsByOperator) {

@@ -203,6 +203,18 @@ public final class WindowOperator {
     return true;
   }
 
+  /** Returns what {@link #computeEarlyPartials} has just computed. Its closing time is unknown. */
+  PartialBatch createEarlyBatch() {
+    EarlyPartials computed = Objects.requireNonNull(early);
+    long endMillis = paneLayout.getPaneEnd(computed.pane.getStartMillis());
+    return new PartialBatch(
+        plan.index(),
+        partition,
+        WindowEnds.createEnds(window, endMillis, endMillis),
+        true,
+        List.of(new WindowPartial(endMillis, 0, computed.partials)));
+  }
+
   /** Adds the sealed panes {@code range}, of which {@code panes} are those with rows. */
   void addPanes(TimeRanges range, List<Pane> panes) {
     if (window.isHopping()) {

@@ -1,0 +1,51 @@
+package dev.ridethrough.core.block;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.PartitionLayout;
+import dev.ridethrough.core.time.TimeRange;
+import java.util.List;
+
+/**
+ * Summarizes the manifests of the pane that ends at {@code endMillis}. {@code sum} adds one term
+ * for each partition, so a merge tree can add the terms of its inputs, and its root can verify with
+ * one comparison that every partition has aggregated exactly the blocks of its manifest.
+ *
+ * @param closedAtMillis as in the pane's {@link Seal}
+ */
+public record PaneDigest(long endMillis, long closedAtMillis, long sum) {
+  /** {@code manifests} is indexed by log partition, and {@code pane} is the last that they seal. */
+  public static PaneDigest fromManifests(
+      PartitionLayout layout, TimeRange pane, List<Manifest> manifests) {
+    long[] hashes = manifests.stream().mapToLong(each -> hashBlocks(each.blocks(), pane)).toArray();
+    long sum = 0;
+    for (int partition = 0; partition < layout.partitionCount(); partition++) {
+      sum += mixPartition(partition, hashes[layout.getLogPartition(partition)]);
+    }
+    return new PaneDigest(pane.endMillis(), manifests.getFirst().seal().closedAtMillis(), sum);
+  }
+
+  /** Returns the term of a partition that has applied {@code blocks}. */
+  public static long computeTerm(int partition, TimeRange pane, BlockSet blocks) {
+    return mixPartition(partition, hashBlocks(blocks, pane));
+  }
+
+  private static long mixPartition(int partition, long blockHash) {
+    return Hashing.komihash5_0().hashLongLongToLong(partition, blockHash);
+  }
+
+  private static long hashBlocks(BlockSet blocks, TimeRange pane) {
+    ByteWriter writer = new ByteWriter();
+    blocks
+        .sequencesBySeries()
+        .tailMap(Series.createBoundary(pane.startMillis()))
+        .forEach(
+            (series, sequences) -> {
+              if (series.startMillis() < pane.endMillis()) {
+                series.writeTo(writer);
+                sequences.writeTo(writer);
+              }
+            });
+    return Hashing.komihash5_0().hashBytesToLong(writer.toByteArray());
+  }
+}

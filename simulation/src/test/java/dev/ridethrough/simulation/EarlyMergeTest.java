@@ -1,0 +1,58 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.control.MergerAlternates;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.simulator.SimulatedProcess;
+import org.junit.jupiter.api.Test;
+
+/** Windows that the root has merged during the watermark delay. Every partition has rows. */
+class EarlyMergeTest {
+  private final LiveJobFixture fixture = new LiveJobFixture(4, 64);
+  private final NodeIdentity root =
+      fixture.job.getMergerAssignment(fixture.job.getMergeTree().getRoot()).primary();
+  private final long endMillis = fixture.selectWindowEnd();
+
+  @Test
+  void publishesAtTheCloseAlthoughOnlyTheRootRemains() {
+    fixture.scheduleAtClose(endMillis, -20, () -> cutPowerExcept(root));
+
+    assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(100);
+  }
+
+  @Test
+  void publishesAlthoughOnlyTheAlternateRootRemains() {
+    NodeIdentity alternate =
+        new MergerAlternates(fixture.gateway.getMember().getControlClient().getState())
+            .listAlternates(root)
+            .getFirst();
+    fixture.scheduleAtClose(endMillis, -20, () -> cutPowerExcept(alternate));
+
+    assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(200);
+  }
+
+  /** The worker is paused at the close, so only the early merge could give a prompt result. */
+  @Test
+  void countsARowThatFollowsTheEarlyClose() {
+    fixture.scheduleAtClose(
+        endMillis,
+        -100,
+        () -> CountingJob.postRows(fixture.gateway, fixture.job, endMillis - 1, 1));
+    fixture.scheduleAtClose(
+        endMillis,
+        -20,
+        () ->
+            fixture.workers.stream()
+                .filter(worker -> !worker.getIdentity().equals(root))
+                .forEach(worker -> worker.pauseProcess(100)));
+
+    assertThat(fixture.measureDelayMillis(endMillis, 65)).isLessThan(400);
+  }
+
+  private void cutPowerExcept(NodeIdentity survivor) {
+    fixture.workers.stream()
+        .filter(worker -> !worker.getIdentity().equals(survivor))
+        .forEach(SimulatedProcess::cutPower);
+  }
+}
