@@ -111,7 +111,7 @@ class ArchitectureTest {
         .resideInAnyPackage("..runtime.api..", "..runtime.result..", "..runtime.sink..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("io.helidon..", "..runtime.http..")
+        .resideInAnyPackage("io.netty.handler.codec.http..", "..runtime.http..")
         .check(CLASSES);
   }
 

@@ -2,6 +2,7 @@ package dev.ridethrough.cli.load;
 
 import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.http.GzipMemberStream;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;

@@ -14,7 +14,6 @@ import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.http.server.NodeRouting;
 import dev.ridethrough.runtime.node.EventLoop;
-import dev.ridethrough.runtime.node.HttpServers;
 import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.SystemClock;
 import dev.ridethrough.runtime.transport.NettyTransport;
@@ -108,7 +107,7 @@ public final class BrokerServer {
     NodeRouting routing =
         new NodeRouting(
             config, () -> statusSupplier.get().isReady() && senderFilter.admitsAll(), List::of);
-    HttpServers.startServer(config, server -> routing.configureServer(server, _ -> {}));
+    routing.startServer();
   }
 
   private OrderedServer createOrderedServer(Transport raftTransport) throws IOException {

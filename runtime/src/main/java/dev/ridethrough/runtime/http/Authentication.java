@@ -1,9 +1,9 @@
 package dev.ridethrough.runtime.http;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.ridethrough.runtime.api.Principal;
 import dev.ridethrough.runtime.security.Credentials;
-import io.helidon.http.HeaderNames;
-import io.helidon.webserver.http.ServerRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a request's {@link Principal} from its bearer token. */
@@ -15,14 +15,14 @@ public final class Authentication {
   /** Also stores the principal for {@link #getPrincipal}. */
   public static Principal authenticateRequest(
       @Nullable Credentials credentials, ServerRequest request) {
-    String token = findBearerToken(request.headers().first(HeaderNames.AUTHORIZATION).orElse(""));
+    String token = findBearerToken(requireNonNullElse(request.findHeader("Authorization"), ""));
     Principal principal = Principal.fromToken(credentials, token);
-    request.context().register(principal);
+    request.setPrincipal(principal);
     return principal;
   }
 
   public static Principal getPrincipal(ServerRequest request) {
-    return request.context().get(Principal.class).orElseThrow();
+    return request.getPrincipal();
   }
 
   static @Nullable String findBearerToken(String header) {

@@ -4,16 +4,12 @@ import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.api.RequestMemory;
-import io.helidon.http.HeaderValues;
-import io.helidon.http.Status;
-import io.helidon.webserver.CloseConnectionException;
-import io.helidon.webserver.http.Handler;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
 
 /**
  * Closes the connection after a request that {@code handler} refuses for lack of resources. An idle
- * connection holds memory too, and Helidon would leave the close to the client.
+ * connection holds memory too.
  */
 public record LoadSheddingHandler(Handler handler) implements Handler {
   /** Returns a handler that holds a reservation of {@code memory} while {@code handler} runs. */
@@ -28,17 +24,16 @@ public record LoadSheddingHandler(Handler handler) implements Handler {
   }
 
   @Override
-  public void handle(ServerRequest request, ServerResponse response) throws Exception {
+  public void handle(ServerRequest request, ServerResponse response) throws IOException {
     try {
       handler.handle(request, response);
     } catch (ServingException e) {
-      if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED) {
+      if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED || response.findStatus() != null) {
         throw e;
       }
       String detail = String.valueOf(e.getMessage());
-      response.header(HeaderValues.CONNECTION_CLOSE);
-      JsonResponses.sendProblem(response, Status.TOO_MANY_REQUESTS_429, detail);
-      throw new CloseConnectionException(detail, e);
+      response.closeConnection();
+      JsonResponses.sendProblem(response, HttpResponseStatus.TOO_MANY_REQUESTS, detail);
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.http;
 
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 
 /** Ends a request with an {@code application/problem+json} response (RFC 9457). */
 public final class ProblemException extends RuntimeException {
@@ -9,12 +9,12 @@ public final class ProblemException extends RuntimeException {
   private final int statusCode;
 
   /** {@code detail} is shown to the client, so it names the parameter and its value. */
-  public ProblemException(Status status, String detail) {
+  public ProblemException(HttpResponseStatus status, String detail) {
     super(detail, null, false, false);
     this.statusCode = status.code();
   }
 
-  public Status getStatus() {
-    return Status.create(statusCode);
+  public HttpResponseStatus getStatus() {
+    return HttpResponseStatus.valueOf(statusCode);
   }
 }

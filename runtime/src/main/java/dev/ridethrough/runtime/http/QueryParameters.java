@@ -3,28 +3,13 @@ package dev.ridethrough.runtime.http;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.ridethrough.runtime.api.WindowSelection;
-import io.helidon.common.uri.UriQuery;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters of a URL. Each has at least one value. A malformed value ends the request. */
 public record QueryParameters(Map<String, List<String>> values) {
-  public static QueryParameters fromQuery(UriQuery query) {
-    Map<String, List<String>> values = new TreeMap<>();
-    try {
-      for (String name : query.names()) {
-        values.put(name, query.all(name).isEmpty() ? List.of("") : query.all(name));
-      }
-    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      throw new ProblemException(
-          Status.BAD_REQUEST_400, "query=%s has a malformed escape".formatted(query.rawValue()));
-    }
-    return new QueryParameters(values);
-  }
-
   /** Returns null if the parameter is absent or empty. */
   public @Nullable String findText(String name) {
     List<String> texts = values.get(name);
@@ -52,7 +37,7 @@ public record QueryParameters(Map<String, List<String>> values) {
     int count = text.matches("\\d{1,9}") ? Integer.parseInt(text) : 0;
     if (count < 1 || count > maxCount) {
       throw new ProblemException(
-          Status.BAD_REQUEST_400, "%s=%s is outside 1..%d".formatted(name, text, maxCount));
+          HttpResponseStatus.BAD_REQUEST, "%s=%s is outside 1..%d".formatted(name, text, maxCount));
     }
     return count;
   }

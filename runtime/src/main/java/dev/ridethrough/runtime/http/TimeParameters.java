@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.http;
 
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 
@@ -17,7 +17,7 @@ public final class TimeParameters {
           : Long.parseLong(text);
     } catch (DateTimeException | NumberFormatException | ArithmeticException e) {
       throw new ProblemException(
-          Status.BAD_REQUEST_400,
+          HttpResponseStatus.BAD_REQUEST,
           "%s=%s is neither ISO 8601 with an offset nor epoch milliseconds".formatted(name, text));
     }
   }

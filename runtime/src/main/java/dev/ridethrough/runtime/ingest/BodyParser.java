@@ -9,7 +9,7 @@ import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.runtime.http.ProblemException;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -54,7 +54,7 @@ final class BodyParser {
                   plan,
                   each -> BatchParser.parseBatch(contentType, body, each, expansion::reserveText));
     } catch (MalformedBatchException e) {
-      throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
+      throw new ProblemException(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
     long derivedBytes = (long) VALUE_BYTES * plan.derivedColumns().size() * rows.getRowCount();
     expansion.reserveColumns(rows.getRowCount() * rowBytes - derivedBytes, derivedBytes);
@@ -70,7 +70,7 @@ final class BodyParser {
         && Integer.parseInt(matcher.group(1))
             < plan.countReadColumns(BatchExtent.fromRows(rows).maxTimeMillis())) {
       throw new ProblemException(
-          Status.PRECONDITION_FAILED_412,
+          HttpResponseStatus.PRECONDITION_FAILED,
           "the body has source-columns=%s, but an update has added a column"
               .formatted(matcher.group(1)));
     }

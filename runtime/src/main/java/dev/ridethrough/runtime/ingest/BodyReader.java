@@ -1,9 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.runtime.http.ProblemException;
-import io.helidon.common.buffers.DataReader;
-import io.helidon.http.Status;
-import io.helidon.webserver.CloseConnectionException;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -12,7 +10,7 @@ import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
-/** Reads a request body within a size limit, a memory reservation and a minimum rate. */
+/** Reads a request body within a size limit and a memory reservation. */
 final class BodyReader {
   static final int MAX_BODY_BYTES = 64 << 20;
 
@@ -31,7 +29,7 @@ final class BodyReader {
     byte[] buffer =
         growBuffer(new byte[0], contentLength.orElse(INITIAL_CHUNKED_BYTES), reservation);
     int length = 0;
-    try (UploadWatchdog.Upload upload = UploadWatchdog.watchUpload()) {
+    try {
       InputStream input = inputSupplier.get();
       while (true) {
         if (length == buffer.length) {
@@ -48,10 +46,9 @@ final class BodyReader {
           return Arrays.copyOf(buffer, length);
         }
         length += readCount;
-        upload.setReceivedBytes(length);
       }
-    } catch (IOException | UncheckedIOException | DataReader.InsufficientDataAvailableException e) {
-      throw new CloseConnectionException("the upload ended after %d bytes".formatted(length), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("the upload ended after %d bytes".formatted(length), e);
     }
   }
 
@@ -59,7 +56,7 @@ final class BodyReader {
       byte[] buffer, long capacity, MemoryBudget.Reservation reservation) {
     if (capacity > MAX_BODY_BYTES) {
       throw new ProblemException(
-          Status.REQUEST_ENTITY_TOO_LARGE_413,
+          HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
           "the body exceeds %d bytes; split the batch".formatted(MAX_BODY_BYTES));
     }
     reservation.resizeReservation(capacity + REQUEST_OVERHEAD_BYTES, Duration.ZERO);

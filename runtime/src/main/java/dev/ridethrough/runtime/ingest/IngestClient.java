@@ -13,7 +13,7 @@ import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.node.NodeRuntime;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -125,14 +125,14 @@ final class IngestClient {
     if (cause instanceof IngestRefusedException refusal) {
       return new ProblemException(
           switch (refusal.getReason()) {
-            case RESPONSE_UNAVAILABLE -> Status.CONFLICT_409;
-            case JOB_NOT_FOUND -> Status.NOT_FOUND_404;
-            case OVERLOADED, JOB_UPDATED -> Status.TOO_MANY_REQUESTS_429;
+            case RESPONSE_UNAVAILABLE -> HttpResponseStatus.CONFLICT;
+            case JOB_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+            case OVERLOADED, JOB_UPDATED -> HttpResponseStatus.TOO_MANY_REQUESTS;
           },
           String.valueOf(refusal.getMessage()));
     }
     return new ProblemException(
-        Status.SERVICE_UNAVAILABLE_503,
+        HttpResponseStatus.SERVICE_UNAVAILABLE,
         ("the outcome is unknown (%s); send the request again with the same headers, which"
                 + " counts it once if they include Producer-Sequence")
             .formatted(Objects.requireNonNullElse(cause.getMessage(), cause.toString())));

@@ -2,7 +2,7 @@ package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.IngestReply;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What this gateway has ingested since it started, over all jobs. Thread-safe. */
@@ -37,10 +37,10 @@ public final class IngestCounters {
     }
   }
 
-  void countProblem(Status status) {
-    if (status.equals(Status.TOO_MANY_REQUESTS_429)) {
+  void countProblem(HttpResponseStatus status) {
+    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
       refusedRequestCount.increment();
-    } else if (status.equals(Status.SERVICE_UNAVAILABLE_503)) {
+    } else if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
       unknownRequestCount.increment();
     }
   }

@@ -1,5 +1,10 @@
 package dev.ridethrough.runtime.ingest;
 
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.gateway.batch.RejectedRecord;
@@ -11,15 +16,14 @@ import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.LoadSheddingHandler;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.http.Router;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
 import dev.ridethrough.runtime.http.TimeParameters;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import dev.ridethrough.runtime.result.ApiJson;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.HttpRules;
-import io.helidon.webserver.http.HttpService;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
@@ -33,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/** The ingest routes under {@code /v1/jobs}. The Kafka sources run while the server does. */
-public final class IngestRoutes implements HttpService {
+/** The ingest routes under {@code /v1/jobs}. Its tasks include the Kafka sources. */
+public final class IngestRoutes {
   private static final RequestMemory REJECTED_READS =
       new RequestMemory("reads of rejected records", 0.2, 4 << 20);
   private static final int MAX_WATERMARK_BODY_BYTES = 4_096;
@@ -74,21 +78,23 @@ public final class IngestRoutes implements HttpService {
     return counters;
   }
 
-  @Override
-  public void routing(HttpRules rules) {
-    new LoadRoutes(client, this::resolveJobId, pool).addRoutes(rules);
-    rules
-        .post("/{job}/records", new RecordsHandler(client, jobFinder, counters, holds, pool))
-        .post("/{job}/watermark", this::closeWindows)
-        .post("/{job}/source/reset", sourceResets)
-        .delete("/{job}/producers/{+id}", this::deleteProducer)
-        .get(
-            "/{job}/rejected",
+  public void addRoutes(Router router) {
+    new LoadRoutes(client, this::resolveJobId, pool).addRoutes(router);
+    router
+        .addRoute(
+            POST,
+            "/v1/jobs/{job}/records",
+            new RecordsHandler(client, jobFinder, counters, holds, pool))
+        .addRoute(POST, "/v1/jobs/{job}/watermark", this::closeWindows)
+        .addRoute(POST, "/v1/jobs/{job}/source/reset", sourceResets)
+        .addRoute(DELETE, "/v1/jobs/{job}/producers/{+id}", this::deleteProducer)
+        .addRoute(
+            GET,
+            "/v1/jobs/{job}/rejected",
             LoadSheddingHandler.wrapWithReservation(REJECTED_READS, pool, this::sendRejectedPage));
   }
 
-  @Override
-  public void beforeStart() {
+  public void startTasks() {
     sources.startReaders();
     var _ =
         holdTimer.scheduleWithFixedDelay(
@@ -98,42 +104,42 @@ public final class IngestRoutes implements HttpService {
             TimeUnit.MILLISECONDS);
   }
 
-  @Override
-  public void afterStop() {
+  public void stopTasks() {
     holdTimer.shutdownNow();
     sources.stopReaders();
   }
 
   private void closeWindows(ServerRequest request, ServerResponse response) throws IOException {
-    long timeMillis =
-        parseWatermark(request.content().inputStream().readNBytes(MAX_WATERMARK_BODY_BYTES));
+    long timeMillis = parseWatermark(request.openBody().readNBytes(MAX_WATERMARK_BODY_BYTES));
     UUID jobId = resolveJobId(request);
     IngestStatus status =
         client.callService(
             (service, callback) -> service.closeWindows(jobId, timeMillis, callback));
-    JsonResponses.sendJson(response, Status.OK_200, status);
+    JsonResponses.sendJson(response, HttpResponseStatus.OK, status);
   }
 
   private void deleteProducer(ServerRequest request, ServerResponse response) {
     UUID jobId = resolveJobId(request);
-    String producerId = ProducerHeaderParser.checkId(request.path().pathParameters().get("id"));
+    String producerId = ProducerHeaderParser.checkId(request.getPathParameter("id"));
     client.<IngestStatus>callService(
         (service, callback) -> service.deleteProducer(jobId, producerId, callback));
-    response.status(Status.NO_CONTENT_204).send();
+    response.sendNoContent();
   }
 
   private void sendRejectedPage(ServerRequest request, ServerResponse response) throws IOException {
     UUID jobId = resolveJobId(request);
-    long startOffset = parseCursor(jobId, request.query().first("cursor").orElse(""));
+    long startOffset =
+        parseCursor(jobId, requireNonNullElse(request.parseParameters().findText("cursor"), ""));
     RejectedPage page =
         client.callService(
             (service, callback) -> service.readRejectedPage(jobId, startOffset, callback));
     String next = page.nextOffset() == null ? null : jobId + "_" + page.nextOffset();
-    JsonResponses.streamJson(response, Status.OK_200, new RejectedListBody(page.records(), next));
+    JsonResponses.streamJson(
+        response, HttpResponseStatus.OK, new RejectedListBody(page.records(), next));
   }
 
   private UUID resolveJobId(ServerRequest request) {
-    JobState job = jobFinder.apply(request.path().pathParameters().get("job"));
+    JobState job = jobFinder.apply(request.getPathParameter("job"));
     JobPrecondition.fromRequest(request).checkJob(job);
     return job.getId();
   }
@@ -148,7 +154,7 @@ public final class IngestRoutes implements HttpService {
     } catch (JacksonException e) {
       problem += ": " + e.getOriginalMessage();
     }
-    throw new ProblemException(Status.BAD_REQUEST_400, problem);
+    throw new ProblemException(HttpResponseStatus.BAD_REQUEST, problem);
   }
 
   private static long parseCursor(UUID jobId, String cursor) {
@@ -158,7 +164,7 @@ public final class IngestRoutes implements HttpService {
     Matcher matcher = CURSOR_PATTERN.matcher(cursor);
     if (!matcher.matches() || !matcher.group(1).equals(jobId.toString())) {
       throw new ProblemException(
-          Status.BAD_REQUEST_400,
+          HttpResponseStatus.BAD_REQUEST,
           "cursor=%s is not the `next` of a page of this job".formatted(cursor));
     }
     return Long.parseLong(matcher.group(2));

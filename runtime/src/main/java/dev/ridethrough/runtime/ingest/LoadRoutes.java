@@ -1,5 +1,9 @@
 package dev.ridethrough.runtime.ingest;
 
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.node.MemoryPool;
@@ -12,10 +16,10 @@ import dev.ridethrough.runtime.api.RequestMemory;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.LoadSheddingHandler;
 import dev.ridethrough.runtime.http.ProblemException;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.HttpRules;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
+import dev.ridethrough.runtime.http.Router;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.Map;
 import java.util.UUID;
@@ -27,22 +31,23 @@ record LoadRoutes(
   private static final RequestMemory SUMMARY_MEMORY =
       new RequestMemory("load summaries", 0.2, 4 << 20);
 
-  void addRoutes(HttpRules rules) {
-    rules
-        .get("/{job}/load", this::sendLoad)
-        .get(
-            "/{job}/loads",
+  void addRoutes(Router router) {
+    router
+        .addRoute(GET, "/v1/jobs/{job}/load", this::sendLoad)
+        .addRoute(
+            GET,
+            "/v1/jobs/{job}/loads",
             LoadSheddingHandler.wrapWithReservation(
                 SUMMARY_MEMORY, pool, this::sendRegisteredLoads))
-        .post("/{job}/loads", this::registerLoad);
+        .addRoute(POST, "/v1/jobs/{job}/loads", this::registerLoad);
   }
 
   private void sendLoad(ServerRequest request, ServerResponse response) {
     UUID jobId = jobIdResolver.apply(request);
-    String producerId = request.query().first("producer_id").orElse("");
+    String producerId = requireNonNullElse(request.parseParameters().findText("producer_id"), "");
     StoredLoad load =
         client.callService((service, callback) -> service.readLoad(jobId, producerId, callback));
-    JsonResponses.sendJson(response, Status.OK_200, Map.of("load", load.encodeLoad()));
+    JsonResponses.sendJson(response, HttpResponseStatus.OK, Map.of("load", load.encodeLoad()));
   }
 
   private void sendRegisteredLoads(ServerRequest request, ServerResponse response)
@@ -50,7 +55,7 @@ record LoadRoutes(
     UUID jobId = jobIdResolver.apply(request);
     RegisteredLoads loads =
         client.callService((service, callback) -> service.readRegisteredLoads(jobId, callback));
-    JsonResponses.streamJson(response, Status.OK_200, Map.of("loads", loads.encodeLoads()));
+    JsonResponses.streamJson(response, HttpResponseStatus.OK, Map.of("loads", loads.encodeLoads()));
   }
 
   private void registerLoad(ServerRequest request, ServerResponse response) throws IOException {
@@ -58,20 +63,22 @@ record LoadRoutes(
     UUID jobId = jobIdResolver.apply(request);
     client.<IngestStatus>callService(
         (service, callback) -> service.registerLoad(jobId, command, callback));
-    response.status(Status.NO_CONTENT_204).send();
+    response.sendNoContent();
   }
 
   private static LedgerCommand.RegisterLoad parseRegistration(ServerRequest request)
       throws IOException {
-    byte[] body = request.content().inputStream().readNBytes(LoadSummary.MAX_ENCODED_BYTES);
+    byte[] body = request.openBody().readNBytes(LoadSummary.MAX_ENCODED_BYTES);
     try {
       LoadSummary summary = LoadSummary.readFrom(new ByteReader(body));
       ProducerHeaderParser.checkId(summary.producerId());
       return new LedgerCommand.RegisterLoad(
-          Long.parseUnsignedLong(request.query().first("registration_count").orElse("")), summary);
+          Long.parseUnsignedLong(
+              requireNonNullElse(request.parseParameters().findText("registration_count"), "")),
+          summary);
     } catch (FormatException | NumberFormatException e) {
       throw new ProblemException(
-          Status.BAD_REQUEST_400,
+          HttpResponseStatus.BAD_REQUEST,
           "the request needs registration_count and the summary of a load: " + e.getMessage());
     }
   }

@@ -2,7 +2,7 @@ package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.runtime.http.ProblemException;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -48,7 +48,7 @@ final class MemoryBudget {
     void resizeReservation(long byteCount, Duration timeout) {
       if (!tryResize(byteCount) && !waitForMemory(byteCount, timeout)) {
         throw new ProblemException(
-            Status.TOO_MANY_REQUESTS_429,
+            HttpResponseStatus.TOO_MANY_REQUESTS,
             "the gateway is overloaded: it has no room for %d more bytes of %s"
                 .formatted(byteCount, owner));
       }
@@ -58,7 +58,7 @@ final class MemoryBudget {
     void requireBytes(long byteCount, Duration timeout) {
       if (byteCount > pool.getCapacityBytes()) {
         throw new ProblemException(
-            Status.REQUEST_ENTITY_TOO_LARGE_413,
+            HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
             "the request's decoded strings and computed expressions need more than the gateway's %d bytes of memory; split it, or give the gateway a larger heap"
                 .formatted(pool.getCapacityBytes()));
       }

@@ -2,19 +2,17 @@ package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.http.ServerRequest;
 import dev.ridethrough.runtime.http.TimeParameters;
-import io.helidon.http.HeaderName;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.Headers;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code Producer-*} headers. A malformed value ends the request with 400. */
 final class ProducerHeaderParser {
-  private static final HeaderName ID = HeaderNames.create("Producer-Id");
-  private static final HeaderName SEQUENCE = HeaderNames.create("Producer-Sequence");
-  private static final HeaderName WATERMARK = HeaderNames.create("Producer-Watermark");
+  private static final String ID = "Producer-Id";
+  private static final String SEQUENCE = "Producer-Sequence";
+  private static final String WATERMARK = "Producer-Watermark";
 
   /** The ledger stores the sequence that it expects next, which must not overflow. */
   private static final long MAX_SEQUENCE = Long.MAX_VALUE - 1;
@@ -22,24 +20,24 @@ final class ProducerHeaderParser {
   private ProducerHeaderParser() {}
 
   /** Returns null for an anonymous request. */
-  static @Nullable ProducerHeaders parseHeaders(Headers headers) {
-    String id = findValue(headers, ID);
-    String sequence = findValue(headers, SEQUENCE);
-    String watermark = findValue(headers, WATERMARK);
+  static @Nullable ProducerHeaders parseHeaders(ServerRequest request) {
+    String id = request.findHeader(ID);
+    String sequence = request.findHeader(SEQUENCE);
+    String watermark = request.findHeader(WATERMARK);
     if (id == null) {
       if (sequence != null || watermark != null) {
         throw createBadRequest("Producer-Sequence and Producer-Watermark require Producer-Id");
       }
       return null;
     }
-    // The server decodes each byte above 127 as U+FFFD, which would make different IDs equal.
+    // A header has no defined encoding beyond ASCII.
     if (!StandardCharsets.US_ASCII.newEncoder().canEncode(id)) {
       throw createBadRequest("Producer-Id has a character that is not ASCII; percent-encode it");
     }
     return new ProducerHeaders(
         checkId(id),
         sequence == null ? null : parseSequence(sequence),
-        watermark == null ? null : TimeParameters.parseTime(WATERMARK.defaultCase(), watermark));
+        watermark == null ? null : TimeParameters.parseTime(WATERMARK, watermark));
   }
 
   static String checkId(String id) {
@@ -70,11 +68,7 @@ final class ProducerHeaderParser {
         "Producer-Sequence=%s is not an integer from 0 to %d".formatted(text, MAX_SEQUENCE));
   }
 
-  private static @Nullable String findValue(Headers headers, HeaderName name) {
-    return headers.first(name).map(String::strip).orElse(null);
-  }
-
   private static ProblemException createBadRequest(String detail) {
-    return new ProblemException(Status.BAD_REQUEST_400, detail);
+    return new ProblemException(HttpResponseStatus.BAD_REQUEST, detail);
   }
 }

@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
@@ -15,17 +17,13 @@ import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.runtime.http.Handler;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
-import dev.ridethrough.runtime.http.QueryParameters;
-import dev.ridethrough.runtime.http.ReadBufferChain;
-import io.helidon.http.HeaderName;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.Handler;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,12 +44,11 @@ final class RecordsHandler implements Handler {
           + " 422; add ?rejection_status=200 to the URL if the sender retries every error, or send"
           + " Producer-Id and Producer-Sequence if equal bodies are separate batches";
 
-  private static final HeaderName PREFER = HeaderNames.create("Prefer");
-  private static final Set<Status> MALFORMED_STATUSES =
+  private static final Set<HttpResponseStatus> MALFORMED_STATUSES =
       Set.of(
-          Status.BAD_REQUEST_400,
-          Status.REQUEST_ENTITY_TOO_LARGE_413,
-          Status.UNSUPPORTED_MEDIA_TYPE_415);
+          HttpResponseStatus.BAD_REQUEST,
+          HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+          HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE);
 
   private record Target(
       UUID jobId, JobPlan plan, boolean isLive, boolean isNameReused, Optional<String> refusal) {}
@@ -93,8 +90,8 @@ final class RecordsHandler implements Handler {
 
   @Override
   public void handle(ServerRequest request, ServerResponse response) throws IOException {
-    ProducerHeaders producer = ProducerHeaderParser.parseHeaders(request.headers());
-    Status rejectionStatus = parseRejectionStatus(request);
+    ProducerHeaders producer = ProducerHeaderParser.parseHeaders(request);
+    HttpResponseStatus rejectionStatus = parseRejectionStatus(request);
     Target target = resolveTarget(request, producer);
     ArrivalOrder.Turn turn =
         arrivalOrder.takeTurn(target.jobId, producer == null && !target.isLive);
@@ -125,7 +122,7 @@ final class RecordsHandler implements Handler {
       if (producer != null) {
         recordProblem(target, producer, problem.getStatus());
       }
-      if (problem.getStatus().equals(Status.SERVICE_UNAVAILABLE_503)) {
+      if (problem.getStatus().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
         // Responds with 404 instead if the job was deleted and its name is not in use again.
         client.resolveJob(target.plan.name());
       }
@@ -145,7 +142,7 @@ final class RecordsHandler implements Handler {
       MemoryBudget.Reservation rowMemory) {
     byte[] body = readBody(request, target, hold, bodyMemory);
     BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
-    if (!parseRejectionStatus(request).equals(Status.OK_200)) {
+    if (!parseRejectionStatus(request).equals(HttpResponseStatus.OK)) {
       batch = batch.deduplicatePartialAcceptance();
     }
     BodyParser parser = new BodyParser(getContentType(request), body, rowMemory);
@@ -155,7 +152,8 @@ final class RecordsHandler implements Handler {
       rows = parser.parseRows(plan);
     } catch (ProblemException problem) {
       // An update can make a body malformed that an earlier version has committed.
-      if (plan.getVersion() == 0 || problem.getStatus().equals(Status.TOO_MANY_REQUESTS_429)) {
+      if (plan.getVersion() == 0
+          || problem.getStatus().equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
         throw problem;
       }
       plan = client.readFirstPlan(target.jobId, batch).orElseThrow(() -> problem);
@@ -175,17 +173,17 @@ final class RecordsHandler implements Handler {
   }
 
   /** Returns the status of a response that lists rejected records. */
-  private static Status parseRejectionStatus(ServerRequest request) {
-    String text = QueryParameters.fromQuery(request.query()).findText("rejection_status");
+  private static HttpResponseStatus parseRejectionStatus(ServerRequest request) {
+    String text = request.parseParameters().findText("rejection_status");
     if (text != null && !text.equals("200") && !text.equals("422")) {
       throw new ProblemException(
-          Status.BAD_REQUEST_400, "rejection_status=%s is not 200 or 422".formatted(text));
+          HttpResponseStatus.BAD_REQUEST, "rejection_status=%s is not 200 or 422".formatted(text));
     }
-    return "200".equals(text) ? Status.OK_200 : Status.create(422);
+    return "200".equals(text) ? HttpResponseStatus.OK : HttpResponseStatus.UNPROCESSABLE_ENTITY;
   }
 
   private Target resolveTarget(ServerRequest request, @Nullable ProducerHeaders producer) {
-    String jobName = request.path().pathParameters().get("job");
+    String jobName = request.getPathParameter("job");
 
     JobPrecondition precondition = JobPrecondition.fromRequest(request);
     while (true) {
@@ -201,7 +199,7 @@ final class RecordsHandler implements Handler {
   /** Returns nothing, and registers nothing, if the known job of that name has another ID. */
   private Optional<Target> findTarget(
       String jobName, JobPrecondition precondition, @Nullable ProducerHeaders producer) {
-    boolean hasBody = precondition.request().content().hasEntity();
+    boolean hasBody = precondition.request().hasBody();
     return client.callService(
         (service, callback) -> {
           Function<JobState, Target> registration =
@@ -221,7 +219,7 @@ final class RecordsHandler implements Handler {
   }
 
   private static String getContentType(ServerRequest request) {
-    return request.headers().first(HeaderNames.CONTENT_TYPE).orElse("");
+    return requireNonNullElse(request.findHeader("Content-Type"), "");
   }
 
   private byte[] readBody(
@@ -230,24 +228,22 @@ final class RecordsHandler implements Handler {
       ProducerLeaseRenewer.Hold hold,
       MemoryBudget.Reservation memory) {
     if (target.refusal.isPresent()) {
-      throw new ProblemException(Status.TOO_MANY_REQUESTS_429, target.refusal.get());
+      throw new ProblemException(HttpResponseStatus.TOO_MANY_REQUESTS, target.refusal.get());
     }
-    if (!request.content().hasEntity()) {
+    if (!request.hasBody()) {
       return new byte[0];
     }
     if (holds.isOverloaded()) {
       throw new ProblemException(
-          Status.TOO_MANY_REQUESTS_429,
+          HttpResponseStatus.TOO_MANY_REQUESTS,
           "the gateway is overloaded: requests wait several seconds for a CPU");
     }
     byte[] body =
         BodyReader.readBody(
-            () -> hold.watchBody(ReadBufferChain.openBody(request)),
-            request.headers().contentLength(),
-            memory);
+            () -> hold.watchBody(request.openBody()), request.findContentLength(), memory);
     if (body.length > 0 && !BatchParser.supportsContentType(getContentType(request))) {
       throw new ProblemException(
-          Status.UNSUPPORTED_MEDIA_TYPE_415,
+          HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
           ("Content-Type=%s is not text/csv, application/x-ndjson, application/json or"
                   + " application/vnd.apache.arrow.stream")
               .formatted(getContentType(request)));
@@ -256,9 +252,10 @@ final class RecordsHandler implements Handler {
   }
 
   /** A refused producer keeps its hold. A malformed batch is completed, so it leaves no gap. */
-  private void recordProblem(Target target, ProducerHeaders producer, Status status) {
+  private void recordProblem(Target target, ProducerHeaders producer, HttpResponseStatus status) {
     Long sequence = producer.sequence();
-    if (status.equals(Status.TOO_MANY_REQUESTS_429) || status.equals(Status.REQUEST_TIMEOUT_408)) {
+    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+        || status.equals(HttpResponseStatus.REQUEST_TIMEOUT)) {
       renewProducer(target, producer);
     } else if (MALFORMED_STATUSES.contains(status) && sequence != null) {
       client.runService(service -> service.skipSequence(target.jobId, producer.id(), sequence));
@@ -274,19 +271,16 @@ final class RecordsHandler implements Handler {
   private static void sendReply(
       ServerRequest request,
       ServerResponse response,
-      Status rejectionStatus,
+      HttpResponseStatus rejectionStatus,
       IngestReply reply,
       List<String> warnings)
       throws IOException {
     if (reply.rejections().isEmpty()) {
       JsonResponses.sendJson(
-          response, Status.OK_200, new AcceptedBody(reply.acceptedCount(), warnings));
+          response, HttpResponseStatus.OK, new AcceptedBody(reply.acceptedCount(), warnings));
       return;
     }
-    boolean usesRanges =
-        request.headers().values(PREFER).stream()
-            .map(String::strip)
-            .anyMatch("rejection-ranges"::equalsIgnoreCase);
+    boolean usesRanges = request.hasHeaderToken("Prefer", "rejection-ranges");
     // Streamed, because the list of rejections can be much larger than the request.
     JsonResponses.streamJson(
         response,

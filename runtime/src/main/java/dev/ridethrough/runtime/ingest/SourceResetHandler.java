@@ -6,16 +6,16 @@ import dev.ridethrough.gateway.entry.SourceReset;
 import dev.ridethrough.gateway.ingest.SourceIngest;
 import dev.ridethrough.gateway.source.SourceProgress;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.http.Handler;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.KafkaErrors;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.Handler;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -44,11 +44,8 @@ final class SourceResetHandler implements Handler {
   @Override
   public void handle(ServerRequest request, ServerResponse response) throws IOException {
     SourceResetRequest resetRequest =
-        SourceResetRequest.parseBody(
-            request.content().hasEntity()
-                ? request.content().inputStream().readNBytes(MAX_BODY_BYTES)
-                : new byte[0]);
-    JobState job = jobFinder.apply(request.path().pathParameters().get("job"));
+        SourceResetRequest.parseBody(request.openBody().readNBytes(MAX_BODY_BYTES));
+    JobState job = jobFinder.apply(request.getPathParameter("job"));
     JobPrecondition.fromRequest(request).checkJob(job);
     if (job.getPlan().source().kafka() == null) {
       throw SourceResetPlanner.createConflict(
@@ -64,7 +61,7 @@ final class SourceResetHandler implements Handler {
     }
     JsonResponses.sendJson(
         response,
-        Status.OK_200,
+        HttpResponseStatus.OK,
         new ResponseBody(
             next.binding().topic().topicId(), next.binding().resetCount(), reset.gap()));
   }
@@ -97,7 +94,7 @@ final class SourceResetHandler implements Handler {
       }
     } catch (KafkaException | CompletionException | ConfigurationException e) {
       throw new ProblemException(
-          Status.SERVICE_UNAVAILABLE_503,
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
           "cannot get the offsets of topic=%s, so nothing was reset: %s"
               .formatted(topicName, KafkaErrors.describeCauses(e)));
     }

@@ -6,7 +6,7 @@ import dev.ridethrough.gateway.entry.TopicIdentity;
 import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.source.SourceProgress;
 import dev.ridethrough.runtime.http.ProblemException;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -49,7 +49,7 @@ final class SourceResetPlanner {
   }
 
   static ProblemException createConflict(String message) {
-    return new ProblemException(Status.CONFLICT_409, message);
+    return new ProblemException(HttpResponseStatus.CONFLICT, message);
   }
 
   private SourceReset createReset() {

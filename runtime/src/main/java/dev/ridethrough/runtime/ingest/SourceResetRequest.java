@@ -3,7 +3,7 @@ package dev.ridethrough.runtime.ingest;
 import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.result.ApiJson;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.List;
@@ -92,6 +92,6 @@ record SourceResetRequest(
   }
 
   private static ProblemException createError(String message) {
-    return new ProblemException(Status.BAD_REQUEST_400, message);
+    return new ProblemException(HttpResponseStatus.BAD_REQUEST, message);
   }
 }

@@ -5,6 +5,9 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.runtime.api.GatewayApi;
 import dev.ridethrough.runtime.api.ResultApi;
+import dev.ridethrough.runtime.http.NettyHttpServer;
+import dev.ridethrough.runtime.http.NettyHttpServer.Limits;
+import dev.ridethrough.runtime.http.Router;
 import dev.ridethrough.runtime.http.routes.ClusterRoutes;
 import dev.ridethrough.runtime.http.routes.JobRoutes;
 import dev.ridethrough.runtime.http.routes.ResultRoutes;
@@ -15,14 +18,11 @@ import dev.ridethrough.runtime.ingest.AcceptQueueMonitor;
 import dev.ridethrough.runtime.ingest.IngestRoutes;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.AgentCaller;
-import dev.ridethrough.runtime.node.HttpServers;
 import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.NodeDrain;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import dev.ridethrough.runtime.result.ResultStreamer;
 import dev.ridethrough.runtime.sink.ResultSinks;
-import io.helidon.webserver.WebServer;
-import io.helidon.webserver.http.HttpRouting;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,6 +38,9 @@ public final class GatewayServer {
 
   /** More than streams may reserve, so that they leave connections for other requests. */
   private static final double CONNECTION_POOL_SHARE = 0.7;
+
+  /** These threads only copy bytes and run TLS. */
+  private static final int MAX_HTTP_THREAD_COUNT = 8;
 
   private final NodeConfig config;
   private final EndpointSettings endpointSettings;
@@ -70,17 +73,27 @@ public final class GatewayServer {
 
   private void startServer() {
     NodeRouting routing = new NodeRouting(config, this::checkReadiness, this::listGatewayUrls);
-
-    WebServer server =
-        HttpServers.startServer(
-            config,
-            builder ->
-                routing.configureServer(
-                    builder.maxTcpConnections(getMaxConnectionCount()), this::addRoutes));
+    IngestRoutes ingestRoutes =
+        new IngestRoutes(
+            runtime,
+            endpointSettings,
+            gateway.getIngestService(),
+            name -> caller.callAgent(callback -> gateway.findJob(name, callback)));
+    int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_HTTP_THREAD_COUNT);
+    NettyHttpServer server =
+        routing.startServer(
+            createRouter(ingestRoutes), new Limits(threadCount, getMaxConnectionCount()));
+    ingestRoutes.startTasks();
     runtime.startAgent(gateway);
     AcceptQueueMonitor.startMonitor(config.listen().resolveAddress(), this::renewAllProducers);
     new ResultSinks(endpointSettings, runtime, gateway).startSinks();
-    NodeDrain.installShutdownHook(runtime, gateway.getMember(), server::stop);
+    NodeDrain.installShutdownHook(
+        runtime,
+        gateway.getMember(),
+        () -> {
+          server.close();
+          ingestRoutes.stopTasks();
+        });
   }
 
   private void renewAllProducers() {
@@ -92,13 +105,7 @@ public final class GatewayServer {
             });
   }
 
-  private void addRoutes(HttpRouting.Builder routing) {
-    IngestRoutes ingestRoutes =
-        new IngestRoutes(
-            runtime,
-            endpointSettings,
-            gateway.getIngestService(),
-            name -> caller.callAgent(callback -> gateway.findJob(name, callback)));
+  private Router createRouter(IngestRoutes ingestRoutes) {
     int maxStreamCount =
         (int) (getMaxConnectionCount() * ResultApi.STREAM_POOL_SHARE / CONNECTION_POOL_SHARE);
     GatewayApi api =
@@ -113,22 +120,21 @@ public final class GatewayServer {
     PrometheusRegistry.defaultRegistry.register(
         new GatewayMetrics(
             caller, gateway, ingestRoutes.getCounters(), api.results()::getStreamCount));
-    routing
-        .register(
-            "/v1/jobs",
-            ingestRoutes,
-            new ResultRoutes(api.results(), streamer),
-            new StreamRoutes(api.results(), streamer),
-            new JobRoutes(api.jobs(), api.status()))
-        .register("/v1", new ClusterRoutes(api.cluster()))
-        .register(new StaticRoutes());
+    Router router = new Router();
+    ingestRoutes.addRoutes(router);
+    new ResultRoutes(api.results(), streamer).addRoutes(router);
+    new StreamRoutes(api.results(), streamer).addRoutes(router);
+    new JobRoutes(api.jobs(), api.status()).addRoutes(router);
+    new ClusterRoutes(api.cluster()).addRoutes(router);
+    StaticRoutes.addRoutes(router);
+    return router;
   }
 
   private int getMaxConnectionCount() {
     long capacityBytes = runtime.getEnvironment().memory().getCapacityBytes();
     return (int)
         Math.min(
-            HttpServers.getConnectionLimit(),
+            Limits.getSystemConnectionLimit(),
             capacityBytes * CONNECTION_POOL_SHARE / getConnectionBytes());
   }
 

@@ -6,7 +6,6 @@ import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.runtime.http.server.NodeRouting;
 import dev.ridethrough.runtime.node.AgentCaller;
-import dev.ridethrough.runtime.node.HttpServers;
 import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.NodeDrain;
 import dev.ridethrough.runtime.node.NodeRuntime;
@@ -41,7 +40,7 @@ public final class WorkerServer {
     NodeRouting routing =
         new NodeRouting(
             config, () -> warmUp.isDone() && checkReadiness(caller, worker.getMember()), List::of);
-    HttpServers.startServer(config, server -> routing.configureServer(server, _ -> {}));
+    routing.startServer();
     runtime.startAgent(worker);
     NodeDrain.installShutdownHook(runtime, worker.getMember(), () -> {});
   }

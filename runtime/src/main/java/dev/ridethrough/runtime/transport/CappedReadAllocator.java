@@ -6,12 +6,12 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import java.util.function.IntSupplier;
 
 /** Sizes a socket's read buffers adaptively, up to a cap that may change with each read. */
-final class CappedReadAllocator extends AdaptiveRecvByteBufAllocator {
+public final class CappedReadAllocator extends AdaptiveRecvByteBufAllocator {
   private static final int MIN_READ_BYTES = 2_048;
 
   private final IntSupplier capBytes;
 
-  CappedReadAllocator(int maxReadBytes, IntSupplier capBytes) {
+  public CappedReadAllocator(int maxReadBytes, IntSupplier capBytes) {
     super(MIN_READ_BYTES, MIN_READ_BYTES, maxReadBytes);
     this.capBytes = capBytes;
   }

@@ -2,7 +2,9 @@ package dev.ridethrough.runtime.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.helidon.webserver.WebServer;
+import dev.ridethrough.runtime.http.NettyHttpServer;
+import dev.ridethrough.runtime.http.NettyHttpServer.Limits;
+import dev.ridethrough.runtime.http.Router;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -16,18 +18,17 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class AcceptQueueMonitorTest {
   private final Semaphore renewals = new Semaphore(0);
-  private final WebServer server =
-      WebServer.builder()
-          .address(InetAddress.getLoopbackAddress())
-          .maxTcpConnections(1)
-          .build()
-          .start();
-  private final InetSocketAddress address =
-      new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port());
+  private final NettyHttpServer server =
+      new NettyHttpServer(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+          null,
+          new Limits(1, 1),
+          new Router());
+  private final InetSocketAddress address = server.getAddress();
 
   @AfterEach
   void stopServer() {
-    server.stop();
+    server.close();
   }
 
   @Test
@@ -48,7 +49,7 @@ class AcceptQueueMonitorTest {
     var monitor = new AcceptQueueMonitor(address, 20_000, renewals::release);
 
     monitor.probeServer();
-    server.stop();
+    server.close();
     monitor.probeServer();
 
     assertThat(renewals.availablePermits()).isZero();

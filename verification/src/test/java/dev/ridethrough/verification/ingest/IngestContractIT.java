@@ -98,7 +98,8 @@ class IngestContractIT {
             job.postCsv(body, "Producer-Sequence", "1").requireStatus(400),
             job.postCsv(body, createHeaders("p", -1)).requireStatus(400),
             job.postCsv(body, createHeaders("p", Long.MAX_VALUE)).requireStatus(400),
-            job.postCsv(body, "Content-Encoding", "gzip").requireStatus(415),
+            job.postCsv(body, "Content-Encoding", "gzip").requireStatus(400),
+            job.postCsv(body, "Content-Encoding", "br").requireStatus(415),
             job.postCsv(body, createHeaders("p".repeat(129), 0)).requireStatus(400),
             job.postCsv(body, "Producer-Id", "p", "Producer-Watermark", "noon").requireStatus(400),
             gateway.postRecords("missing", "text/csv", body).requireStatus(404),
@@ -190,7 +191,7 @@ class IngestContractIT {
   }
 
   @Test
-  void namesTheRequiredHttpVersion() throws IOException {
+  void answersHttp10() throws IOException {
     URI url = job.gateway().getBaseUrl();
     try (Socket socket = new Socket(url.getHost(), url.getPort())) {
       socket.setSoTimeout(30_000);
@@ -198,7 +199,7 @@ class IngestContractIT {
           .getOutputStream()
           .write("GET /healthz HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.UTF_8));
       assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-          .contains(" 505 ", "must use HTTP/1.1");
+          .contains(" 200 ", "alive");
     }
   }
 

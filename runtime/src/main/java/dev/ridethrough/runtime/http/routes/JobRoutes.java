@@ -1,6 +1,10 @@
 package dev.ridethrough.runtime.http.routes;
 
 import static dev.ridethrough.runtime.http.Authentication.getPrincipal;
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,12 +17,10 @@ import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.QueryParameters;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.HttpRules;
-import io.helidon.webserver.http.HttpService;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
+import dev.ridethrough.runtime.http.Router;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -29,20 +31,21 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Submits, updates, lists, describes and deletes jobs, under {@code /v1/jobs}. */
-public record JobRoutes(JobApi jobs, StatusApi status) implements HttpService {
+public record JobRoutes(JobApi jobs, StatusApi status) {
   private static final int MAX_JOB_FILE_BYTES = 256 << 10;
 
-  @Override
-  public void routing(HttpRules rules) {
-    rules
-        .post("/", this::submitJob)
-        .get("/", this::listJobs)
-        .get("/{job}", this::sendStatus)
-        .get("/{job}/partitions", this::sendPartitions)
-        .get("/{job}/definition", this::sendDefinition)
-        .get("/{job}/queries/{query}/late-records", this::sendLateRecords)
-        .put("/{job}", this::updateJob)
-        .delete("/{job}", this::deleteJob);
+  public void addRoutes(Router router) {
+    router
+        .addRoute(POST, "/v1/jobs", this::submitJob)
+        .addRoute(POST, "/v1/jobs/", this::submitJob)
+        .addRoute(GET, "/v1/jobs", this::listJobs)
+        .addRoute(GET, "/v1/jobs/", this::listJobs)
+        .addRoute(GET, "/v1/jobs/{job}", this::sendStatus)
+        .addRoute(GET, "/v1/jobs/{job}/partitions", this::sendPartitions)
+        .addRoute(GET, "/v1/jobs/{job}/definition", this::sendDefinition)
+        .addRoute(GET, "/v1/jobs/{job}/queries/{query}/late-records", this::sendLateRecords)
+        .addRoute(PUT, "/v1/jobs/{job}", this::updateJob)
+        .addRoute(DELETE, "/v1/jobs/{job}", this::deleteJob);
   }
 
   private void submitJob(ServerRequest request, ServerResponse response) throws IOException {
@@ -52,17 +55,17 @@ public record JobRoutes(JobApi jobs, StatusApi status) implements HttpService {
             readJobFile(request, response),
             JobPrecondition.fromRequest(request));
     if (job.pendingReason() instanceof String reason) {
-      response.header(JobPrecondition.JOB_ID, job.id().toString());
-      throw new ProblemException(Status.SERVICE_UNAVAILABLE_503, reason);
+      response.setHeader(JobPrecondition.JOB_ID, job.id().toString());
+      throw new ProblemException(HttpResponseStatus.SERVICE_UNAVAILABLE, reason);
     }
-    response.header(HeaderNames.LOCATION, "/v1/jobs/" + job.name());
+    response.setHeader("Location", "/v1/jobs/" + job.name());
     JsonResponses.sendJson(
-        response, Status.CREATED_201, Map.of("name", job.name(), "id", job.id()));
+        response, HttpResponseStatus.CREATED, Map.of("name", job.name(), "id", job.id()));
   }
 
   private void updateJob(ServerRequest request, ServerResponse response) throws IOException {
     String sourceText = readJobFile(request, response);
-    QueryParameters parameters = QueryParameters.fromQuery(request.query());
+    QueryParameters parameters = request.parseParameters();
     JobApi.UpdateRequest update =
         new JobApi.UpdateRequest(
             sourceText,
@@ -71,7 +74,7 @@ public record JobRoutes(JobApi jobs, StatusApi status) implements HttpService {
             requireNonNullElse(parameters.findTimeMillis("effective_at"), 0L));
     JsonResponses.sendJson(
         response,
-        Status.OK_200,
+        HttpResponseStatus.OK,
         jobs.updateJob(
             getPrincipal(request),
             getJobName(request),
@@ -82,31 +85,33 @@ public record JobRoutes(JobApi jobs, StatusApi status) implements HttpService {
   private void deleteJob(ServerRequest request, ServerResponse response) {
     jobs.deleteJob(
         getPrincipal(request), getJobName(request), JobPrecondition.fromRequest(request));
-    response.status(Status.NO_CONTENT_204).send();
+    response.sendNoContent();
   }
 
   private void listJobs(ServerRequest request, ServerResponse response) {
     JsonResponses.sendJson(
-        response, Status.OK_200, Map.of("jobs", status.listJobs(getPrincipal(request))));
+        response, HttpResponseStatus.OK, Map.of("jobs", status.listJobs(getPrincipal(request))));
   }
 
   private void sendStatus(ServerRequest request, ServerResponse response) {
     JsonResponses.sendJson(
-        response, Status.OK_200, status.describeJob(getPrincipal(request), getJobName(request)));
+        response,
+        HttpResponseStatus.OK,
+        status.describeJob(getPrincipal(request), getJobName(request)));
   }
 
   private void sendPartitions(ServerRequest request, ServerResponse response) {
     List<PartitionStatus> reports =
         status.listPartitions(getPrincipal(request), getJobName(request));
-    JsonResponses.sendJson(response, Status.OK_200, Map.of("partitions", reports));
+    JsonResponses.sendJson(response, HttpResponseStatus.OK, Map.of("partitions", reports));
   }
 
   private void sendLateRecords(ServerRequest request, ServerResponse response) {
-    String queryName = request.path().pathParameters().get("query");
-    WindowSelection selection = QueryParameters.fromQuery(request.query()).parseWindowSelection();
+    String queryName = request.getPathParameter("query");
+    WindowSelection selection = request.parseParameters().parseWindowSelection();
     JsonResponses.sendJson(
         response,
-        Status.OK_200,
+        HttpResponseStatus.OK,
         status.listLateRecords(getPrincipal(request), getJobName(request), queryName, selection));
   }
 
@@ -117,21 +122,21 @@ public record JobRoutes(JobApi jobs, StatusApi status) implements HttpService {
     body.put("version", job.plan().getVersion());
     body.put("definition", job.sourceText());
     body.put("submitted_definition", job.submittedText());
-    if (request.query().contains("plans")) {
+    if (request.parseParameters().values().containsKey("plans")) {
       body.put("plans", new InputPlans(job.submittedPlan(), job.plan()).encodePlans());
     }
-    JsonResponses.sendJson(response, Status.OK_200, body);
+    JsonResponses.sendJson(response, HttpResponseStatus.OK, body);
   }
 
   private static String getJobName(ServerRequest request) {
-    return request.path().pathParameters().get("job");
+    return request.getPathParameter("job");
   }
 
   private static @Nullable Integer findExpectedVersion(QueryParameters parameters) {
     String text = parameters.findText("expected_version");
     if (text != null && !text.matches("\\d{1,9}")) {
       throw new ProblemException(
-          Status.BAD_REQUEST_400,
+          HttpResponseStatus.BAD_REQUEST,
           "expected_version=%s is not an integer of at least 0".formatted(text));
     }
     return text == null ? null : Integer.valueOf(text);
@@ -139,20 +144,17 @@ public record JobRoutes(JobApi jobs, StatusApi status) implements HttpService {
 
   private static String readJobFile(ServerRequest request, ServerResponse response)
       throws IOException {
-    byte[] body =
-        request.content().hasEntity()
-            ? request.content().inputStream().readNBytes(MAX_JOB_FILE_BYTES + 1)
-            : new byte[0];
+    byte[] body = request.openBody().readNBytes(MAX_JOB_FILE_BYTES + 1);
     if (body.length > MAX_JOB_FILE_BYTES) {
-      response.header(HeaderNames.CONNECTION, "close");
+      response.closeConnection();
       throw new ProblemException(
-          Status.REQUEST_ENTITY_TOO_LARGE_413,
+          HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
           "the job file exceeds %d bytes".formatted(MAX_JOB_FILE_BYTES));
     }
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
     } catch (CharacterCodingException _) {
-      throw new ProblemException(Status.BAD_REQUEST_400, "the job file is not UTF-8 text");
+      throw new ProblemException(HttpResponseStatus.BAD_REQUEST, "the job file is not UTF-8 text");
     }
   }
 }

@@ -6,7 +6,7 @@ import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.QueryParameters;
 import dev.ridethrough.runtime.http.TimeParameters;
 import dev.ridethrough.runtime.result.KeyFilter;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ final class KeyParameters {
         int keyIndex = names.indexOf(parameter.getKey().substring(PREFIX.length()));
         if (keyIndex < 0) {
           throw new ProblemException(
-              Status.BAD_REQUEST_400,
+              HttpResponseStatus.BAD_REQUEST,
               "%s names no key column of query=%s; its key columns are %s"
                   .formatted(parameter.getKey(), query.name(), names));
         }
@@ -63,7 +63,7 @@ final class KeyParameters {
       };
     } catch (IllegalArgumentException e) {
       throw new ProblemException(
-          Status.BAD_REQUEST_400,
+          HttpResponseStatus.BAD_REQUEST,
           "%s=%s is not a value of type %s".formatted(name, text, column.type().kind()));
     }
   }

@@ -6,7 +6,7 @@ import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.QueryParameters;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,7 @@ final class PageCursor {
       reader.checkVersion(PARAMETER_NAME, FORMAT_VERSION);
       if (!reader.readString().equals(query.formatId())) {
         throw new ProblemException(
-            Status.BAD_REQUEST_400,
+            HttpResponseStatus.BAD_REQUEST,
             "cursor belongs to another query, or to a deleted job of the same name");
       }
       for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
@@ -54,7 +54,8 @@ final class PageCursor {
       }
     } catch (IllegalArgumentException | FormatException e) {
       throw new ProblemException(
-          Status.BAD_REQUEST_400, "cursor=%s is not the `next` of a page".formatted(cursor));
+          HttpResponseStatus.BAD_REQUEST,
+          "cursor=%s is not the `next` of a page".formatted(cursor));
     }
     values.values().removeIf(List::isEmpty);
     return new QueryParameters(values);

@@ -3,17 +3,16 @@ package dev.ridethrough.runtime.http.routes;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.ridethrough.gateway.serving.QueryHandle;
-import dev.ridethrough.runtime.http.TimedOutputStream;
-import io.helidon.http.HeaderNames;
-import io.helidon.webserver.CloseConnectionException;
-import io.helidon.webserver.http.ServerResponse;
+import dev.ridethrough.runtime.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.function.BooleanSupplier;
 
 /** What the responses of pages and streams share. */
 final class ResultResponses {
-  static final String PATH = "/{job}/queries/{query}/results";
+  static final String PATH = "/v1/jobs/{job}/queries/{query}/results";
 
   interface BodyWriter {
     void writeBody(OutputStream output) throws IOException;
@@ -23,8 +22,8 @@ final class ResultResponses {
 
   /** Names the query in the response, so that a reader notices when it is replaced. */
   static void setQueryId(ServerResponse response, QueryHandle query) {
-    response.header("Query-Id", query.formatId());
-    response.header(HeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "Query-Id");
+    response.setHeader("Query-Id", query.formatId());
+    response.setHeader("Access-Control-Expose-Headers", "Query-Id");
   }
 
   static void sendBody(
@@ -32,13 +31,12 @@ final class ResultResponses {
       BooleanSupplier isNearMemoryLimit,
       String contentType,
       BodyWriter writer) {
-    response.header(HeaderNames.CONTENT_TYPE, contentType);
-    OutputStream output = new TimedOutputStream(response, isNearMemoryLimit);
+    OutputStream output = response.openBody(HttpResponseStatus.OK, contentType, isNearMemoryLimit);
     try {
       writer.writeBody(output);
       output.close();
     } catch (IOException e) {
-      throw new CloseConnectionException("the response is truncated", e);
+      throw new UncheckedIOException("the response is truncated", e);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.http.routes;
 import static dev.ridethrough.runtime.http.Authentication.getPrincipal;
 import static dev.ridethrough.runtime.http.routes.ResultResponses.PATH;
 import static dev.ridethrough.runtime.http.routes.ResultResponses.writeText;
+import static io.netty.handler.codec.http.HttpMethod.GET;
 
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.gateway.serving.QueryHandle;
@@ -11,28 +12,26 @@ import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.runtime.api.ResultApi;
 import dev.ridethrough.runtime.api.ResultRead;
 import dev.ridethrough.runtime.api.RowSelection;
+import dev.ridethrough.runtime.http.Handler;
 import dev.ridethrough.runtime.http.LoadSheddingHandler;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.QueryParameters;
+import dev.ridethrough.runtime.http.Router;
 import dev.ridethrough.runtime.result.CsvWriter;
 import dev.ridethrough.runtime.result.KeyFilter;
 import dev.ridethrough.runtime.result.ResultStreamer;
 import dev.ridethrough.runtime.result.RowCursor;
 import dev.ridethrough.runtime.result.RowLayout;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.Handler;
-import io.helidon.webserver.http.HttpRules;
-import io.helidon.webserver.http.HttpService;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Objects;
 import java.util.function.BiFunction;
 
 /** Pages of results and the latest result, under {@code /v1/jobs}. */
-public record ResultRoutes(ResultApi api, ResultStreamer streamer) implements HttpService {
-  @Override
-  public void routing(HttpRules rules) {
-    rules
-        .get(PATH, createHandler(this::readPage, false))
-        .get(PATH + "/latest", createHandler(this::readLatest, true));
+public record ResultRoutes(ResultApi api, ResultStreamer streamer) {
+  public void addRoutes(Router router) {
+    router
+        .addRoute(GET, PATH, createHandler(this::readPage, false))
+        .addRoute(GET, PATH + "/latest", createHandler(this::readLatest, true));
   }
 
   private Handler createHandler(
@@ -40,16 +39,15 @@ public record ResultRoutes(ResultApi api, ResultStreamer streamer) implements Ht
       boolean isLatestOnly) {
     return new LoadSheddingHandler(
         (request, response) -> {
-          var path = request.path().pathParameters();
           api.runRead(
               getPrincipal(request),
-              path.get("job"),
-              path.get("query"),
+              request.getPathParameter("job"),
+              request.getPathParameter("query"),
               read -> {
                 ResultResponses.setQueryId(response, read.getQuery());
-                QueryParameters parameters = QueryParameters.fromQuery(request.query());
-                response.header("Vary", "Accept");
-                String acceptedTypes = request.headers().value(HeaderNames.ACCEPT).orElse("");
+                QueryParameters parameters = request.parseParameters();
+                response.setHeader("Vary", "Accept");
+                String acceptedTypes = Objects.requireNonNullElse(request.findHeader("Accept"), "");
                 if (CsvRequest.isRequested(parameters, acceptedTypes)) {
                   QueryHandle query = read.getQuery();
                   RowSelection selection =
@@ -96,7 +94,7 @@ public record ResultRoutes(ResultApi api, ResultStreamer streamer) implements Ht
             .orElseThrow(
                 () ->
                     new ProblemException(
-                        Status.NOT_FOUND_404,
+                        HttpResponseStatus.NOT_FOUND,
                         "query=%s has no result yet".formatted(query.name())));
     return output -> streamer.writeResult(output, latest, filter);
   }

@@ -1,18 +1,19 @@
 package dev.ridethrough.runtime.http.routes;
 
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static java.util.Objects.requireNonNull;
+
 import dev.ridethrough.runtime.http.ProblemException;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.HttpRules;
-import io.helidon.webserver.http.HttpService;
-import io.helidon.webserver.http.ServerResponse;
+import dev.ridethrough.runtime.http.Router;
+import dev.ridethrough.runtime.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Serves the dashboard and the OpenAPI document from the class path. They hold no user data. */
-public final class StaticRoutes implements HttpService {
+public final class StaticRoutes {
   private static final Pattern ASSET_NAME = Pattern.compile("[a-z-]+\\.(js|css|svg)");
   private static final Map<String, String> CONTENT_TYPES =
       Map.of(
@@ -27,19 +28,21 @@ public final class StaticRoutes implements HttpService {
       "default-src 'self'; connect-src http: https:; base-uri 'none'; form-action 'none';"
           + " frame-ancestors 'none'; require-trusted-types-for 'script'";
 
-  @Override
-  public void routing(HttpRules rules) {
-    rules
-        .get("/", (_, response) -> sendResource(response, "dashboard/index.html"))
-        .get("/openapi.yaml", (_, response) -> sendResource(response, "openapi.yaml"))
-        .get(
+  private StaticRoutes() {}
+
+  public static void addRoutes(Router router) {
+    router
+        .addRoute(GET, "/", (_, response) -> sendResource(response, "dashboard/index.html"))
+        .addRoute(GET, "/openapi.yaml", (_, response) -> sendResource(response, "openapi.yaml"))
+        .addRoute(
+            GET,
             "/assets/{name}",
             (request, response) -> {
-              String name = request.path().pathParameters().get("name");
+              String name = request.getPathParameter("name");
               if (ASSET_NAME.matcher(name).matches()) {
                 sendResource(response, "dashboard/" + name);
               } else {
-                response.next();
+                throw createNotFound(name);
               }
             });
   }
@@ -47,12 +50,19 @@ public final class StaticRoutes implements HttpService {
   private static void sendResource(ServerResponse response, String name) throws IOException {
     try (InputStream input = StaticRoutes.class.getResourceAsStream("/" + name)) {
       if (input == null) {
-        throw new ProblemException(Status.NOT_FOUND_404, "file=%s does not exist".formatted(name));
+        throw createNotFound(name);
       }
       String extension = name.substring(name.lastIndexOf('.') + 1);
-      response.header(HeaderNames.CONTENT_TYPE, CONTENT_TYPES.get(extension));
-      response.header("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-      response.send(input.readAllBytes());
+      response.setHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+      response.sendBody(
+          HttpResponseStatus.OK,
+          requireNonNull(CONTENT_TYPES.get(extension)),
+          input.readAllBytes());
     }
+  }
+
+  private static ProblemException createNotFound(String name) {
+    return new ProblemException(
+        HttpResponseStatus.NOT_FOUND, "file=%s does not exist".formatted(name));
   }
 }

@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.http.routes;
 import static dev.ridethrough.runtime.http.Authentication.getPrincipal;
 import static dev.ridethrough.runtime.http.routes.ResultResponses.PATH;
 import static dev.ridethrough.runtime.http.routes.ResultResponses.writeText;
+import static io.netty.handler.codec.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.ridethrough.core.node.MemoryPool;
@@ -12,78 +13,69 @@ import dev.ridethrough.gateway.serving.StreamPosition;
 import dev.ridethrough.gateway.serving.Subscription;
 import dev.ridethrough.runtime.api.ResultApi;
 import dev.ridethrough.runtime.api.ResultStream;
-import dev.ridethrough.runtime.http.HeadFilter;
 import dev.ridethrough.runtime.http.LoadSheddingHandler;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.QueryParameters;
+import dev.ridethrough.runtime.http.Router;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
 import dev.ridethrough.runtime.result.KeyFilter;
 import dev.ridethrough.runtime.result.ResultStreamer;
-import io.helidon.http.HeaderName;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.Status;
-import io.helidon.webserver.CloseConnectionException;
-import io.helidon.webserver.http.HttpRules;
-import io.helidon.webserver.http.HttpService;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Results as Server-Sent Events, under {@code /v1/jobs}. */
-public record StreamRoutes(ResultApi api, ResultStreamer streamer) implements HttpService {
+public record StreamRoutes(ResultApi api, ResultStreamer streamer) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamRoutes.class);
-  private static final HeaderName LAST_EVENT_ID = HeaderNames.create("Last-Event-ID");
-  private static final HeaderName KEEP_ALIVE_MILLIS = HeaderNames.create("Keep-Alive-Millis");
+  private static final String LAST_EVENT_ID = "Last-Event-ID";
+  private static final String KEEP_ALIVE_MILLIS = "Keep-Alive-Millis";
   private static final long MIN_KEEP_ALIVE_MILLIS = 50;
   private static final long MAX_KEEP_ALIVE_MILLIS = 2_000;
   private static final String KEEP_ALIVE = ": keep-alive\n\n";
 
-  @Override
-  public void routing(HttpRules rules) {
-    rules.get(PATH + "/stream", new LoadSheddingHandler(this::runStream));
+  public void addRoutes(Router router) {
+    router.addRoute(GET, PATH + "/stream", new LoadSheddingHandler(this::runStream));
   }
 
   private void runStream(ServerRequest request, ServerResponse response) {
-    var path = request.path().pathParameters();
     api.runStream(
         getPrincipal(request),
-        path.get("job"),
-        path.get("query"),
+        request.getPathParameter("job"),
+        request.getPathParameter("query"),
         stream -> sendStream(stream, request, response));
   }
 
   private void sendStream(ResultStream stream, ServerRequest request, ServerResponse response) {
     ResultResponses.setQueryId(response, stream.getQuery());
-    QueryParameters parameters = QueryParameters.fromQuery(request.query());
+    QueryParameters parameters = request.parseParameters();
     KeyFilter filter = KeyParameters.parseFilter(stream.getQuery().getQuery(), parameters);
     Long fromMillis = parameters.findTimeMillis("from");
     StreamPosition lastPosition =
-        request
-            .headers()
-            .first(LAST_EVENT_ID)
+        Optional.ofNullable(request.findHeader(LAST_EVENT_ID))
             .filter(eventId -> !eventId.isEmpty())
             .map(StreamPosition::parseEventId)
             .orElse(null);
 
     Duration keepAliveInterval =
-        request
-            .headers()
-            .first(KEEP_ALIVE_MILLIS)
+        Optional.ofNullable(request.findHeader(KEEP_ALIVE_MILLIS))
             .map(StreamRoutes::parseKeepAliveInterval)
             .orElse(null);
     Subscription subscription = stream.openSubscription(fromMillis, lastPosition);
     if (keepAliveInterval != null) {
-      response.header(KEEP_ALIVE_MILLIS, Long.toString(keepAliveInterval.toMillis()));
+      response.setHeader(KEEP_ALIVE_MILLIS, Long.toString(keepAliveInterval.toMillis()));
     }
     // Lets a client resume without a gap when it is disconnected before the first event.
-    response.header("Start-Event-ID", subscription.position().formatEventId());
+    response.setHeader("Start-Event-ID", subscription.position().formatEventId());
 
-    response.header("X-Accel-Buffering", "no");
-    boolean isHead = HeadFilter.isHeadRequest(request);
+    response.setHeader("X-Accel-Buffering", "no");
+    boolean isHead = request.isHead();
 
     ResultResponses.sendBody(
         response,
@@ -100,7 +92,7 @@ public record StreamRoutes(ResultApi api, ResultStreamer streamer) implements Ht
     long intervalMillis = text.matches("\\d{1,9}") ? Long.parseLong(text) : 0;
     if (intervalMillis < MIN_KEEP_ALIVE_MILLIS || intervalMillis > MAX_KEEP_ALIVE_MILLIS) {
       throw new ProblemException(
-          Status.BAD_REQUEST_400,
+          HttpResponseStatus.BAD_REQUEST,
           "Keep-Alive-Millis=%s is outside %d..%d"
               .formatted(text, MIN_KEEP_ALIVE_MILLIS, MAX_KEEP_ALIVE_MILLIS));
     }
@@ -153,7 +145,7 @@ public record StreamRoutes(ResultApi api, ResultStreamer streamer) implements Ht
         writeText(output, KEEP_ALIVE);
         output.flush();
       } catch (IOException e) {
-        throw new CloseConnectionException("the subscriber has disconnected", e);
+        throw new UncheckedIOException("the subscriber has disconnected", e);
       }
     }
   }

@@ -1,31 +1,30 @@
 package dev.ridethrough.runtime.http.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.ridethrough.runtime.api.Principal;
 import dev.ridethrough.runtime.http.Authentication;
+import dev.ridethrough.runtime.http.Handler;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
 import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.security.AccessRight;
 import dev.ridethrough.runtime.security.Credentials;
-import io.helidon.http.HeaderName;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.Method;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.Filter;
-import io.helidon.webserver.http.FilterChain;
-import io.helidon.webserver.http.RoutingRequest;
-import io.helidon.webserver.http.RoutingResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Admits a request or refuses it. With credentials, the bearer token decides. Without them the
  * gateway is on loopback, where the threat is a foreign page in the user's browser: the {@code
  * Origin} check stops cross-site requests, and the {@code Host} check stops DNS rebinding.
  */
-final class AccessFilter implements Filter {
+final class AccessFilter implements Handler {
   private static final Pattern PUBLIC_PATH =
       Pattern.compile("/|/healthz|/readyz|/openapi\\.yaml|/assets/[a-z-]+\\.[a-z]+");
   private static final Pattern RECORDS_PATH = Pattern.compile("/v1/jobs/[^/]+/records");
@@ -39,40 +38,48 @@ final class AccessFilter implements Filter {
 
   private static final Pattern PORT_SUFFIX = Pattern.compile(":\\d+$");
 
+  private final Handler next;
   private final NodeConfig config;
   private final Supplier<List<String>> gatewayUrls;
 
   /** {@code gatewayUrls} lists the origins from which the dashboard may fail over to this one. */
-  AccessFilter(NodeConfig config, Supplier<List<String>> gatewayUrls) {
+  AccessFilter(NodeConfig config, Supplier<List<String>> gatewayUrls, Handler next) {
+    this.next = next;
     this.config = config;
     this.gatewayUrls = gatewayUrls;
   }
 
   @Override
-  public void filter(FilterChain chain, RoutingRequest request, RoutingResponse response) {
-    response.header("X-Content-Type-Options", "nosniff");
-    response.header("Cross-Origin-Resource-Policy", "same-origin");
-    response.header(HeaderNames.CACHE_CONTROL, "no-store");
-    String host = request.headers().first(HeaderNames.HOST).orElse("").toLowerCase(Locale.ROOT);
+  public void handle(ServerRequest request, ServerResponse response) throws IOException {
+    response.setHeader("X-Content-Type-Options", "nosniff");
+    response.setHeader("Cross-Origin-Resource-Policy", "same-origin");
+    response.setHeader("Cache-Control", "no-store");
+    String host = requireNonNullElse(request.findHeader("Host"), "").toLowerCase(Locale.ROOT);
     Credentials credentials = config.credentials();
-    if (credentials == null) {
+    // A browser always sends Host.
+    if (credentials == null && !host.isEmpty()) {
       checkHost(host);
     }
-    String origin = findHeader(request, HeaderNames.ORIGIN);
-    if (origin != null) {
+    String origin = request.findHeader("Origin");
+    // A proxy that replaces Host hides that a page requests its own origin. Browsers say so in a
+    // header that no page can set, but only over HTTPS and on loopback. Assets are public.
+    boolean isExempt =
+        "same-origin".equals(request.findHeader("Sec-Fetch-Site"))
+            || request.getPath().startsWith("/assets/");
+    if (origin != null && !isExempt) {
       checkOrigin(origin, host);
-      response.header(HeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-      if (request.prologue().method().equals(Method.OPTIONS)) {
+      response.setHeader("Access-Control-Allow-Origin", origin);
+      if (request.getMethod().equals(HttpMethod.OPTIONS)) {
         sendPreflightResponse(response);
         return;
       }
     }
     Principal principal = Authentication.authenticateRequest(credentials, request);
     // This precedes the reading of a body, and also covers the routes that do not use GatewayApi.
-    if (credentials != null && !PUBLIC_PATH.matcher(request.path().path()).matches()) {
-      principal.checkRight(findRequiredRight(request.prologue().method(), request.path().path()));
+    if (credentials != null && !PUBLIC_PATH.matcher(request.getPath()).matches()) {
+      principal.checkRight(findRequiredRight(request.getMethod(), request.getPath()));
     }
-    chain.proceed();
+    next.handle(request, response);
   }
 
   private void checkHost(String host) {
@@ -81,7 +88,7 @@ final class AccessFilter implements Filter {
         && !name.equalsIgnoreCase(config.advertise().host())
         && !name.equalsIgnoreCase(config.listen().host())) {
       throw new ProblemException(
-          Status.FORBIDDEN_403,
+          HttpResponseStatus.FORBIDDEN,
           "Host=%s is not a name of this gateway; use %s".formatted(host, config.getUrl()));
     }
   }
@@ -92,7 +99,8 @@ final class AccessFilter implements Filter {
         && gatewayUrls.get().stream()
             .noneMatch(url -> normalizeOrigin(url).equals(normalizeOrigin(origin)))) {
       throw new ProblemException(
-          Status.FORBIDDEN_403, "Origin=%s is not a gateway of this cluster".formatted(origin));
+          HttpResponseStatus.FORBIDDEN,
+          "Origin=%s is not a gateway of this cluster".formatted(origin));
     }
   }
 
@@ -100,27 +108,23 @@ final class AccessFilter implements Filter {
     return url.toLowerCase(Locale.ROOT).replace("://localhost:", "://127.0.0.1:");
   }
 
-  private static void sendPreflightResponse(RoutingResponse response) {
-    response.header(HeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET");
-    response.header(HeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Last-Event-ID");
-    response.header(HeaderNames.ACCESS_CONTROL_MAX_AGE, "600");
-    response.status(Status.NO_CONTENT_204).send();
+  private static void sendPreflightResponse(ServerResponse response) {
+    response.setHeader("Access-Control-Allow-Methods", "GET");
+    response.setHeader("Access-Control-Allow-Headers", "Authorization, Last-Event-ID");
+    response.setHeader("Access-Control-Max-Age", "600");
+    response.sendNoContent();
   }
 
-  private static AccessRight findRequiredRight(Method method, String path) {
-    if (method.equals(Method.GET)) {
+  private static AccessRight findRequiredRight(HttpMethod method, String path) {
+    if (method.equals(HttpMethod.GET)) {
       return DEFINITION_PATH.matcher(path).matches() || LOAD_PATH.matcher(path).matches()
           ? AccessRight.INGEST
           : AccessRight.READ;
     }
     boolean ingests =
-        (method.equals(Method.POST)
+        (method.equals(HttpMethod.POST)
                 && (RECORDS_PATH.matcher(path).matches() || LOAD_PATH.matcher(path).matches()))
-            || (method.equals(Method.DELETE) && PRODUCER_PATH.matcher(path).matches());
+            || (method.equals(HttpMethod.DELETE) && PRODUCER_PATH.matcher(path).matches());
     return ingests ? AccessRight.INGEST : AccessRight.ADMIN;
-  }
-
-  private static @Nullable String findHeader(RoutingRequest request, HeaderName name) {
-    return request.headers().first(name).orElse(null);
   }
 }

@@ -2,7 +2,7 @@ package dev.ridethrough.runtime.http.server;
 
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.security.Credentials;
-import io.helidon.http.Status;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -35,7 +35,7 @@ public record CertificateMonitor(Credentials credentials) {
   /** Throws a 503 once the certificate has expired. */
   public void checkValidity() {
     if (Instant.now().isAfter(credentials.getExpiryTime())) {
-      throw new ProblemException(Status.SERVICE_UNAVAILABLE_503, describeExpiry());
+      throw new ProblemException(HttpResponseStatus.SERVICE_UNAVAILABLE, describeExpiry());
     }
   }
 

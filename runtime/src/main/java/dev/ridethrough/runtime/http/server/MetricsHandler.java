@@ -1,9 +1,9 @@
 package dev.ridethrough.runtime.http.server;
 
-import io.helidon.http.HeaderNames;
-import io.helidon.webserver.http.Handler;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
+import dev.ridethrough.runtime.http.Handler;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +22,6 @@ final class MetricsHandler implements Handler {
   public void handle(ServerRequest request, ServerResponse response) throws IOException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     writer.write(body, registry.scrape());
-    response.header(HeaderNames.CONTENT_TYPE, writer.getContentType()).send(body.toByteArray());
+    response.sendBody(HttpResponseStatus.OK, writer.getContentType(), body.toByteArray());
   }
 }

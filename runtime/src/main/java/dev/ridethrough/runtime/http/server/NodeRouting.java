@@ -1,21 +1,21 @@
 package dev.ridethrough.runtime.http.server;
 
-import dev.ridethrough.runtime.http.ChunkedBodyFilter;
-import dev.ridethrough.runtime.http.HeadFilter;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+
 import dev.ridethrough.runtime.http.JsonResponses;
+import dev.ridethrough.runtime.http.NettyHttpServer;
+import dev.ridethrough.runtime.http.NettyHttpServer.Limits;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.http.Router;
+import dev.ridethrough.runtime.http.ServerResponse;
 import dev.ridethrough.runtime.node.NodeConfig;
-import io.helidon.http.DirectHandler;
-import io.helidon.http.Status;
-import io.helidon.webserver.WebServerConfig;
-import io.helidon.webserver.http.DirectHandlers;
-import io.helidon.webserver.http.HttpRouting;
+import dev.ridethrough.runtime.security.Credentials;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -28,43 +28,36 @@ import java.util.function.Supplier;
 public record NodeRouting(
     NodeConfig config, BooleanSupplier readiness, Supplier<List<String>> gatewayUrls) {
 
-  /** Configures {@code server} with the shared routes and those that {@code routes} adds. */
-  public void configureServer(
-      WebServerConfig.Builder server, Consumer<HttpRouting.Builder> routes) {
-    ProblemHandler problemHandler = new ProblemHandler();
+  /** Starts the server of a node that has only the shared routes. */
+  public void startServer() {
+    startServer(new Router(), new Limits(1, Limits.getSystemConnectionLimit()));
+  }
+
+  /** Adds the shared routes to {@code router}, and returns once the server is listening. */
+  public NettyHttpServer startServer(Router router, Limits limits) {
     PrometheusRegistry registry = PrometheusRegistry.defaultRegistry;
     findCertificateMonitor().ifPresent(monitor -> monitor.startReports(registry));
-    HttpRouting.Builder routing =
-        HttpRouting.builder()
-            .addFilter(new ChunkedBodyFilter())
-            .addFilter(new HeadFilter())
-            .addFilter(new RequestMetrics(registry))
-            .addFilter(new AccessFilter(config, gatewayUrls))
-            .error(Throwable.class, problemHandler)
-            .get("/metrics", new MetricsHandler(registry))
-            .get(
-                "/healthz",
-                (_, response) ->
-                    JsonResponses.sendJson(response, Status.OK_200, Map.of("status", "alive")))
-            .get(
-                "/readyz",
-                (_, response) -> {
-                  checkReadiness();
-                  JsonResponses.sendJson(response, Status.OK_200, Map.of("status", "ready"));
-                });
-    routes.accept(routing);
-    routing.any(
-        (request, _) -> {
-          throw new ProblemException(
-              Status.NOT_FOUND_404,
-              "%s %s is not an operation of this node"
-                  .formatted(request.prologue().method(), request.path().rawPath()));
-        });
-    DirectHandlers.Builder directHandlers = DirectHandlers.builder();
-    for (DirectHandler.EventType eventType : DirectHandler.EventType.values()) {
-      directHandlers.addHandler(eventType, problemHandler);
-    }
-    server.routing(routing).directHandlers(directHandlers.build());
+    router
+        .addRoute(GET, "/metrics", new MetricsHandler(registry))
+        .addRoute(GET, "/healthz", (_, response) -> sendStatus(response, "alive"))
+        .addRoute(
+            GET,
+            "/readyz",
+            (_, response) -> {
+              checkReadiness();
+              sendStatus(response, "ready");
+            });
+    Credentials credentials = config.credentials();
+    return new NettyHttpServer(
+        config.listen().resolveAddress(),
+        credentials == null ? null : credentials.getSslContext(),
+        limits,
+        new RequestMetrics(
+            registry, new ProblemHandler(new AccessFilter(config, gatewayUrls, router))));
+  }
+
+  private static void sendStatus(ServerResponse response, String status) {
+    JsonResponses.sendJson(response, HttpResponseStatus.OK, Map.of("status", status));
   }
 
   private Optional<CertificateMonitor> findCertificateMonitor() {
@@ -75,7 +68,7 @@ public record NodeRouting(
     findCertificateMonitor().ifPresent(CertificateMonitor::checkValidity);
     if (!readiness.getAsBoolean()) {
       throw new ProblemException(
-          Status.SERVICE_UNAVAILABLE_503,
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
           "node=%s has not joined the cluster and caught up with the log".formatted(config.id()));
     }
   }

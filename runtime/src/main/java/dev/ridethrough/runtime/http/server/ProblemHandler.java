@@ -2,90 +2,64 @@ package dev.ridethrough.runtime.http.server;
 
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
+import dev.ridethrough.runtime.http.Handler;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
-import io.helidon.http.DirectHandler;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.HttpException;
-import io.helidon.http.ServerResponseHeaders;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.ErrorHandler;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
-import java.util.Objects;
-import java.util.Optional;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.exc.JacksonIOException;
 
-/**
- * Turns exceptions of routes, and requests that the server cannot parse, into problem documents.
- */
-public final class ProblemHandler implements ErrorHandler<Throwable>, DirectHandler {
+/** Turns the exceptions of routes into problem documents. */
+record ProblemHandler(Handler next) implements Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProblemHandler.class);
-  private static final String MALFORMED_DETAIL =
-      "the request line or a header is too long or malformed; check the percent escapes of the URL";
-  private static final String VERSION_DETAIL =
-      "the request must use HTTP/1.1; behind a reverse proxy, set the proxy's upstream version";
 
+  /** An I/O failure is that of the connection, which can then take no response. */
   @Override
-  public void handle(ServerRequest request, ServerResponse response, Throwable cause) {
-    Status status =
+  public void handle(ServerRequest request, ServerResponse response) throws IOException {
+    try {
+      next.handle(request, response);
+    } catch (UncheckedIOException | JacksonIOException e) {
+      throw new IOException(e);
+    } catch (RuntimeException | StackOverflowError e) {
+      sendProblem(request, response, e);
+    }
+  }
+
+  private static void sendProblem(ServerRequest request, ServerResponse response, Throwable cause) {
+    HttpResponseStatus status =
         switch (cause) {
           case ProblemException problem -> problem.getStatus();
           case ServingException refusal -> getStatus(refusal.getCode());
-          case HttpException failure -> failure.status();
-          default -> Status.INTERNAL_SERVER_ERROR_500;
+          default -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
         };
-    String detail = Objects.requireNonNullElse(cause.getMessage(), MALFORMED_DETAIL);
-    if (status.equals(Status.INTERNAL_SERVER_ERROR_500)) {
-      LOGGER.error("{} {} failed", request.prologue().method(), request.path().rawPath(), cause);
+    String detail = String.valueOf(cause.getMessage());
+    if (status.equals(HttpResponseStatus.INTERNAL_SERVER_ERROR)) {
+      LOGGER.error("{} {} failed", request.getMethod(), request.getRawPath(), cause);
       detail = "the gateway failed to handle the request; its log has the cause";
-    } else if (status.equals(Status.UNAUTHORIZED_401)) {
-      response.header(HeaderNames.WWW_AUTHENTICATE, "Bearer");
+    } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+      response.setHeader("WWW-Authenticate", "Bearer");
       detail += ", as `Authorization: Bearer TOKEN`";
     }
-    JsonResponses.sendProblem(response, status, detail);
-  }
-
-  @Override
-  public TransportResponse handle(
-      TransportRequest request,
-      EventType eventType,
-      Status status,
-      ServerResponseHeaders headers,
-      String message) {
-    Optional<String> encoding = request.headers().first(HeaderNames.CONTENT_ENCODING);
-    if (encoding.isPresent()) {
-      return createResponse(
-          Status.UNSUPPORTED_MEDIA_TYPE_415,
-          headers,
-          "Content-Encoding=%s is not supported; send the body uncompressed, without this header"
-              .formatted(encoding.get()));
+    // Otherwise the server closes the connection, so that the body is seen to be truncated.
+    if (response.findStatus() == null) {
+      JsonResponses.sendProblem(response, status, detail);
     }
-    String detail =
-        status.equals(Status.HTTP_VERSION_NOT_SUPPORTED_505) ? VERSION_DETAIL : MALFORMED_DETAIL;
-    return createResponse(status, headers, Objects.requireNonNullElse(message, detail));
   }
 
-  private static TransportResponse createResponse(
-      Status status, ServerResponseHeaders headers, String detail) {
-    return TransportResponse.builder()
-        .status(status)
-        .headers(headers)
-        .header(HeaderNames.CONTENT_TYPE, JsonResponses.PROBLEM_TYPE)
-        .entity(JsonResponses.encodeProblem(status, detail))
-        .build();
-  }
-
-  private static Status getStatus(ErrorCode code) {
+  private static HttpResponseStatus getStatus(ErrorCode code) {
     return switch (code) {
-      case INVALID_ARGUMENT, INVALID_JOB_DEFINITION -> Status.BAD_REQUEST_400;
-      case UNAUTHENTICATED -> Status.UNAUTHORIZED_401;
-      case PERMISSION_DENIED -> Status.FORBIDDEN_403;
-      case JOB_NOT_FOUND, QUERY_NOT_FOUND, BROKER_NOT_FOUND -> Status.NOT_FOUND_404;
-      case JOB_EXISTS, CONFLICT -> Status.CONFLICT_409;
-      case RESOURCE_EXHAUSTED -> Status.TOO_MANY_REQUESTS_429;
-      case UNAVAILABLE -> Status.SERVICE_UNAVAILABLE_503;
+      case INVALID_ARGUMENT, INVALID_JOB_DEFINITION -> HttpResponseStatus.BAD_REQUEST;
+      case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+      case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
+      case JOB_NOT_FOUND, QUERY_NOT_FOUND, BROKER_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+      case JOB_EXISTS, CONFLICT -> HttpResponseStatus.CONFLICT;
+      case RESOURCE_EXHAUSTED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+      case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
     };
   }
 }

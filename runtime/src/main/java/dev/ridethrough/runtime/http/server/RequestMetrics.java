@@ -1,18 +1,21 @@
 package dev.ridethrough.runtime.http.server;
 
-import io.helidon.webserver.http.Filter;
-import io.helidon.webserver.http.FilterChain;
-import io.helidon.webserver.http.RoutingRequest;
-import io.helidon.webserver.http.RoutingResponse;
+import dev.ridethrough.runtime.http.Handler;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
+import java.io.IOException;
 
 /** Times requests by kind and status. No label holds a client's text, so their number is fixed. */
-final class RequestMetrics implements Filter {
+final class RequestMetrics implements Handler {
+  private final Handler next;
   private final Histogram durations;
 
-  RequestMetrics(PrometheusRegistry registry) {
+  RequestMetrics(PrometheusRegistry registry, Handler next) {
+    this.next = next;
     durations =
         Histogram.builder()
             .name("ridethrough_http_request_duration_seconds")
@@ -24,15 +27,17 @@ final class RequestMetrics implements Filter {
   }
 
   @Override
-  public void filter(FilterChain chain, RoutingRequest request, RoutingResponse response) {
+  public void handle(ServerRequest request, ServerResponse response) throws IOException {
     long startNanos = System.nanoTime();
-    String kind = classifyPath(request.path().path());
-    response.whenSent(
-        () ->
-            durations
-                .labelValues(kind, response.status().codeText())
-                .observe(Unit.nanosToSeconds(System.nanoTime() - startNanos)));
-    chain.proceed();
+    try {
+      next.handle(request, response);
+    } finally {
+      if (response.findStatus() instanceof HttpResponseStatus status) {
+        durations
+            .labelValues(classifyPath(request.getPath()), status.codeAsText().toString())
+            .observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+      }
+    }
   }
 
   private static String classifyPath(String path) {

@@ -1,4 +1,4 @@
-package dev.ridethrough.cli.load;
+package dev.ridethrough.runtime.http;
 
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -7,14 +7,14 @@ import java.io.InputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Decompresses all members of a gzip file. Any other byte than zero padding is an error. */
-final class GzipMemberStream extends InputStream {
+public class GzipMemberStream extends InputStream {
   private static final int BUFFER_BYTES = 1 << 16;
 
   private final InputStream source;
   private InputStream member = InputStream.nullInputStream();
   private int memberCount;
 
-  GzipMemberStream(InputStream source) {
+  public GzipMemberStream(InputStream source) {
     this.source = new BufferedInputStream(source, BUFFER_BYTES);
   }
 
