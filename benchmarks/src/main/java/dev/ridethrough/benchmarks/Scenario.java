@@ -84,6 +84,11 @@ public abstract class Scenario implements Callable<Integer> {
   private long runWarmUp(Testbed testbed) {
     Duration longWindow = options.job.longWindow;
     options.job.longWindow = options.job.shortWindow.multipliedBy(2);
+    Duration allowedLateness = options.job.allowedLateness;
+    if (options.usesKafkaSource() && allowedLateness == null) {
+      // The default would delay the warm-up's final results by minutes.
+      options.job.allowedLateness = options.job.shortWindow;
+    }
     testbed.submitJob(WARM_UP_JOB);
     long startMillis = Testbed.getNextStartMillis();
     long endMillis = options.job.createShape().findShortWindowEnd(startMillis + warmUp.toMillis());
@@ -100,6 +105,7 @@ public abstract class Scenario implements Callable<Integer> {
       return run.finishRun(Testbed.RECOVERY_TIMEOUT, false).violations().countViolations();
     } finally {
       options.job.longWindow = longWindow;
+      options.job.allowedLateness = allowedLateness;
       testbed.getCluster().getGateway(0).deleteJob(WARM_UP_JOB);
       Progress.printLine("the warm-up has ended");
     }

@@ -3,6 +3,10 @@ package dev.ridethrough.generator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.flatbuffers.FlatBufferBuilder;
+import dev.ridethrough.generator.ReadingColumn.DecimalType;
+import dev.ridethrough.generator.ReadingColumn.IdType;
+import dev.ridethrough.generator.ReadingColumn.IntegerType;
+import org.apache.arrow.flatbuf.Decimal;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -24,22 +28,22 @@ import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
 import org.apache.arrow.flatbuf.Utf8;
 
-/** Writes an Arrow IPC stream of one record batch, with one bulk copy per numeric column. */
+/** Writes an Arrow IPC stream of one record batch. */
 final class ArrowEncoder {
-  private static final int COLUMN_COUNT = 5;
   private static final int CONTINUATION_MARKER = 0xFFFFFFFF;
-  private static final int STRING_ID_BYTES = Population.formatMeterId(0).length();
+  private static final int DECIMAL_BYTES = 16;
   private static final BodyBuffer NO_NULLS = new BodyBuffer(0, _ -> {});
 
   private record BodyBuffer(int byteCount, Consumer<ByteBuffer> writer) {}
 
   private ArrowEncoder() {}
 
-  static byte[] encodeBatch(ReadingBatch batch, boolean stringIds) {
-    List<BodyBuffer> buffers = listBuffers(batch, stringIds);
+  static byte[] encodeBatch(ReadingBatch batch, List<ReadingColumn> columns) {
+    List<BodyBuffer> buffers = new ArrayList<>();
+    columns.forEach(column -> addBuffers(batch, column, buffers));
     int bodyBytes = buffers.stream().mapToInt(buffer -> padLength(buffer.byteCount())).sum();
-    byte[] schema = encodeSchema(stringIds);
-    byte[] header = encodeBatchHeader(batch.rowCount, buffers, bodyBytes);
+    byte[] schema = encodeSchema(columns);
+    byte[] header = encodeBatchHeader(batch.rowCount, columns.size(), buffers, bodyBytes);
     ByteBuffer stream =
         ByteBuffer.allocate(24 + padLength(schema.length) + padLength(header.length) + bodyBytes)
             .order(ByteOrder.LITTLE_ENDIAN);
@@ -53,60 +57,73 @@ final class ArrowEncoder {
     return stream.array();
   }
 
-  private static List<BodyBuffer> listBuffers(ReadingBatch batch, boolean stringIds) {
+  private static void addBuffers(ReadingBatch batch, ReadingColumn column, List<BodyBuffer> buffers) {
     int rowCount = batch.rowCount;
-    List<BodyBuffer> buffers = new ArrayList<>(List.of(NO_NULLS));
-    if (stringIds) {
+    buffers.add(NO_NULLS);
+    if (column.type() instanceof IdType id) {
       int[] offsets = new int[rowCount + 1];
-      Arrays.setAll(offsets, row -> row * STRING_ID_BYTES);
-      buffers.add(wrapInts(offsets, rowCount + 1));
-      buffers.add(new BodyBuffer(offsets[rowCount], target -> writeStringIds(batch, target)));
-    } else {
-      buffers.add(wrapLongs(batch.meterIds, rowCount));
+      Arrays.setAll(offsets, row -> row * id.getByteCount());
+      buffers.add(
+          new BodyBuffer(offsets.length * Integer.BYTES, target -> target.asIntBuffer().put(offsets)));
     }
-    buffers.addAll(List.of(NO_NULLS, wrapInts(batch.feederIds, rowCount)));
-    buffers.addAll(List.of(NO_NULLS, wrapInts(batch.districtIds, rowCount)));
-    buffers.addAll(List.of(NO_NULLS, wrapLongs(batch.timesMillis, rowCount)));
-    buffers.addAll(List.of(NO_NULLS, wrapLongs(batch.energiesWh, rowCount)));
-    return buffers;
+    int valueBytes =
+        switch (column.type()) {
+          case IntegerType type -> type == IntegerType.INT ? Integer.BYTES : Long.BYTES;
+          case DecimalType _ -> DECIMAL_BYTES;
+          case IdType id -> id.getByteCount();
+        };
+    buffers.add(
+        new BodyBuffer(rowCount * valueBytes, target -> writeValues(batch, column, valueBytes, target)));
   }
 
-  private static void writeStringIds(ReadingBatch batch, ByteBuffer target) {
+  @SuppressWarnings("ByteBufferBackingArray") // The array is used with its offset.
+  private static void writeValues(
+      ReadingBatch batch, ReadingColumn column, int valueBytes, ByteBuffer target) {
     for (int row = 0; row < batch.rowCount; row++) {
-      target.put(Population.formatMeterId(batch.meterIds[row]).getBytes(US_ASCII));
+      long value = column.values().getValue(batch, row);
+      int offset = row * valueBytes;
+      if (column.type() instanceof IdType id) {
+        id.writeId(value, target.array(), target.arrayOffset() + offset);
+      } else if (valueBytes == Integer.BYTES) {
+        target.putInt(offset, (int) value);
+      } else if (valueBytes == Long.BYTES) {
+        target.putLong(offset, value);
+      } else {
+        target.putLong(offset, value).putLong(offset + Long.BYTES, value >> 63);
+      }
     }
   }
 
-  private static BodyBuffer wrapInts(int[] values, int count) {
-    return new BodyBuffer(
-        count * Integer.BYTES, target -> target.asIntBuffer().put(values, 0, count));
-  }
-
-  private static BodyBuffer wrapLongs(long[] values, int count) {
-    return new BodyBuffer(
-        count * Long.BYTES, target -> target.asLongBuffer().put(values, 0, count));
-  }
-
-  private static byte[] encodeSchema(boolean stringIds) {
+  private static byte[] encodeSchema(List<ReadingColumn> columns) {
     FlatBufferBuilder builder = new FlatBufferBuilder();
-    Utf8.startUtf8(builder);
-    int stringType = Utf8.endUtf8(builder);
-    int longType = Int.createInt(builder, Long.SIZE, true);
-    int intType = Int.createInt(builder, Integer.SIZE, true);
-    int timeType =
-        Timestamp.createTimestamp(builder, TimeUnit.MILLISECOND, builder.createString("UTC"));
-    int[] fields = {
-      createField(
-          builder, "meter_id", stringIds ? Type.Utf8 : Type.Int, stringIds ? stringType : longType),
-      createField(builder, "feeder_id", Type.Int, intType),
-      createField(builder, "district_id", Type.Int, intType),
-      createField(builder, "ts", Type.Timestamp, timeType),
-      createField(builder, "energy_wh", Type.Int, longType)
-    };
+    int[] fields = columns.stream().mapToInt(column -> createField(builder, column)).toArray();
     int schema =
         Schema.createSchema(
             builder, Endianness.Little, Schema.createFieldsVector(builder, fields), 0, 0);
     return finishMessage(builder, MessageHeader.Schema, schema, 0);
+  }
+
+  private static int createField(FlatBufferBuilder builder, ReadingColumn column) {
+    String name = column.name();
+    return switch (column.type()) {
+      case IntegerType.TIMESTAMP -> {
+        int zone = builder.createString("UTC");
+        int type = Timestamp.createTimestamp(builder, TimeUnit.MILLISECOND, zone);
+        yield createField(builder, name, Type.Timestamp, type);
+      }
+      case IntegerType type -> {
+        int bitWidth = type == IntegerType.INT ? Integer.SIZE : Long.SIZE;
+        yield createField(builder, name, Type.Int, Int.createInt(builder, bitWidth, true));
+      }
+      case DecimalType(int precision, int scale) -> {
+        int type = Decimal.createDecimal(builder, precision, scale, DECIMAL_BYTES * Byte.SIZE);
+        yield createField(builder, name, Type.Decimal, type);
+      }
+      case IdType _ -> {
+        Utf8.startUtf8(builder);
+        yield createField(builder, name, Type.Utf8, Utf8.endUtf8(builder));
+      }
+    };
   }
 
   private static int createField(FlatBufferBuilder builder, String name, byte typeKind, int type) {
@@ -115,10 +132,10 @@ final class ArrowEncoder {
         builder, builder.createString(name), false, typeKind, type, 0, children, 0);
   }
 
-  private static byte[] encodeBatchHeader(int rowCount, List<BodyBuffer> buffers, int bodyBytes) {
+  private static byte[] encodeBatchHeader(int rowCount, int columnCount, List<BodyBuffer> buffers, int bodyBytes) {
     FlatBufferBuilder builder = new FlatBufferBuilder();
-    RecordBatch.startNodesVector(builder, COLUMN_COUNT);
-    for (int column = 0; column < COLUMN_COUNT; column++) {
+    RecordBatch.startNodesVector(builder, columnCount);
+    for (int column = 0; column < columnCount; column++) {
       FieldNode.createFieldNode(builder, rowCount, 0);
     }
     int nodes = builder.endVector();

@@ -2,17 +2,14 @@ package dev.ridethrough.generator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
+
 /** The request body formats of the ingest endpoint. */
 public enum BatchFormat {
   ARROW("application/vnd.apache.arrow.stream"),
   CSV("text/csv"),
   NDJSON("application/x-ndjson"),
   JSON("application/json");
-
-  private static final String[] CSV_PREFIXES = {"", ",", ",", ",", ","};
-  private static final String[] JSON_PREFIXES = {
-    "{\"meter_id\":", ",\"feeder_id\":", ",\"district_id\":", ",\"ts\":", ",\"energy_wh\":"
-  };
 
   private final String contentType;
 
@@ -24,33 +21,34 @@ public enum BatchFormat {
     return contentType;
   }
 
-  public byte[] encodeBatch(ReadingBatch batch, boolean stringIds) {
+  public byte[] encodeBatch(ReadingBatch batch, ReadingSchema schema) {
+    List<ReadingColumn> columns = schema.listColumns();
     return switch (this) {
-      case ARROW -> ArrowEncoder.encodeBatch(batch, stringIds);
-      case CSV ->
-          encodeText(batch, stringIds, "meter_id,feeder_id,district_id,ts,energy_wh\n", "\n", "\n");
-      case NDJSON -> encodeText(batch, stringIds, "", "\n", "\n");
-      case JSON -> encodeText(batch, stringIds, "[", ",", "]");
+      case ARROW -> ArrowEncoder.encodeBatch(batch, columns);
+      case CSV -> {
+        String header = String.join(",", columns.stream().map(ReadingColumn::name).toList());
+        yield encodeText(batch, columns, header + "\n", "\n", "\n");
+      }
+      case NDJSON -> encodeText(batch, columns, "", "\n", "\n");
+      case JSON -> encodeText(batch, columns, "[", ",", "]");
     };
   }
 
   private byte[] encodeText(
-      ReadingBatch batch, boolean stringIds, String header, String separator, String trailer) {
-    String[] prefixes = this == CSV ? CSV_PREFIXES : JSON_PREFIXES;
-    String rowSuffix = this == CSV ? "" : "}";
+      ReadingBatch batch, List<ReadingColumn> columns, String header, String separator, String trailer) {
+    String[] prefixes = new String[columns.size()];
+    for (int index = 0; index < prefixes.length; index++) {
+      String start = index > 0 ? "," : this == CSV ? "" : "{";
+      prefixes[index] = this == CSV ? start : start + '"' + columns.get(index).name() + "\":";
+    }
     StringBuilder text =
-        new StringBuilder(batch.rowCount * (this == CSV ? 50 : 110)).append(header);
+        new StringBuilder(batch.rowCount * prefixes.length * (this == CSV ? 10 : 22)).append(header);
     for (int row = 0; row < batch.rowCount; row++) {
-      text.append(row == 0 ? "" : separator).append(prefixes[0]);
-      if (stringIds) {
-        text.append('"').append(Population.formatMeterId(batch.meterIds[row])).append('"');
-      } else {
-        text.append(batch.meterIds[row]);
+      text.append(row == 0 ? "" : separator);
+      for (int index = 0; index < prefixes.length; index++) {
+        columns.get(index).appendText(batch, row, text.append(prefixes[index]));
       }
-      text.append(prefixes[1]).append(batch.feederIds[row]);
-      text.append(prefixes[2]).append(batch.districtIds[row]);
-      text.append(prefixes[3]).append(batch.timesMillis[row]);
-      text.append(prefixes[4]).append(batch.energiesWh[row]).append(rowSuffix);
+      text.append(this == CSV ? "" : "}");
     }
     return text.append(trailer).toString().getBytes(UTF_8);
   }

@@ -5,7 +5,6 @@ import java.util.HexFormat;
 /**
  * The simulated meters.
  *
- * @param stringIds whether meter IDs are sent as VARCHAR instead of BIGINT
  * @param solarPercent the share of meters that have solar panels, and so can export
  */
 public record Population(
@@ -13,10 +12,9 @@ public record Population(
     int meterCount,
     int feederCount,
     int districtCount,
-    boolean stringIds,
+    ReadingSchema schema,
     int solarPercent) {
   private static final int MAX_FEEDER_COUNT = 65_000;
-  private static final String ID_PREFIX = "M";
 
   public Population {
     if (meterCount < 1 || districtCount < 1) {
@@ -38,12 +36,12 @@ public record Population(
 
   /** Returns the VARCHAR form of an ID. Its UTF-8 order equals the signed order of the IDs. */
   public static String formatMeterId(long meterId) {
-    return ID_PREFIX + HexFormat.of().toHexDigits(meterId ^ Long.MIN_VALUE);
+    return ReadingSchema.METER_ID.formatId(meterId ^ Long.MIN_VALUE);
   }
 
   /** The inverse of {@link #formatMeterId}. */
   public static long parseMeterId(String text) {
-    return HexFormat.fromHexDigitsToLong(text.substring(ID_PREFIX.length())) ^ Long.MIN_VALUE;
+    return HexFormat.fromHexDigitsToLong(text.substring(ReadingSchema.METER_ID.prefix().length())) ^ Long.MIN_VALUE;
   }
 
   /** The SplitMix64 finalizer, a bijection. */

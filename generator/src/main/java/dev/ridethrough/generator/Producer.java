@@ -66,7 +66,7 @@ final class Producer {
   }
 
   byte[] encodeBatch(ReadingBatch batch) {
-    return format.encodeBatch(batch, workload.population().stringIds());
+    return format.encodeBatch(batch, workload.population().schema());
   }
 
   synchronized long getNextSequence() {

@@ -23,6 +23,9 @@ public final class WorkloadOptions {
   @Option(names = "--string-ids", description = "Send meter_id as VARCHAR instead of BIGINT.")
   public boolean stringIds;
 
+  @Option(names = "--real-schema", description = "Send three string IDs and five decimals.")
+  public boolean usesRealSchema;
+
   @Option(names = "--solar-percent", description = "Share of meters that can export.")
   public int solarPercent = 15;
 
@@ -63,9 +66,13 @@ public final class WorkloadOptions {
     }
   }
 
+  public ReadingSchema getSchema() {
+    return usesRealSchema ? ReadingSchema.REAL : ReadingSchema.fromStringIds(stringIds);
+  }
+
   public Workload createWorkload(long startMillis, RateProfile rateProfile) {
     return new Workload(
-        new Population(seed, meterCount, feederCount, districtCount, stringIds, solarPercent),
+        new Population(seed, meterCount, feederCount, districtCount, getSchema(), solarPercent),
         rateProfile,
         producerCount,
         startMillis,

@@ -18,7 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 class ReadingSourceTest {
   private static final Workload WORKLOAD =
       new Workload(
-          new Population(7, 20_000, 100, 10, false, 15),
+          new Population(7, 20_000, 100, 10, ReadingSchema.INTEGER_IDS, 15),
           RateProfile.ofConstantRate(20_000),
           2,
           1_000_000,
@@ -28,9 +28,9 @@ class ReadingSourceTest {
 
   @Test
   void regeneratesEqualBatchFromProducerAndSequence() {
-    assertThat(BatchFormat.ARROW.encodeBatch(createBatch(1, 5), false))
-        .isEqualTo(BatchFormat.ARROW.encodeBatch(createBatch(1, 5), false))
-        .isNotEqualTo(BatchFormat.ARROW.encodeBatch(createBatch(0, 5), false));
+    assertThat(BatchFormat.ARROW.encodeBatch(createBatch(1, 5), ReadingSchema.INTEGER_IDS))
+        .isEqualTo(BatchFormat.ARROW.encodeBatch(createBatch(1, 5), ReadingSchema.INTEGER_IDS))
+        .isNotEqualTo(BatchFormat.ARROW.encodeBatch(createBatch(0, 5), ReadingSchema.INTEGER_IDS));
   }
 
   @Test
@@ -110,7 +110,7 @@ class ReadingSourceTest {
   void encodesJsonWithAllDigits() {
     ReadingBatch batch = createBatch(0, 0);
     JsonNode rows =
-        JsonMapper.shared().readTree(new String(BatchFormat.JSON.encodeBatch(batch, false), UTF_8));
+        JsonMapper.shared().readTree(new String(BatchFormat.JSON.encodeBatch(batch, ReadingSchema.INTEGER_IDS), UTF_8));
     assertThat(rows.size()).isEqualTo(batch.rowCount);
     assertThat(rows.get(9).get("meter_id").asLong()).isEqualTo(batch.meterIds[9]);
     assertThat(rows.get(9).get("energy_wh").asLong()).isEqualTo(batch.energiesWh[9]);

@@ -4,6 +4,7 @@ import static dev.ridethrough.benchmarks.flink.BaselineReadings.PARTITION_COUNT;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.BACKFILL_START_MILLIS;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.GRIDWELL_SHAPE;
 
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.benchmarks.support.BatchSender;
 import dev.ridethrough.benchmarks.support.ProcessUsage;
 import dev.ridethrough.benchmarks.support.ResultRecorder;
@@ -191,7 +192,7 @@ final class RidethroughRun implements EngineRun {
     job.settings.put("source.log_partitions", Integer.toString(workers.size()));
     job.settings.put("source.watermark_delay", ComparisonOptions.WATERMARK_DELAY_MILLIS + "ms");
     ApiClient gateway = cluster.getGateway(0);
-    gateway.submitJob(job.formatYaml(JOB_NAME, false)).requireStatus(201);
+    gateway.submitJob(job.formatYaml(JOB_NAME, ReadingSchema.INTEGER_IDS)).requireStatus(201);
     Waits.waitUntil(
         "placement of job=" + JOB_NAME,
         Testbed.RECOVERY_TIMEOUT,
@@ -253,7 +254,7 @@ final class RidethroughRun implements EngineRun {
                   startMillis + (long) (sequence / PARTITION_COUNT) * batchMillis;
               readings.fillBatch(
                   sequence % PARTITION_COUNT, batchStartMillis, batchMillis, batches.get());
-              byte[] body = format.encodeBatch(batches.get(), false);
+              byte[] body = format.encodeBatch(batches.get(), ReadingSchema.INTEGER_IDS);
               Waits.sleepUntil(dueMillis.applyAsLong(batchStartMillis + batchMillis));
               return body;
             });

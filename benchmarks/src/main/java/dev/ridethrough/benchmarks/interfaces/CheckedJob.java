@@ -70,7 +70,7 @@ final class CheckedJob implements AutoCloseable {
         shapes.stream().flatMap(shape -> shape.listQueries().stream()).distinct().toList();
     queries.forEach(job::addQuery);
     job.settings.putAll(settings);
-    getGateway().submitJob(job.formatYaml(name, size.population().stringIds())).requireStatus(201);
+    getGateway().submitJob(job.formatYaml(name, size.population().schema())).requireStatus(201);
     results = new ResultRecorder(getGateway(), name, queries);
   }
 
@@ -111,7 +111,7 @@ final class CheckedJob implements AutoCloseable {
             batchIndex -> {
               byte[] body =
                   format.encodeBatch(
-                      fillBatch(batchIndex, batches.get()), workload.population().stringIds());
+                      fillBatch(batchIndex, batches.get()), workload.population().schema());
               Waits.sleepUntil(
                   workload.getIntervalStartMillis(batchIndex / workload.producerCount() + 1));
               return body;

@@ -2,6 +2,7 @@ package dev.ridethrough.benchmarks.interfaces;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.ReadingBatch;
 import java.io.IOException;
@@ -52,7 +53,7 @@ enum CsvLayout {
     List<String> lines = new ArrayList<>();
     ReadingBatch batch = new ReadingBatch();
     for (int index = 0; index < job.countBatches(); index++) {
-      byte[] text = BatchFormat.CSV.encodeBatch(job.fillBatch(index, batch), false);
+      byte[] text = BatchFormat.CSV.encodeBatch(job.fillBatch(index, batch), ReadingSchema.INTEGER_IDS);
       new String(text, UTF_8).lines().skip(index == 0 ? 0 : 1).forEach(lines::add);
     }
     return lines;

@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks.interfaces;
 
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.benchmarks.support.KafkaTopic;
 import dev.ridethrough.client.ClientOptions;
 import dev.ridethrough.client.Producer;
@@ -184,7 +185,7 @@ record InputCases(LocalCluster cluster, CaseReport report) {
             meters.meterCount(),
             meters.feederCount(),
             meters.districtCount(),
-            true,
+            ReadingSchema.STRING_METER_ID,
             meters.solarPercent()),
         size.rowsPerBatch(),
         size.batchesPerInterval());

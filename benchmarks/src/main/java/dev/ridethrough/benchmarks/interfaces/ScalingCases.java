@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks.interfaces;
 
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.benchmarks.support.Tasks;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Population;
@@ -44,7 +45,7 @@ record ScalingCases(LocalCluster cluster, CaseReport report) {
             meterFactor * METER_COUNT,
             groupFactor * FEEDER_COUNT,
             groupFactor * DISTRICT_COUNT,
-            false,
+            ReadingSchema.INTEGER_IDS,
             15);
     InputSize size = new InputSize(population, 20_000, meterFactor, 400, SPAN_MILLIS);
     try (CheckedJob job =

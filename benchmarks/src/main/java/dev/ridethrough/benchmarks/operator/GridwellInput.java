@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks.operator;
 
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.ColumnVector;
@@ -47,7 +48,7 @@ final class GridwellInput {
             options.meterCount,
             options.feederCount,
             options.districtCount,
-            options.stringIds,
+            ReadingSchema.fromStringIds(options.stringIds),
             SOLAR_PERCENT);
     RateProfile rate =
         new RateProfile(

@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks.support;
 
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.ReadingBatch;
 import dev.ridethrough.verification.cluster.LocalCluster;
@@ -44,7 +45,7 @@ public record KafkaTopic(String bootstrapServers, String name) {
 
   /** Passes one JSON object for each reading to {@code output}. */
   public static void encodeJsonMessages(ReadingBatch batch, Consumer<byte[]> output) {
-    byte[] lines = BatchFormat.NDJSON.encodeBatch(batch, false);
+    byte[] lines = BatchFormat.NDJSON.encodeBatch(batch, ReadingSchema.INTEGER_IDS);
     for (int start = 0, index = 0; index < lines.length; index++) {
       if (lines[index] == '\n') {
         output.accept(Arrays.copyOfRange(lines, start, index));

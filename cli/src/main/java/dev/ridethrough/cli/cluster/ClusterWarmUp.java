@@ -3,6 +3,7 @@ package dev.ridethrough.cli.cluster;
 import static dev.ridethrough.runtime.security.Credentials.CA_CERTIFICATE_FILE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Credentials;
 import dev.ridethrough.generator.Delivery;
@@ -153,7 +154,7 @@ final class ClusterWarmUp {
     int coreCount = Math.min(workerCount, MachineSize.measureMachine().coreCount());
     int rate = Math.min(MAX_READINGS_PER_SECOND, READINGS_PER_SECOND_PER_CORE * coreCount);
     return new Workload(
-        new Population(1, 5 * rate, 2_000, 100, false, 15),
+        new Population(1, 5 * rate, 2_000, 100, ReadingSchema.INTEGER_IDS, 15),
         RateProfile.ofConstantRate(rate),
         Math.max(FORMATS.size(), gatewayCount),
         endMillis - EVENT_TIME_SPAN_MILLIS,

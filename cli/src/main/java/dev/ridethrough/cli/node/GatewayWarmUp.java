@@ -2,6 +2,7 @@ package dev.ridethrough.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
@@ -48,7 +49,7 @@ final class GatewayWarmUp {
     ReadingBatch readings = createReadings();
     long byteCount = 0;
     for (BatchFormat format : List.of(BatchFormat.ARROW, BatchFormat.CSV, BatchFormat.NDJSON)) {
-      byte[] body = format.encodeBatch(readings, false);
+      byte[] body = format.encodeBatch(readings, ReadingSchema.INTEGER_IDS);
       for (int round = 0; round < ROUND_COUNT; round++) {
         RowBatch rows = BatchParser.parseBatch(format.getContentType(), body, plan);
         byteCount +=
@@ -70,7 +71,7 @@ final class GatewayWarmUp {
   }
 
   private static ReadingBatch createReadings() {
-    Population population = new Population(1, ROW_COUNT, GROUP_COUNT, 1, false, 15);
+    Population population = new Population(1, ROW_COUNT, GROUP_COUNT, 1, ReadingSchema.INTEGER_IDS, 15);
     RateProfile rate = RateProfile.ofConstantRate(ROW_COUNT);
     ReadingBatch readings = new ReadingBatch();
     new ReadingSource(new Workload(population, rate, 1, TIME_MILLIS, 1_000))

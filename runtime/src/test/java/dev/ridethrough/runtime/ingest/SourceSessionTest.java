@@ -254,10 +254,11 @@ class SourceSessionTest {
         report == null || report.times().reachedMillis() == 0;
         clockMillis += 1_000) {
       var response = fetchResponse();
-      List<BatchRange> batches = BatchRange.listRanges(response.partitions().getFirst());
-      BatchRange.truncateResponse(response.partitions().getFirst(), batches.subList(0, 1));
+      for (var data : response.partitions()) {
+        BatchRange.truncateResponse(data, BatchRange.listRanges(data).stream().limit(1).toList());
+      }
       session.handleResponse(response);
-      report = session.takeReports(clockMillis).orElseThrow().getFirst();
+      report = session.takeReports(clockMillis).orElseThrow().stream().findFirst().orElse(null);
     }
 
     assertThat(report.nextOffset()).isLessThan(30_000);

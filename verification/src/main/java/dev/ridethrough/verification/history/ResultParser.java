@@ -1,6 +1,7 @@
 package dev.ridethrough.verification.history;
 
 import dev.ridethrough.generator.Population;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.verification.history.ResultVersion.Group;
 import dev.ridethrough.verification.history.ResultVersion.Row;
 import dev.ridethrough.verification.history.ResultVersion.Status;
@@ -28,7 +29,7 @@ final class ResultParser {
     Map<Long, Group> groups = new HashMap<>();
     long previousKey = Long.MIN_VALUE;
     for (JsonNode group : json.path("groups")) {
-      long key = parseLong(group.required("key").required(query.kind().getKeyColumn()));
+      long key = parseGroupId(group.required("key").required(query.kind().getKeyColumn()));
       requireRule(key > previousKey, "a group key is repeated or out of order");
       groups.put(key, parseGroup(query.kind(), group));
       previousKey = key;
@@ -90,6 +91,10 @@ final class ResultParser {
     requireRule(
         row.lower() <= value && value <= row.upper(), "a value lies outside its own bounds");
     return row;
+  }
+
+  private static long parseGroupId(JsonNode json) {
+    return json.isString() ? ReadingSchema.parseGroupId(json.asString()) : parseLong(json);
   }
 
   private static long parseMeterId(JsonNode json) {

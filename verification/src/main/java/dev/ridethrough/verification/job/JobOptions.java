@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.job;
 
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.DurationConverter;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -64,21 +65,21 @@ public final class JobOptions {
     putQuery(settings, query);
   }
 
-  public String formatYaml(String jobName, boolean stringIds) {
-    return formatYaml(jobName, stringIds, List.of(), Map.of());
+  public String formatYaml(String jobName, ReadingSchema schema) {
+    return formatYaml(jobName, schema, List.of(), Map.of());
   }
 
   /** Formats an update, with further INT columns, and settings that replace all others. */
   public String formatYaml(
-      String jobName, boolean stringIds, List<String> addedColumns, Map<String, String> overrides) {
+      String jobName, ReadingSchema schema, List<String> addedColumns, Map<String, String> overrides) {
     JobShape shape = createShape();
     Map<String, String> allSettings = new TreeMap<>();
     allSettings.put("source.name", "readings");
     allSettings.put(
         "source.columns",
-        "{meter_id: %s, feeder_id: INT, district_id: INT, ts: TIMESTAMP, energy_wh: BIGINT%s}"
+        "{%s%s}"
             .formatted(
-                stringIds ? "VARCHAR" : "BIGINT",
+                schema.formatColumns(),
                 addedColumns.stream()
                     .map(name -> ", " + name + ": INT")
                     .collect(Collectors.joining())));

@@ -74,7 +74,7 @@ public final class CheckCommand implements Callable<Integer> {
     ApiClient gateway = new ApiClient(delivery.gatewayUrls().getFirst(), delivery.credentials());
     if (submitsJob) {
       gateway
-          .submitJob(job.formatYaml(delivery.job(), workload.population().stringIds()))
+          .submitJob(job.formatYaml(delivery.job(), workload.population().schema()))
           .requireStatus(201);
     }
     long endMillis = shape.findShortWindowEnd(workload.startMillis() + duration.toMillis());

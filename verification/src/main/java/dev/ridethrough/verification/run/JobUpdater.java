@@ -171,7 +171,7 @@ public final class JobUpdater {
     }
     return options
         .job
-        .formatYaml(run.getJobName(), options.workload.stringIds, addedColumns, overrides)
+        .formatYaml(run.getJobName(), options.workload.getSchema(), addedColumns, overrides)
         .replaceFirst("error_budget: .*", "error_budget: " + budget.formatYaml());
   }
 

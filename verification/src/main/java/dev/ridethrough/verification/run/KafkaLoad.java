@@ -130,7 +130,7 @@ final class KafkaLoad implements Load {
   private EncodedBatch encodeBatch(ProduceConnection connection, int producerIndex, long sequence) {
     ReadingBatch batch = new ReadingBatch();
     source.fillBatch(producerIndex, sequence, batch);
-    byte[] lines = BatchFormat.NDJSON.encodeBatch(batch, workload.population().stringIds());
+    byte[] lines = BatchFormat.NDJSON.encodeBatch(batch, workload.population().schema());
     int partCount =
         PARTITIONS_PER_PRODUCER
             * Math.ceilDiv(batch.rowCount, PARTITIONS_PER_PRODUCER * MESSAGES_PER_RECORD_BATCH);

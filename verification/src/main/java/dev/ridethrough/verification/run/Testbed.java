@@ -48,7 +48,7 @@ public final class Testbed implements AutoCloseable {
     }
     cluster
         .getGateway(0)
-        .submitJob(options.job.formatYaml(jobName, options.workload.stringIds))
+        .submitJob(options.job.formatYaml(jobName, options.workload.getSchema()))
         .requireStatus(201);
     Waits.waitUntil("placement of job=" + jobName, RECOVERY_TIMEOUT, () -> isSettled(jobName));
   }

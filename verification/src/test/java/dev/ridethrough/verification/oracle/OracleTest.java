@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.BatchOutcome;
 import dev.ridethrough.generator.LateReadings;
 import dev.ridethrough.generator.Population;
@@ -43,7 +44,7 @@ class OracleTest {
   private static final ReadingSource SOURCE =
       new ReadingSource(
           new Workload(
-              new Population(3, 8_000, 60, 30, false, 40),
+              new Population(3, 8_000, 60, 30, ReadingSchema.INTEGER_IDS, 40),
               RateProfile.ofConstantRate(2_000),
               2,
               1_500,
