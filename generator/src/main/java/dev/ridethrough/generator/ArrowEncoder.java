@@ -1,12 +1,10 @@
 package dev.ridethrough.generator;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import dev.ridethrough.generator.ReadingColumn.DecimalType;
 import dev.ridethrough.generator.ReadingColumn.IdType;
 import dev.ridethrough.generator.ReadingColumn.IntegerType;
-import org.apache.arrow.flatbuf.Decimal;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -14,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.arrow.flatbuf.Buffer;
+import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.Endianness;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.FieldNode;
@@ -57,14 +56,16 @@ final class ArrowEncoder {
     return stream.array();
   }
 
-  private static void addBuffers(ReadingBatch batch, ReadingColumn column, List<BodyBuffer> buffers) {
+  private static void addBuffers(
+      ReadingBatch batch, ReadingColumn column, List<BodyBuffer> buffers) {
     int rowCount = batch.rowCount;
     buffers.add(NO_NULLS);
     if (column.type() instanceof IdType id) {
       int[] offsets = new int[rowCount + 1];
       Arrays.setAll(offsets, row -> row * id.getByteCount());
       buffers.add(
-          new BodyBuffer(offsets.length * Integer.BYTES, target -> target.asIntBuffer().put(offsets)));
+          new BodyBuffer(
+              offsets.length * Integer.BYTES, target -> target.asIntBuffer().put(offsets)));
     }
     int valueBytes =
         switch (column.type()) {
@@ -73,7 +74,8 @@ final class ArrowEncoder {
           case IdType id -> id.getByteCount();
         };
     buffers.add(
-        new BodyBuffer(rowCount * valueBytes, target -> writeValues(batch, column, valueBytes, target)));
+        new BodyBuffer(
+            rowCount * valueBytes, target -> writeValues(batch, column, valueBytes, target)));
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // The array is used with its offset.
@@ -132,7 +134,8 @@ final class ArrowEncoder {
         builder, builder.createString(name), false, typeKind, type, 0, children, 0);
   }
 
-  private static byte[] encodeBatchHeader(int rowCount, int columnCount, List<BodyBuffer> buffers, int bodyBytes) {
+  private static byte[] encodeBatchHeader(
+      int rowCount, int columnCount, List<BodyBuffer> buffers, int bodyBytes) {
     FlatBufferBuilder builder = new FlatBufferBuilder();
     RecordBatch.startNodesVector(builder, columnCount);
     for (int column = 0; column < columnCount; column++) {

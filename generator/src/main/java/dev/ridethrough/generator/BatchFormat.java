@@ -35,14 +35,19 @@ public enum BatchFormat {
   }
 
   private byte[] encodeText(
-      ReadingBatch batch, List<ReadingColumn> columns, String header, String separator, String trailer) {
+      ReadingBatch batch,
+      List<ReadingColumn> columns,
+      String header,
+      String separator,
+      String trailer) {
     String[] prefixes = new String[columns.size()];
     for (int index = 0; index < prefixes.length; index++) {
       String start = index > 0 ? "," : this == CSV ? "" : "{";
       prefixes[index] = this == CSV ? start : start + '"' + columns.get(index).name() + "\":";
     }
     StringBuilder text =
-        new StringBuilder(batch.rowCount * prefixes.length * (this == CSV ? 10 : 22)).append(header);
+        new StringBuilder(batch.rowCount * prefixes.length * (this == CSV ? 10 : 22))
+            .append(header);
     for (int row = 0; row < batch.rowCount; row++) {
       text.append(row == 0 ? "" : separator);
       for (int index = 0; index < prefixes.length; index++) {

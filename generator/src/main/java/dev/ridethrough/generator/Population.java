@@ -41,7 +41,8 @@ public record Population(
 
   /** The inverse of {@link #formatMeterId}. */
   public static long parseMeterId(String text) {
-    return HexFormat.fromHexDigitsToLong(text.substring(ReadingSchema.METER_ID.prefix().length())) ^ Long.MIN_VALUE;
+    return HexFormat.fromHexDigitsToLong(text.substring(ReadingSchema.METER_ID.prefix().length()))
+        ^ Long.MIN_VALUE;
   }
 
   /** The SplitMix64 finalizer, a bijection. */

@@ -25,7 +25,11 @@ import org.junit.jupiter.api.Test;
 class LoadGeneratorTest {
   private static final Workload WORKLOAD =
       new Workload(
-          new Population(1, 100, 4, 2, ReadingSchema.INTEGER_IDS, 15), RateProfile.ofConstantRate(100), 1, 0, 100);
+          new Population(1, 100, 4, 2, ReadingSchema.INTEGER_IDS, 15),
+          RateProfile.ofConstantRate(100),
+          1,
+          0,
+          100);
 
   private final Set<Long> acceptedSequences = new HashSet<>();
   private final List<Long> lateSequences = new ArrayList<>();

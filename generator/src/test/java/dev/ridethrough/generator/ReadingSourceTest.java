@@ -110,7 +110,9 @@ class ReadingSourceTest {
   void encodesJsonWithAllDigits() {
     ReadingBatch batch = createBatch(0, 0);
     JsonNode rows =
-        JsonMapper.shared().readTree(new String(BatchFormat.JSON.encodeBatch(batch, ReadingSchema.INTEGER_IDS), UTF_8));
+        JsonMapper.shared()
+            .readTree(
+                new String(BatchFormat.JSON.encodeBatch(batch, ReadingSchema.INTEGER_IDS), UTF_8));
     assertThat(rows.size()).isEqualTo(batch.rowCount);
     assertThat(rows.get(9).get("meter_id").asLong()).isEqualTo(batch.meterIds[9]);
     assertThat(rows.get(9).get("energy_wh").asLong()).isEqualTo(batch.energiesWh[9]);

@@ -4,13 +4,13 @@ import static dev.ridethrough.benchmarks.flink.BaselineReadings.PARTITION_COUNT;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.BACKFILL_START_MILLIS;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.GRIDWELL_SHAPE;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.benchmarks.support.BatchSender;
 import dev.ridethrough.benchmarks.support.ProcessUsage;
 import dev.ridethrough.benchmarks.support.ResultRecorder;
 import dev.ridethrough.benchmarks.support.Tasks;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;

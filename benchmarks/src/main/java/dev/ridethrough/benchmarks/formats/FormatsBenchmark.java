@@ -1,6 +1,5 @@
 package dev.ridethrough.benchmarks.formats;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.EncodedBlock;
 import dev.ridethrough.core.block.RowBatch;
@@ -10,6 +9,7 @@ import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Population;
 import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.ReadingSource;
 import dev.ridethrough.generator.Workload;
 import dev.ridethrough.sql.ClusterSize;
@@ -59,7 +59,9 @@ public final class FormatsBenchmark implements Callable<Integer> {
       List<ReadingBatch> batches = generateBatches(stringIds);
       for (BatchFormat format : BatchFormat.values()) {
         List<byte[]> bodies =
-            batches.stream().map(batch -> format.encodeBatch(batch, ReadingSchema.fromStringIds(stringIds))).toList();
+            batches.stream()
+                .map(batch -> format.encodeBatch(batch, ReadingSchema.fromStringIds(stringIds)))
+                .toList();
         for (int index = 0; index < BODY_COUNT; index++) {
           checkValues(
               batches.get(index),
@@ -80,7 +82,8 @@ public final class FormatsBenchmark implements Callable<Integer> {
   }
 
   private List<ReadingBatch> generateBatches(boolean stringIds) {
-    Population population = new Population(1, 9_000_000, 6_000, 200, ReadingSchema.fromStringIds(stringIds), 15);
+    Population population =
+        new Population(1, 9_000_000, 6_000, 200, ReadingSchema.fromStringIds(stringIds), 15);
     RateProfile rate = RateProfile.ofConstantRate(10.0 * rowsPerRequest);
     ReadingSource source = new ReadingSource(new Workload(population, rate, 1, START_MILLIS, 100));
     List<ReadingBatch> batches = Stream.generate(ReadingBatch::new).limit(BODY_COUNT).toList();

@@ -2,9 +2,9 @@ package dev.ridethrough.benchmarks.interfaces;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.generator.ReadingSchema;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
@@ -53,7 +53,8 @@ enum CsvLayout {
     List<String> lines = new ArrayList<>();
     ReadingBatch batch = new ReadingBatch();
     for (int index = 0; index < job.countBatches(); index++) {
-      byte[] text = BatchFormat.CSV.encodeBatch(job.fillBatch(index, batch), ReadingSchema.INTEGER_IDS);
+      byte[] text =
+          BatchFormat.CSV.encodeBatch(job.fillBatch(index, batch), ReadingSchema.INTEGER_IDS);
       new String(text, UTF_8).lines().skip(index == 0 ? 0 : 1).forEach(lines::add);
     }
     return lines;

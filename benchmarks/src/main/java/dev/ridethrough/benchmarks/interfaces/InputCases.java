@@ -1,6 +1,5 @@
 package dev.ridethrough.benchmarks.interfaces;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.benchmarks.support.KafkaTopic;
 import dev.ridethrough.client.ClientOptions;
 import dev.ridethrough.client.Producer;
@@ -9,6 +8,7 @@ import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Population;
 import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.Directories;
 import dev.ridethrough.verification.cluster.LocalCluster;

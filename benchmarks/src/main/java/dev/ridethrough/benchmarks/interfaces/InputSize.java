@@ -1,8 +1,8 @@
 package dev.ridethrough.benchmarks.interfaces;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.Population;
 import dev.ridethrough.generator.RateProfile;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.Workload;
 
 /**
@@ -16,8 +16,10 @@ record InputSize(
     int batchesPerInterval,
     int intervalMillis,
     long spanMillis) {
-  static final Population FULL_POPULATION = new Population(1, 9_000_000, 6_000, 200, ReadingSchema.INTEGER_IDS, 15);
-  static final Population SMALL_POPULATION = new Population(1, 1_000, 20, 4, ReadingSchema.INTEGER_IDS, 15);
+  static final Population FULL_POPULATION =
+      new Population(1, 9_000_000, 6_000, 200, ReadingSchema.INTEGER_IDS, 15);
+  static final Population SMALL_POPULATION =
+      new Population(1, 1_000, 20, 4, ReadingSchema.INTEGER_IDS, 15);
 
   /** About 20,000 readings. */
   static final InputSize SMALL = ofBatches(SMALL_POPULATION, 100, 1);

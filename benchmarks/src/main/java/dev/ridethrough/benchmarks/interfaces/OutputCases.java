@@ -1,6 +1,5 @@
 package dev.ridethrough.benchmarks.interfaces;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.benchmarks.support.KafkaTopic;
 import dev.ridethrough.benchmarks.support.Tasks;
 import dev.ridethrough.client.ClientOptions;
@@ -9,6 +8,7 @@ import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.client.Subscriber;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Population;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.http.ApiClient;
@@ -38,7 +38,11 @@ record OutputCases(LocalCluster cluster, CaseReport report) {
   /** Half an hour of event time: 180 windows with up to 6,000 groups each. */
   private static final InputSize LONG_BACKFILL =
       new InputSize(
-          new Population(1, 100_000, 6_000, 200, ReadingSchema.INTEGER_IDS, 15), 50_000, 1, 10_000, 1_800_000);
+          new Population(1, 100_000, 6_000, 200, ReadingSchema.INTEGER_IDS, 15),
+          50_000,
+          1,
+          10_000,
+          1_800_000);
 
   void measureOutputs() {
     measureReads("small", InputSize.SMALL);

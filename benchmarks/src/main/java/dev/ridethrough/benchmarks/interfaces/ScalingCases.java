@@ -1,9 +1,9 @@
 package dev.ridethrough.benchmarks.interfaces;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.benchmarks.support.Tasks;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Population;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Role;

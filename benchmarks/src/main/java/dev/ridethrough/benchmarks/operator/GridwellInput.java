@@ -1,6 +1,5 @@
 package dev.ridethrough.benchmarks.operator;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.ColumnVector;
@@ -11,6 +10,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.generator.Population;
 import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.ReadingSource;
 import dev.ridethrough.generator.Workload;
 import dev.ridethrough.sql.ClusterSize;

@@ -1,8 +1,8 @@
 package dev.ridethrough.benchmarks.support;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.Arrays;

@@ -3,13 +3,13 @@ package dev.ridethrough.cli.cluster;
 import static dev.ridethrough.runtime.security.Credentials.CA_CERTIFICATE_FILE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Credentials;
 import dev.ridethrough.generator.Delivery;
 import dev.ridethrough.generator.LoadGenerator;
 import dev.ridethrough.generator.Population;
 import dev.ridethrough.generator.RateProfile;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.ReadingSource;
 import dev.ridethrough.generator.Workload;
 import dev.ridethrough.runtime.config.ConfigurationException;

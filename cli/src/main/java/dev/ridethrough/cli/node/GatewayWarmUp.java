@@ -2,7 +2,6 @@ package dev.ridethrough.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
@@ -17,6 +16,7 @@ import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Population;
 import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.ReadingSource;
 import dev.ridethrough.generator.Workload;
 import dev.ridethrough.runtime.result.RenderedSegment;
@@ -71,7 +71,8 @@ final class GatewayWarmUp {
   }
 
   private static ReadingBatch createReadings() {
-    Population population = new Population(1, ROW_COUNT, GROUP_COUNT, 1, ReadingSchema.INTEGER_IDS, 15);
+    Population population =
+        new Population(1, ROW_COUNT, GROUP_COUNT, 1, ReadingSchema.INTEGER_IDS, 15);
     RateProfile rate = RateProfile.ofConstantRate(ROW_COUNT);
     ReadingBatch readings = new ReadingBatch();
     new ReadingSource(new Workload(population, rate, 1, TIME_MILLIS, 1_000))

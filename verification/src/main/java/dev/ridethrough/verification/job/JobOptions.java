@@ -1,7 +1,7 @@
 package dev.ridethrough.verification.job;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.DurationConverter;
+import dev.ridethrough.generator.ReadingSchema;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -71,7 +71,10 @@ public final class JobOptions {
 
   /** Formats an update, with further INT columns, and settings that replace all others. */
   public String formatYaml(
-      String jobName, ReadingSchema schema, List<String> addedColumns, Map<String, String> overrides) {
+      String jobName,
+      ReadingSchema schema,
+      List<String> addedColumns,
+      Map<String, String> overrides) {
     JobShape shape = createShape();
     Map<String, String> allSettings = new TreeMap<>();
     allSettings.put("source.name", "readings");

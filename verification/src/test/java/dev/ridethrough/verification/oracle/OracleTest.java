@@ -4,12 +4,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.BatchOutcome;
 import dev.ridethrough.generator.LateReadings;
 import dev.ridethrough.generator.Population;
 import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.ReadingSource;
 import dev.ridethrough.generator.Workload;
 import dev.ridethrough.verification.job.ErrorBudget;
