@@ -186,7 +186,7 @@ class SinkOutageTest {
     long endMillis = scheduler.getEpochMillis() + seconds * 1_000L;
     var state =
         new SinkTopicState(
-            new UUID(1, 1), sinkPosition, SinkPosition.START, sinkPosition, Map.of());
+            new UUID(1, 1), sinkPosition, SinkPosition.START, SinkPosition.START, Map.of());
     SinkSubscription subscription =
         callFeed((feed, callback) -> feed.openSubscription("output", state, callback));
     while (scheduler.getEpochMillis() < endMillis) {
