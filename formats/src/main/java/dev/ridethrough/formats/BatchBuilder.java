@@ -163,7 +163,7 @@ final class BatchBuilder {
     int timeColumn = source.eventTimeIndex();
     EpochRules rules =
         schema.findRules(
-            hasValue(timeColumn) && !vectors[timeColumn].isNull(rowCount)
+            timeColumn >= 0 && hasValue(timeColumn) && !vectors[timeColumn].isNull(rowCount)
                 ? vectors[timeColumn].getLong(rowCount)
                 : Long.MAX_VALUE);
     // Version 1 judges a row by its batch, so it must see the rows of later epochs too.

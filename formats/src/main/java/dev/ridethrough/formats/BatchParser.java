@@ -39,7 +39,7 @@ public final class BatchParser {
     return parseBatch(format, body, schema, _ -> {});
   }
 
-  private static RowBatch parseBatch(
+  public static RowBatch parseBatch(
       InputFormat format, byte[] body, InputSchema schema, LongConsumer allocationHandler) {
     return format == InputFormat.ARROW
         ? ArrowStreamParser.parseStream(body, schema, allocationHandler)

@@ -79,6 +79,7 @@ final class CsvParser {
     String correction = hasAllColumns ? "add it" : suggestCorrection(names, start, end);
     boolean joinsEventTime = !source.textFormat().eventTimeFields().isEmpty();
     if (!joinsEventTime
+        && source.eventTimeIndex() >= 0
         && fieldNames.stream()
             .noneMatch(name -> names.findColumn(name) == source.eventTimeIndex())) {
       correction +=

@@ -5,9 +5,13 @@ import dev.ridethrough.core.plan.Expression.Operator;
 import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Measure;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TablePlan;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +46,21 @@ public record InputSchema(
         aggregatedColumnLists,
         submission.sourceColumnCount(),
         EpochRules.listFromPlan(plan));
+  }
+
+  /** Returns the schema of a table's rows or, if {@code isKeyOnly}, of their keys. */
+  public static InputSchema fromTable(TablePlan table, boolean isKeyOnly) {
+    SourcePlan source = table.createParserSource(isKeyOnly);
+    int columnCount = source.columns().size();
+    EpochRules rules =
+        new EpochRules(
+            0,
+            InputEpoch.CURRENT_PARSER_VERSION,
+            IntStream.range(0, columnCount).boxed().collect(Collectors.toSet()),
+            table.optionalColumns(),
+            PaneLayout.createUniform(1),
+            true);
+    return new InputSchema(source, 1, List.of(List.of()), columnCount, List.of(rules));
   }
 
   /** {@code updatedSource} has further columns, which are optional. */

@@ -13,6 +13,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.status.JobStatusClient;
+import dev.ridethrough.core.table.TableShards;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.gateway.ingest.OpenInput;
@@ -173,12 +174,23 @@ public final class GatewayNode implements Agent {
                   + " limit is %d; submit the file as a new job")
               .formatted(byteCount, MAX_UPDATE_BYTES);
       callback.handleFailure(new ServingException(ErrorCode.INVALID_JOB_DEFINITION, message));
+      return;
+    }
+    Runnable proposal =
+        () ->
+            ingestService.updatePlan(
+                jobId,
+                update,
+                acceptedBoundaryMillis,
+                continueWith(callback, outcome -> confirmUpdate(jobId, update, outcome, callback)));
+    if (update.plan().tables().isEmpty()) {
+      proposal.run();
     } else {
-      ingestService.updatePlan(
-          jobId,
-          update,
-          acceptedBoundaryMillis,
-          continueWith(callback, outcome -> confirmUpdate(jobId, update, outcome, callback)));
+      environment
+          .log()
+          .createTopics(
+              new TableShards(update.plan().layout()).listTopics(jobId),
+              continueWith(callback, _ -> proposal.run()));
     }
   }
 

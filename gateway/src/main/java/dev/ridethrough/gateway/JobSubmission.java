@@ -3,11 +3,15 @@ package dev.ridethrough.gateway;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.table.TableShards;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
@@ -82,11 +86,13 @@ final class JobSubmission {
       failSubmission(createConflictException());
       return;
     }
-    environment
-        .log()
-        .createTopics(
-            Topics.listJobTopics(record.jobId(), record.plan().layout().logPartitionCount()),
-            Callback.of(_ -> appendRecord(), this::abandonTopics));
+    List<TopicSpec> topics =
+        new ArrayList<>(
+            Topics.listJobTopics(record.jobId(), record.plan().layout().logPartitionCount()));
+    if (!record.plan().tables().isEmpty()) {
+      topics.addAll(new TableShards(record.plan().layout()).listTopics(record.jobId()));
+    }
+    environment.log().createTopics(topics, Callback.of(_ -> appendRecord(), this::abandonTopics));
   }
 
   private void appendRecord() {

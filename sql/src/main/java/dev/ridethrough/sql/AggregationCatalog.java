@@ -4,13 +4,16 @@ import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.DerivedColumn;
+import dev.ridethrough.core.plan.DerivedColumns;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Lookup;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -27,6 +30,7 @@ final class AggregationCatalog {
   private static final int MAX_DERIVED_NAME_LENGTH = 200;
 
   private final SourcePlan source;
+  private final List<TablePlan> tables;
   private final List<DerivedColumn> derivedColumns = new ArrayList<>();
   private final List<AggregationKey> aggregationKeys = new ArrayList<>();
   private final List<List<Measure>> measures = new ArrayList<>();
@@ -55,18 +59,20 @@ final class AggregationCatalog {
     }
   }
 
-  AggregationCatalog(SourcePlan source) {
-    this.source = source;
+  AggregationCatalog(JobInputs inputs) {
+    source = inputs.source();
+    tables = inputs.tables();
     loggedColumnCount = source.columns().size();
     runningCount = 0;
   }
 
   /**
-   * Continues the catalog of {@code current}, whose source columns {@code source} starts with. A
+   * Continues the catalog of {@code current}, whose source columns {@code inputs} starts with. A
    * column that only the queries in {@code discardedNames} read is not shared.
    */
-  AggregationCatalog(SourcePlan source, JobPlan current, Set<String> discardedNames) {
-    this.source = source;
+  AggregationCatalog(JobInputs inputs, JobPlan current, Set<String> discardedNames) {
+    source = inputs.source();
+    tables = inputs.tables();
     loggedColumnCount = current.getSubmittedColumnCount();
     runningCount = current.aggregations().size();
     for (DerivedColumn column : current.derivedColumns()) {
@@ -89,9 +95,7 @@ final class AggregationCatalog {
     current.listCurrentQueryIndexes().stream()
         .map(current.queries()::get)
         .filter(query -> !discardedNames.contains(query.name()))
-        .flatMap(query -> query.listColumnIndexes(current.aggregations()).stream())
-        .filter(column -> column >= loggedColumnCount)
-        .forEach(column -> closedColumns.clear(column - loggedColumnCount));
+        .forEach(query -> closedColumns.andNot(DerivedColumns.findReadColumns(current, query)));
   }
 
   /** Shares a running aggregation only if that has all the measures that the query needs of it. */
@@ -120,17 +124,20 @@ final class AggregationCatalog {
     }
     String text =
         ExpressionFormatter.formatExpression(
-            expression, index -> source.columns().get(index).name());
+            expression, index -> source.columns().get(index).name(), tables);
     String name =
         text.length() <= MAX_DERIVED_NAME_LENGTH
             ? text
             : text.substring(0, text.offsetByCodePoints(MAX_DERIVED_NAME_LENGTH, -1)) + "...";
     Expression guarded =
-        filterIndex == null || expression instanceof ColumnReference
+        filterIndex == null
+                || expression instanceof ColumnReference
+                || Lookup.fromExpression(expression) != null
             ? expression
             : Expressions.createGuard(
                 new ColumnReference(toBatchIndex(filterIndex), Expressions.BOOLEAN), expression);
-    DerivedColumn column = new DerivedColumn(new Column(name, expression.type()), guarded);
+    DerivedColumn column =
+        new DerivedColumn(new Column(name, expression.type()), storeInputsIfJoined(guarded));
     int index = internElement(derivedColumns, closedColumns, column);
     // The file of an update has been checked by itself.
     if (runningCount == 0 && derivedColumns.size() > Limits.MAX_COLUMN_COUNT) {
@@ -169,6 +176,20 @@ final class AggregationCatalog {
     AggregationKey key = aggregationKeys.get(index);
     return new AggregationPlan(
         key.filterIndex, key.groupIndexes, key.memberIndexes, List.copyOf(measures.get(index)));
+  }
+
+  /** A worker can read a column that an update has added only through a derived column. */
+  private Expression storeInputsIfJoined(Expression expression) {
+    int sourceCount = source.columns().size();
+    if (!DerivedColumns.isJoined(
+        expression, DerivedColumns.findJoinedColumns(derivedColumns, sourceCount), sourceCount)) {
+      return expression;
+    }
+    return expression.replaceSubtrees(
+        subtree ->
+            subtree instanceof ColumnReference column && column.index() < sourceCount
+                ? new ColumnReference(toBatchIndex(internColumn(column, null)), column.type())
+                : null);
   }
 
   /** As {@link JobPlan#getBatchColumnIndex}. */

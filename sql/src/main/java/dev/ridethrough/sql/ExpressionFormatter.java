@@ -4,6 +4,8 @@ import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.Literal;
 import dev.ridethrough.core.plan.Expression.Operator;
+import dev.ridethrough.core.plan.Lookup;
+import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.time.ZoneSnapshot;
 import java.time.Instant;
 import java.util.List;
@@ -14,6 +16,29 @@ import org.jspecify.annotations.Nullable;
 /** Writes expressions in SQL syntax, for people to read. */
 final class ExpressionFormatter {
   private ExpressionFormatter() {}
+
+  /** Writes a lookup as {@code table[key].column}. */
+  static String formatExpression(
+      Expression expression, IntFunction<String> columnNames, List<TablePlan> tables) {
+    return formatExpression(
+        expression.replaceSubtrees(
+            subtree -> {
+              if (!(Lookup.fromExpression(subtree) instanceof Lookup lookup)) {
+                return null;
+              }
+              TablePlan table = tables.get(lookup.tableIndex());
+              String row =
+                  "%s[%s]"
+                      .formatted(table.name(), formatExpression(lookup.key(), columnNames, tables));
+              // A literal of this type is written verbatim.
+              return new Literal(
+                  lookup.columnIndex() == Lookup.ROW_EXISTS
+                      ? "EXISTS " + row
+                      : row + "." + table.columns().get(lookup.columnIndex()).name(),
+                  Expressions.BIGINT);
+            }),
+        columnNames);
+  }
 
   static String formatExpression(Expression expression, IntFunction<String> columnNames) {
     return switch (expression) {

@@ -14,6 +14,7 @@ import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.plan.RecoveryPlan.ControllerInput;
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.time.ZoneSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ public final class JobPlanner {
             new PartitionLayout(
                 partitionCount, chooseLogPartitionCount(size), DEFAULT_MERGE_FAN_IN),
             null);
-    checkQueryTexts(root, plan.source());
+    checkQueryTexts(root, JobInputs.fromPlan(plan));
     return plan;
   }
 
@@ -72,15 +73,19 @@ public final class JobPlanner {
             "queries");
   }
 
-  /** {@code runningSource} is null for a submission. */
+  /** {@code running} is null for a submission. */
   static JobPlan createPlan(
-      DefinitionValue root, PartitionLayout defaultLayout, @Nullable SourcePlan runningSource) {
+      DefinitionValue root, PartitionLayout defaultLayout, @Nullable JobInputs running) {
 
     String name = Settings.checkName(root.getChild("name").readText(), root.getChild("name"));
-    SourcePlan source = SourceSection.readSource(root.getChild("source"), runningSource);
+    SourcePlan source =
+        SourceSection.readSource(
+            root.getChild("source"), running == null ? null : running.source());
+    List<TablePlan> runningTables = running == null ? List.of() : running.tables();
+    JobInputs inputs = new JobInputs(source, TableSection.readTables(root, source, runningTables));
     Optional<DefinitionValue> results = findSection(root, "results", "retention", "kafka");
-    AggregationCatalog catalog = new AggregationCatalog(source);
-    List<QueryPlan> queries = planQueries(root, source, catalog);
+    AggregationCatalog catalog = new AggregationCatalog(inputs);
+    List<QueryPlan> queries = planQueries(root, inputs, catalog);
     JobPlan plan =
         new JobPlan(
             name,
@@ -96,6 +101,10 @@ public final class JobPlanner {
                 .orElse(DAY_MILLIS),
             findSetting(results, "kafka").map(value -> readSink(value, source)).orElse(null),
             readLifetime(root).orElse(null));
+    plan =
+        plan.withTables(
+            TableSection.chooseDistribution(
+                root, plan.withTables(inputs.tables()), runningTables.size()));
     checkLogSize(root.getChild("source"), plan);
     checkLateness(root.getChild("source"), plan);
     int planByteCount = JsonCodec.encodeValue(0, plan).length;
@@ -138,7 +147,7 @@ public final class JobPlanner {
   }
 
   private static List<QueryPlan> planQueries(
-      DefinitionValue root, SourcePlan source, AggregationCatalog catalog) {
+      DefinitionValue root, JobInputs inputs, AggregationCatalog catalog) {
     Map<String, DefinitionValue> entries = root.getChild("queries").readEntries();
     if (entries.isEmpty() || entries.size() > Limits.MAX_QUERY_COUNT) {
       throw root.getChild("queries")
@@ -154,37 +163,37 @@ public final class JobPlanner {
           query.checkKeys("sql", "error_budget", "time_zone");
           ErrorBudget budget = readErrorBudget(query, jobBudget);
           queries.add(
-              bindQuery(name, query, source, bound -> catalog.planQuery(bound, name, budget)));
+              bindQuery(name, query, inputs, bound -> catalog.planQuery(bound, name, budget)));
         });
     return List.copyOf(queries);
   }
 
   /** Passes the bound query to {@code handler}, and gives the errors of both a line of the file. */
   static <T> T bindQuery(
-      String name, DefinitionValue query, SourcePlan source, Function<LogicalQuery, T> handler) {
-    return readQueryText(name, query, sql -> handler.apply(bindText(sql, query, source)));
+      String name, DefinitionValue query, JobInputs inputs, Function<LogicalQuery, T> handler) {
+    return readQueryText(name, query, sql -> handler.apply(bindText(sql, query, inputs)));
   }
 
   /** Refuses a query that has more than one plausible meaning. */
-  static void checkQueryTexts(DefinitionValue root, SourcePlan source) {
+  static void checkQueryTexts(DefinitionValue root, JobInputs inputs) {
     root.getChild("queries")
         .readEntries()
-        .forEach((name, query) -> checkQueryText(name, query, source));
+        .forEach((name, query) -> checkQueryText(name, query, inputs));
   }
 
-  private static void checkQueryText(String name, DefinitionValue query, SourcePlan source) {
+  private static void checkQueryText(String name, DefinitionValue query, JobInputs inputs) {
     LogicalQuery bound =
         readQueryText(
             name,
             query,
             sql -> {
               QueryText.checkTokens(sql);
-              return bindText(sql, query, source);
+              return bindText(sql, query, inputs);
             });
     DefinitionValue value = query.getChild("sql");
     DefinitionValue.Ambiguity ambiguity = value.readSql().ambiguity();
     try {
-      if (ambiguity != null && !bindText(ambiguity.text(), query, source).equals(bound)) {
+      if (ambiguity != null && !bindText(ambiguity.text(), query, inputs).equals(bound)) {
         throw value.createError(ambiguity.message());
       }
     } catch (QueryException _) {
@@ -192,14 +201,14 @@ public final class JobPlanner {
     }
   }
 
-  private static LogicalQuery bindText(String sql, DefinitionValue query, SourcePlan source) {
+  private static LogicalQuery bindText(String sql, DefinitionValue query, JobInputs inputs) {
     ZoneSnapshot timeZone =
         query
             .findChild("time_zone")
             .map(Settings::readTimeZone)
             .map(ZoneSnapshot::captureZone)
             .orElse(null);
-    return QueryBinder.bindQuery(sql, source, timeZone);
+    return QueryBinder.bindQuery(sql, inputs, timeZone);
   }
 
   private static <T> T readQueryText(

@@ -4,6 +4,7 @@ import static dev.ridethrough.sql.QueryException.refuseConstruct;
 
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.time.ZoneSnapshot;
 import dev.ridethrough.sql.ExpressionBinder.Scope;
 import java.util.ArrayList;
@@ -11,8 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -29,17 +32,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryBinder {
   private final SourcePlan source;
+  private final List<TablePlan> tables;
   private final QueryState state;
   private int depth;
 
-  private QueryBinder(SourcePlan source, @Nullable ZoneSnapshot timeZone) {
-    this.source = source;
-    this.state = new QueryState(source, timeZone);
+  private QueryBinder(JobInputs inputs, @Nullable ZoneSnapshot timeZone) {
+    source = inputs.source();
+    tables = inputs.tables();
+    state = new QueryState(inputs, timeZone);
   }
 
-  static LogicalQuery bindQuery(String sql, SourcePlan source, @Nullable ZoneSnapshot timeZone) {
-    SqlNode query = QueryParser.parseQuery(sql, source);
-    QueryBinder binder = new QueryBinder(source, timeZone);
+  static LogicalQuery bindQuery(String sql, JobInputs inputs, @Nullable ZoneSnapshot timeZone) {
+    SqlNode query = QueryParser.parseQuery(sql, inputs.source());
+    QueryBinder binder = new QueryBinder(inputs, timeZone);
     return binder.state.buildQuery(query, binder.bindRelation(query, List.of()).columns());
   }
 
@@ -56,12 +61,27 @@ final class QueryBinder {
       case SELECT -> bindSelect((SqlSelect) node, views);
       case WITH -> bindWith((SqlWith) node, views);
       case AS -> bindAlias((SqlCall) node, views);
+      case JOIN -> bindJoin((SqlJoin) node, views);
+      case SNAPSHOT ->
+          throw refuseConstruct(
+              node,
+              "FOR SYSTEM_TIME outside a join with a table",
+              "declare the table in the section `tables`");
       case COLLECTION_TABLE -> bindWindow(((SqlCall) node).operand(0), views);
       case ORDER_BY ->
           throw refuseConstruct(
               node, "ORDER BY or LIMIT", "for a top-N, use QUALIFY ROW_NUMBER() OVER (...) <= N");
       default -> throw refuseConstruct(node, node.getKind().name());
     };
+  }
+
+  private Relation bindJoin(SqlJoin join, List<SqlWithItem> views) {
+    Predicate<String> isView =
+        name -> views.stream().anyMatch(view -> view.name.getSimple().equalsIgnoreCase(name));
+    if (TableJoin.fromJoin(join, tables, isView) instanceof TableJoin tableJoin) {
+      return tableJoin.bindJoin(state, bindRelation(tableJoin.input(), views));
+    }
+    throw refuseConstruct(join, "JOIN", "one side must be a table of the section `tables`");
   }
 
   private Relation bindTable(SqlIdentifier identifier, List<SqlWithItem> views) {
@@ -71,6 +91,12 @@ final class QueryBinder {
         return new Relation(
             name, bindRelation(views.get(index).query, views.subList(0, index)).columns());
       }
+    }
+    if (TablePlan.findIndex(tables, name) >= 0) {
+      throw refuseConstruct(
+          identifier,
+          "the table %s outside a join".formatted(name),
+          "write JOIN %s ON ...".formatted(name));
     }
     if (!source.name().equalsIgnoreCase(name)) {
       throw new QueryException(
@@ -104,8 +130,7 @@ final class QueryBinder {
     WindowFunction function = WindowFunction.parseCall(call, state.getTimeZone());
     Relation input = bindRelation(function.table(), views);
     NamedExpression eventTime = state.listSourceColumns().get(source.eventTimeIndex());
-    List<NamedExpression> columns = new ArrayList<>(input.columns());
-    columns.addAll(state.setWindow(call, function.window()));
+    List<NamedExpression> windowColumns = state.setWindow(call, function.window());
     if (!(function.timeColumn() instanceof SqlIdentifier identifier)
         || !input.getColumn(identifier).expression().equals(eventTime.expression())) {
       throw new QueryException(
@@ -113,7 +138,7 @@ final class QueryBinder {
           function.timeColumn(),
           "DESCRIPTOR must name the event time, " + eventTime.name());
     }
-    return new Relation(input.name(), columns);
+    return input.appendColumns(new Relation(input.qualifiers().getFirst(), windowColumns));
   }
 
   private Relation bindSelect(SqlSelect select, List<SqlWithItem> views) {
@@ -190,8 +215,7 @@ final class QueryBinder {
     List<NamedExpression> columns = new ArrayList<>();
     for (SqlNode item : select.getSelectList()) {
       if (item instanceof SqlIdentifier star && star.isStar()) {
-        input.checkQualifier(star);
-        for (NamedExpression column : input.columns()) {
+        for (NamedExpression column : input.selectColumns(star)) {
           columns.add(
               select.getGroup() == null
                   ? column

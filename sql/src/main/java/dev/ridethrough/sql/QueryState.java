@@ -6,8 +6,9 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
+import dev.ridethrough.core.plan.Lookup;
 import dev.ridethrough.core.plan.SortKey;
-import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.ZoneSnapshot;
 import java.util.ArrayList;
@@ -36,15 +37,17 @@ final class QueryState {
   private final List<Expression> groupKeys = new ArrayList<>();
   private final Map<Expression, String> groupKeyNames = new HashMap<>();
   private final List<Expression> havingConditions = new ArrayList<>();
+  private final JobInputs inputs;
   private final @Nullable ZoneSnapshot timeZone;
   private @Nullable WindowSpec window;
   private boolean grouped;
   private @Nullable RankingSpec ranking;
   private @Nullable Integer rankingLimit;
 
-  QueryState(SourcePlan source, @Nullable ZoneSnapshot timeZone) {
+  QueryState(JobInputs inputs, @Nullable ZoneSnapshot timeZone) {
+    this.inputs = inputs;
     this.timeZone = timeZone;
-    for (Column column : source.columns()) {
+    for (Column column : inputs.source().columns()) {
       Expression reference = referTo(new Variable.SourceColumn(column.name()), column.type());
       sourceColumns.add(new NamedExpression(column.name(), reference));
     }
@@ -101,6 +104,20 @@ final class QueryState {
     }
   }
 
+  /** Returns the time at which a join at this stage of the pipeline reads its table. */
+  Expression getJoinTime() {
+    return (grouped ? windowColumns.getLast() : sourceColumns.get(inputs.source().eventTimeIndex()))
+        .expression();
+  }
+
+  /** Adds the condition of an inner join with a table. */
+  void addJoinCondition(SqlNode node, Expression condition) {
+    if (ranking != null) {
+      throw refuseConstruct(node, "an inner join after ROW_NUMBER", "use LEFT JOIN");
+    }
+    addCondition(node, condition);
+  }
+
   void addHaving(SqlNode node, Expression condition) {
     if (usesVariable(condition, Variable.Builtin.ROW_NUMBER::equals)) {
       throw refuseConstruct(node, "ROW_NUMBER in HAVING", "use QUALIFY");
@@ -143,6 +160,18 @@ final class QueryState {
         subtree -> {
           if (variables.contains(new Variable.GroupKey(subtree))) {
             return referTo(new Variable.GroupKey(subtree), subtree.type());
+          }
+          if (Lookup.fromExpression(subtree) instanceof Lookup lookup) {
+            TablePlan table = inputs.tables().get(lookup.tableIndex());
+            Column column =
+                lookup.columnIndex() < 0
+                    ? table.getKeyColumn()
+                    : table.columns().get(lookup.columnIndex());
+            throw new QueryException(
+                SqlErrorCode.INVALID_GROUPING,
+                node,
+                "the column %s.%s must be in GROUP BY or inside an aggregate"
+                    .formatted(table.name(), column.name()));
           }
           if (subtree instanceof ColumnReference column
               && variables.get(column.index()) instanceof Variable.SourceColumn(String name)) {

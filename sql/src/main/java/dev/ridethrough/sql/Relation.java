@@ -1,15 +1,32 @@
 package dev.ridethrough.sql;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 
-/** The columns that a FROM clause provides. {@code name} is empty for a subquery without alias. */
-record Relation(String name, List<NamedExpression> columns) {
+/**
+ * The columns that a FROM clause provides.
+ *
+ * @param qualifiers for each column, the name of its table; empty for a subquery without alias
+ */
+record Relation(List<String> qualifiers, List<NamedExpression> columns) {
+  Relation(String name, List<NamedExpression> columns) {
+    this(Collections.nCopies(columns.size(), name), columns);
+  }
+
+  /** Returns the columns of this relation, and then those of {@code other}. */
+  Relation appendColumns(Relation other) {
+    return new Relation(
+        Stream.concat(qualifiers.stream(), other.qualifiers.stream()).toList(),
+        Stream.concat(columns.stream(), other.columns.stream()).toList());
+  }
+
   Optional<NamedExpression> findColumn(SqlIdentifier identifier) {
-    checkQualifier(identifier);
     List<NamedExpression> matches =
-        columns.stream()
+        selectColumns(identifier).stream()
             .filter(column -> column.name().equalsIgnoreCase(identifier.names.getLast()))
             .toList();
     if (matches.size() > 1) {
@@ -32,16 +49,28 @@ record Relation(String name, List<NamedExpression> columns) {
                         .formatted(
                             identifier,
                             String.join(
-                                ", ", columns.stream().map(NamedExpression::name).toList()))));
+                                ", ",
+                                selectColumns(identifier).stream()
+                                    .map(NamedExpression::name)
+                                    .toList()))));
   }
 
-  void checkQualifier(SqlIdentifier identifier) {
-    if (identifier.names.size() > 2
-        || (identifier.names.size() == 2 && !identifier.names.getFirst().equalsIgnoreCase(name))) {
+  /** Returns the columns of the table that qualifies {@code identifier}, or all if none does. */
+  List<NamedExpression> selectColumns(SqlIdentifier identifier) {
+    if (identifier.names.size() == 1) {
+      return columns;
+    }
+    List<NamedExpression> selected =
+        IntStream.range(0, columns.size())
+            .filter(index -> qualifiers.get(index).equalsIgnoreCase(identifier.names.getFirst()))
+            .mapToObj(columns::get)
+            .toList();
+    if (identifier.names.size() > 2 || selected.isEmpty()) {
       throw new QueryException(
           SqlErrorCode.TABLE_NOT_FOUND,
           identifier,
           "the table of " + identifier + " is not in FROM");
     }
+    return selected;
   }
 }

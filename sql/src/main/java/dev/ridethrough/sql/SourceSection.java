@@ -154,7 +154,7 @@ final class SourceSection {
                     MAX_DEFAULT_REVISION_INTERVAL_MILLIS)));
   }
 
-  private static TextFormat readTextFormat(DefinitionValue source, List<Column> columns) {
+  static TextFormat readTextFormat(DefinitionValue source, List<Column> columns) {
     return new TextFormat(
         source
             .findChild("csv_separator")
@@ -230,12 +230,17 @@ final class SourceSection {
     };
   }
 
-  private static int readColumnIndex(DefinitionValue value, List<Column> columns) {
+  static int readColumnIndex(DefinitionValue value, List<Column> columns) {
     String name = value.readText();
     return IntStream.range(0, columns.size())
         .filter(index -> columns.get(index).name().equalsIgnoreCase(name))
         .findFirst()
-        .orElseThrow(() -> value.createError("'%s' is not in source.columns".formatted(name)));
+        .orElseThrow(
+            () ->
+                value.createError(
+                    "'%s' is not in %s.columns"
+                        .formatted(
+                            name, value.getLocation().path().replaceFirst("\\.[^.]*$", ""))));
   }
 
   private static char readSeparator(DefinitionValue value) {
@@ -299,7 +304,7 @@ final class SourceSection {
     }
   }
 
-  private static void checkPattern(DefinitionValue value, TextFormat format) {
+  static void checkPattern(DefinitionValue value, TextFormat format) {
     String pattern = value.readText();
     if (EPOCH_FORMATS.contains(pattern)) {
       return;

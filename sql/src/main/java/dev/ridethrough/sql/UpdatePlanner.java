@@ -10,6 +10,7 @@ import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -48,11 +49,11 @@ public final class UpdatePlanner {
     FixedSettings fixed = new FixedSettings(currentFile, file);
     fixed.checkColumns(
         columns, SourceSection.readColumns(file.getChild("source").getChild("columns")));
-    target = JobPlanner.createPlan(file, current.layout(), current.source());
-    JobPlanner.checkQueryTexts(file, target.source());
+    target = JobPlanner.createPlan(file, current.layout(), JobInputs.fromPlan(current));
+    JobPlanner.checkQueryTexts(file, JobInputs.fromPlan(target));
     fixed.checkSettings(
-        JobPlanner.createPlan(currentFile, current.layout(), current.source()), target);
-    catalog = new AggregationCatalog(target.source(), current, discardedNames);
+        JobPlanner.createPlan(currentFile, current.layout(), JobInputs.fromPlan(current)), target);
+    catalog = new AggregationCatalog(JobInputs.fromPlan(target), current, discardedNames);
     queries = new ArrayList<>(current.queries());
     removedIndexes = new ArrayList<>(current.listCurrentQueryIndexes());
   }
@@ -145,6 +146,11 @@ public final class UpdatePlanner {
         Settings.formatMillis(target.resultRetentionMillis()));
     compareSourceSettings();
     compareSinkSettings();
+    compareSetting(
+        Kind.SETTING,
+        "tables",
+        TablePlan.listNames(current.tables()).toString(),
+        TablePlan.listNames(target.tables()).toString());
     JobPlan plan =
         new JobPlan(
             current.name(),
@@ -222,8 +228,8 @@ public final class UpdatePlanner {
     String name = query.name();
     int index = current.findQueryIndex(name);
     boolean isRunning = removedIndexes.contains(index);
-    LogicalQuery bound = bindQuery(file, name);
-    boolean hasSameText = isRunning && bound.equals(bindQuery(currentFile, name));
+    LogicalQuery bound = bindQuery(file, name, target.tables());
+    boolean hasSameText = isRunning && bound.equals(bindQuery(currentFile, name, current.tables()));
     if (hasSameText && !hasUnfoldedLiteral(queries.get(index), query)) {
       removedIndexes.remove((Integer) index);
       compareSetting(
@@ -308,9 +314,12 @@ public final class UpdatePlanner {
     addChange(Kind.QUERY_DISCARDED, queries.get(index).name(), null, null);
   }
 
-  private LogicalQuery bindQuery(DefinitionValue root, String name) {
+  private LogicalQuery bindQuery(DefinitionValue root, String name, List<TablePlan> tables) {
     return JobPlanner.bindQuery(
-        name, root.getChild("queries").getChild(name), target.source(), bound -> bound);
+        name,
+        root.getChild("queries").getChild(name),
+        new JobInputs(target.source(), tables),
+        bound -> bound);
   }
 
   private void compareSetting(

@@ -30,12 +30,10 @@ class UnsupportedPlanTest {
       delimiter = '|',
       textBlock =
           """
-          "tables":[]  | "tables":[{"name":"t","primaryKeyIndex":0,"partitioned":true}] | the table t
           "WINDOWS"    | "ROWS"                           | sinkFormat=ROWS
           "version":0  | "version":1                      | a layout with version=1
           "VARCHAR"    | "DOUBLE"                         | the type DOUBLE
           "SUM"        | "LAST_VALUE"                     | the function LAST_VALUE
-          "ABS"        | "LOOKUP"                         | the function LOOKUP
           "ROW_NUMBER" | "RANK"                           | the function RANK
           """)
   void refusesStoredConstructByName(String json, String newJson, String expectedConstruct) {

@@ -24,7 +24,6 @@ public final class Block implements InputRecord {
   /** A {@link PackedColumn} with its {@link PackedLongs}. */
   private static final int COLUMN_VIEW_BYTES = 100;
 
-  private final byte[] bytes;
   private final int byteCount;
   private final List<Column> schema;
   private final int eventTimeIndex;
@@ -52,7 +51,7 @@ public final class Block implements InputRecord {
       List<Column> schema,
       int minColumnCount,
       int eventTimeIndex) {
-    this.bytes = bytes;
+
     this.schema = schema;
     this.eventTimeIndex = eventTimeIndex;
     this.byteCount = byteCount;
@@ -78,6 +77,23 @@ public final class Block implements InputRecord {
           "block has remainingBytes=%d after its columns, expected %d"
               .formatted(reader.getRemainingBytes(), PackedLongs.PADDING_BYTES));
     }
+  }
+
+  /** Creates the view of a {@link BlockOverlay}. */
+  Block(Block base, List<Column> schema, PackedColumn[] columns) {
+    this.schema = schema;
+    this.columns = columns;
+    columnCount = columns.length;
+    byteCount = base.byteCount;
+    eventTimeIndex = base.eventTimeIndex;
+    series = base.series;
+    sequence = base.sequence;
+    lateStep = base.lateStep;
+    blockId = base.blockId;
+    paneStartMillis = base.paneStartMillis;
+    admittedUntilMillis = base.admittedUntilMillis;
+    firstPartition = base.firstPartition;
+    firstRows = base.firstRows;
   }
 
   /** Requires a late series. */
@@ -138,7 +154,11 @@ public final class Block implements InputRecord {
     return nullFlags != null && nullFlags.getValue(row) != 0;
   }
 
-  /** Returns the index in {@link #bytes} of a VARCHAR value. */
+  private byte[] getTextBytes(int column) {
+    return columns[column].values().bytes();
+  }
+
+  /** Returns the index in {@link #getTextBytes} of a VARCHAR value. */
   private int getTextOffset(int column, int row) {
     return columns[column].getTextOffset(row);
   }
@@ -154,7 +174,8 @@ public final class Block implements InputRecord {
       return null;
     }
     return isText(column)
-        ? new String(bytes, getTextOffset(column, row), getTextLength(column, row), UTF_8)
+        ? new String(
+            getTextBytes(column), getTextOffset(column, row), getTextLength(column, row), UTF_8)
         : getLong(column, row);
   }
 
@@ -204,7 +225,8 @@ public final class Block implements InputRecord {
       if (isNull(column, row)) {
         target.appendNull();
       } else if (target.isText()) {
-        target.appendText(bytes, getTextOffset(column, row), getTextLength(column, row));
+        target.appendText(
+            getTextBytes(column), getTextOffset(column, row), getTextLength(column, row));
       } else {
         target.appendLong(getLong(column, row));
       }

@@ -71,8 +71,10 @@ public final class InputRecordCodec {
     writer.writeVarLong(manifest.startMillis()).writeVarLong(manifest.getEndMillis());
     manifest.blocks().writeTo(writer.writeVarLong(manifest.seal().closedAtMillis()));
     writer.writeVarLong(manifest.startOffset());
-    return finishRecord(
-        manifest.planVersion() == 0 ? writer : writer.writeVarLong(manifest.planVersion()));
+    if (manifest.planVersion() > 0 || manifest.tableVersion() > 0) {
+      writer.writeVarLong(manifest.planVersion());
+    }
+    return finishRecord(writeTableVersion(writer, manifest.tableVersion()));
   }
 
   public static byte[] encodeRevisionManifest(RevisionManifest manifest) {
@@ -81,9 +83,22 @@ public final class InputRecordCodec {
         .blocks()
         .writeTo(manifest.position().writeTo(writer.writeVarLong(manifest.paneStartMillis())));
     writer.writeVarLong(manifest.startOffset());
-    return manifest.fromPosition() == manifest.paneStartMillis() && manifest.position().step() == 0
+    return manifest.fromPosition() == manifest.paneStartMillis()
+            && manifest.position().step() == 0
+            && manifest.tableVersion() == 0
         ? finishRecord(writer)
-        : finishExtendedRecord(writer.writeVarLong(manifest.fromPosition()));
+        : finishExtendedRecord(
+            writeTableVersion(
+                writer.writeVarLong(manifest.fromPosition()), manifest.tableVersion()));
+  }
+
+  /** Only a job with table changes has this last field. */
+  private static ByteWriter writeTableVersion(ByteWriter writer, long tableVersion) {
+    return tableVersion == 0 ? writer : writer.writeVarLong(tableVersion);
+  }
+
+  private static long readTrailingField(ByteReader reader) {
+    return reader.getRemainingBytes() == 0 ? 0 : reader.readVarLong();
   }
 
   /** Returns an encoded record if it fits in a log record, and else its encoded fragments. */
@@ -115,7 +130,7 @@ public final class InputRecordCodec {
   public static byte[] encodeNotice(CommitNotice notice) {
     ByteWriter writer = writePrefix(new ByteWriter(), NOTICE_TAG);
     notice.blocks().writeTo(writer);
-    return finishRecord(writer);
+    return finishRecord(writeTableVersion(writer, notice.tableVersion()));
   }
 
   /**
@@ -206,12 +221,13 @@ public final class InputRecordCodec {
               new Seal(reader.readVarLong(), reader.readVarLong()),
               BlockSet.readFrom(reader),
               reader.readVarLong(),
-              checkPlanVersion(reader.getRemainingBytes() == 0 ? 0 : reader.readVarLong()));
+              checkPlanVersion(readTrailingField(reader)),
+              readTrailingField(reader));
       case REVISION_MANIFEST_TAG -> readRevisionManifest(reader);
       case FRAGMENT_TAG ->
           new RecordFragment(
               reader.readInt(), reader.readVarInt(), reader.readVarInt(), reader.readBytes());
-      case NOTICE_TAG -> new CommitNotice(BlockSet.readFrom(reader));
+      case NOTICE_TAG -> new CommitNotice(BlockSet.readFrom(reader), readTrailingField(reader));
       default -> throw new FormatException("input record has unknown tag=" + tag);
     };
   }
@@ -222,7 +238,8 @@ public final class InputRecordCodec {
     BlockSet blocks = BlockSet.readFrom(reader);
     long startOffset = reader.readVarLong();
     long fromPosition = reader.getRemainingBytes() == 0 ? paneStartMillis : reader.readVarLong();
-    return new RevisionManifest(paneStartMillis, fromPosition, position, blocks, startOffset);
+    return new RevisionManifest(
+        paneStartMillis, fromPosition, position, blocks, startOffset, readTrailingField(reader));
   }
 
   private int checkPlanVersion(long requiredVersion) {

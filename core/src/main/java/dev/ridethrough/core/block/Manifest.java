@@ -14,16 +14,22 @@ import java.util.stream.Stream;
  * @param blocks the committed blocks of every series that overlaps these panes
  * @param startOffset a hint: no listed block was appended before it
  * @param planVersion the version of the job's plan that a worker needs to apply it
+ * @param tableVersion the same for the job's tables
  */
 public record Manifest(
-    long startMillis, Seal seal, BlockSet blocks, long startOffset, int planVersion)
+    long startMillis,
+    Seal seal,
+    BlockSet blocks,
+    long startOffset,
+    int planVersion,
+    long tableVersion)
     implements InputRecord {
   public Manifest(long startMillis, Seal seal, BlockSet blocks, long startOffset) {
-    this(startMillis, seal, blocks, startOffset, 0);
+    this(startMillis, seal, blocks, startOffset, 0, 0);
   }
 
-  public Manifest withPlanVersion(int version) {
-    return new Manifest(startMillis, seal, blocks, startOffset, version);
+  public Manifest withVersions(int newPlanVersion, long newTableVersion) {
+    return new Manifest(startMillis, seal, blocks, startOffset, newPlanVersion, newTableVersion);
   }
 
   public long getEndMillis() {
@@ -61,6 +67,11 @@ public record Manifest(
             new TreeMap<>(blocks.sequencesBySeries().tailMap(Series.createBoundary(fromMillis))));
     selected.sequencesBySeries().keySet().removeIf(series -> series.startMillis() >= toMillis);
     return new Manifest(
-        fromMillis, new Seal(toMillis, seal.closedAtMillis()), selected, startOffset, planVersion);
+        fromMillis,
+        new Seal(toMillis, seal.closedAtMillis()),
+        selected,
+        startOffset,
+        planVersion,
+        tableVersion);
   }
 }

@@ -2,11 +2,13 @@ package dev.ridethrough.core.block;
 
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,8 @@ public final class RowBatch {
   public RowBatch(
       SourcePlan source, List<ColumnVector> columns, @Nullable IntFunction<String> originalText) {
     this.columns = new ArrayList<>();
-    this.eventTimes = columns.get(source.eventTimeIndex());
+    // The rows of a table have no event time.
+    this.eventTimes = columns.get(Math.max(0, source.eventTimeIndex()));
     this.rowCount = eventTimes.getRowCount();
     this.originalText = originalText;
     columns.forEach(this::addColumn);
@@ -137,6 +140,15 @@ public final class RowBatch {
   /** Rejects each row whose partition key is NULL, or whose event time is NULL or negative. */
   public void rejectUnroutableRows(SourcePlan source) {
     ColumnVector keys = columns.get(source.partitionKeyIndex());
+    if (source.eventTimeIndex() == TablePlan.NO_EVENT_TIME) {
+      String message =
+          source.columns().get(source.partitionKeyIndex()).name()
+              + " is the primary key and must not be NULL or missing";
+      IntStream.range(0, keys.hasNulls() ? rowCount : 0)
+          .filter(keys::isNull)
+          .forEach(row -> rejectRow(row, message));
+      return;
+    }
     boolean hasNulls = keys.hasNulls() || eventTimes.hasNulls();
     if (!hasNulls && eventTimes.computeRange(0).minimum() >= 0) {
       return;

@@ -5,11 +5,14 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.core.expression.ExpressionCompiler.ErrorMode;
 import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.DerivedColumn;
+import dev.ridethrough.core.plan.DerivedColumns;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -33,18 +36,24 @@ public final class DerivedColumnEvaluator {
   /** For each column, the event times for which a query reads it. It is NULL at other times. */
   private final TimeRanges[] activeTimes;
 
+  private final BitSet joinedColumns;
+
   public DerivedColumnEvaluator(JobPlan plan) {
     this.derivedColumns = plan.derivedColumns();
-    this.activeTimes = findActiveTimes(plan);
+    this.activeTimes = DerivedColumns.findActiveTimes(plan);
+    joinedColumns =
+        DerivedColumns.findJoinedColumns(derivedColumns, plan.source().columns().size());
     int submittedCount = plan.history().epochs().getFirst().derivedColumnCount();
     this.expressions =
         IntStream.range(0, derivedColumns.size())
             .mapToObj(
                 index ->
-                    index < submittedCount
-                        ? compileColumn(
-                            derivedColumns.get(index), ErrorMode.THROW_ARITHMETIC_EXCEPTION)
-                        : compileAddedColumn(derivedColumns.get(index)))
+                    joinedColumns.get(index)
+                        ? (CompiledExpression<RowCursor>) _ -> null
+                        : index < submittedCount
+                            ? compileColumn(
+                                derivedColumns.get(index), ErrorMode.THROW_ARITHMETIC_EXCEPTION)
+                            : compileAddedColumn(derivedColumns.get(index)))
             .toList();
   }
 
@@ -65,14 +74,27 @@ public final class DerivedColumnEvaluator {
         expressions.isEmpty() ? ValueRange.EMPTY : batch.computeEventTimeRange();
     for (int index = 0; index < expressions.size(); index++) {
       batch.addColumn(
-          computeColumn(
-              batch,
-              derivedColumns.get(index).column(),
-              expressions.get(index),
-              activeTimes[index],
-              batchTimes,
-              textHandler));
+          joinedColumns.get(index)
+              ? createPlaceholder(derivedColumns.get(index).column().type(), batch.getRowCount())
+              : computeColumn(
+                  batch,
+                  derivedColumns.get(index).column(),
+                  expressions.get(index),
+                  activeTimes[index],
+                  batchTimes,
+                  textHandler));
     }
+  }
+
+  /** Returns a column that takes no space in a block. */
+  private static ColumnVector createPlaceholder(ColumnType type, int rowCount) {
+    ColumnVector vector = new ColumnVector(type, 0);
+    if (vector.isText()) {
+      vector.appendTexts(new byte[0], new int[rowCount + 1]);
+    } else {
+      vector.appendIntegers(ByteBuffer.allocate(Integer.BYTES * rowCount), Integer.BYTES, rowCount);
+    }
+    return vector;
   }
 
   private static CompiledExpression<RowCursor> compileColumn(
@@ -99,24 +121,6 @@ public final class DerivedColumnEvaluator {
       }
       return lenient.evaluateRow(cursor);
     };
-  }
-
-  private static TimeRanges[] findActiveTimes(JobPlan plan) {
-    TimeRanges[] times = new TimeRanges[plan.derivedColumns().size()];
-    if (plan.getVersion() == 0) {
-      Arrays.fill(times, TimeRanges.of(0, Long.MAX_VALUE));
-      return times;
-    }
-    Arrays.fill(times, TimeRanges.EMPTY);
-    for (int index = 0; index < plan.queries().size(); index++) {
-      for (int column : plan.queries().get(index).listColumnIndexes(plan.aggregations())) {
-        int derivedIndex = column - plan.getSubmittedColumnCount();
-        if (derivedIndex >= 0) {
-          times[derivedIndex] = times[derivedIndex].addRanges(plan.findComputedTimes(index));
-        }
-      }
-    }
-    return times;
   }
 
   private static ColumnVector computeColumn(
@@ -164,9 +168,13 @@ public final class DerivedColumnEvaluator {
   }
 
   private static @Nullable Object readColumn(RowCursor cursor, ColumnReference column) {
-    ColumnVector vector = cursor.batch.getColumn(column.index());
-    return vector.isText() || vector.isNull(cursor.row)
-        ? vector.getValue(cursor.row)
-        : Values.decodeLong(vector.getLong(cursor.row), column.type());
+    return readValue(cursor.batch.getColumn(column.index()), cursor.row);
+  }
+
+  /** Returns one of the {@link Values}. */
+  static @Nullable Object readValue(ColumnVector vector, int row) {
+    return vector.isText() || vector.isNull(row)
+        ? vector.getValue(row)
+        : Values.decodeLong(vector.getLong(row), vector.getType());
   }
 }

@@ -104,12 +104,7 @@ public sealed interface Expression {
     CASE,
     /** The first operand that is not NULL. */
     COALESCE,
-    /**
-     * One column of a table's row, or NULL without a row. The operands are literals with the
-     * indexes of a {@link TablePlan} and of its column, then the primary key and the event time. An
-     * inner join is a filter on the lookup of the key column. A derived column with a lookup is
-     * computed by the workers, and is not stored.
-     */
+    /** One column of a table's row, or NULL without a row. {@link Lookup} has the operands. */
     LOOKUP,
     SQRT,
     POWER,

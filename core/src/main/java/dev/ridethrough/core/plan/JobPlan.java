@@ -107,6 +107,24 @@ public record JobPlan(
     return copyPlan(source.selectColumns(columnCount), layout, history);
   }
 
+  public JobPlan withTables(List<TablePlan> newTables) {
+    return new JobPlan(
+        name,
+        source,
+        derivedColumns,
+        layout,
+        paneMillis,
+        aggregations,
+        queries,
+        recovery,
+        resultRetentionMillis,
+        resultSink,
+        lifetime,
+        history,
+        newTables,
+        sinkFormat);
+  }
+
   public JobPlan withHistory(PlanHistory newHistory) {
     return copyPlan(source, layout, newHistory);
   }

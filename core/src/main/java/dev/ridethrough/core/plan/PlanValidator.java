@@ -6,7 +6,6 @@ import java.util.Set;
 public final class PlanValidator {
   private static final Set<Expression.Operator> UNSUPPORTED_OPERATORS =
       Set.of(
-          Expression.Operator.LOOKUP,
           Expression.Operator.SQRT,
           Expression.Operator.POWER,
           Expression.Operator.GREATEST,
@@ -20,9 +19,7 @@ public final class PlanValidator {
 
   /** Throws {@link UnsupportedPlanException} with the first construct that cannot be executed. */
   public static void checkPlan(JobPlan plan) {
-    if (!plan.tables().isEmpty()) {
-      throw new UnsupportedPlanException("the table " + plan.tables().getFirst().name());
-    }
+
     if (plan.sinkFormat() != SinkFormat.WINDOWS) {
       throw new UnsupportedPlanException("sinkFormat=" + plan.sinkFormat());
     }
@@ -39,6 +36,9 @@ public final class PlanValidator {
   public static void checkQuery(QueryPlan query) {
 
     query.streamExpressions().forEach(PlanValidator::checkExpression);
+    if (query.streamExpressions().anyMatch(Lookup::containsLookup)) {
+      throw new UnsupportedPlanException("a join with a table after an aggregation");
+    }
     if (!(query.root() instanceof PlanNode.Project project)) {
       throw new UnsupportedPlanException("a root node other than Project");
     }

@@ -1,15 +1,19 @@
 package dev.ridethrough.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table of versioned rows, which queries read with {@link Expression.Operator#LOOKUP}.
  *
  * @param validFromIndex the TIMESTAMP column from which a row applies, if there is one
- * @param partitioned whether the primary key joins the source's partition key, so that each
- *     partition holds only its own rows. Otherwise every worker has a copy.
+ * @param partitioned whether every join is on the source's partition key, so that each partition
+ *     holds only its own rows. Otherwise every worker has a copy.
  * @param kafka the topic with the table's changes, if there is one
+ * @param optionalColumns as {@link SourcePlan#optionalColumns}
+ * @param removed whether an update has removed it. It stays in the plan, so no index changes.
  */
 public record TablePlan(
     String name,
@@ -17,4 +21,61 @@ public record TablePlan(
     int primaryKeyIndex,
     @Nullable Integer validFromIndex,
     boolean partitioned,
-    @Nullable KafkaEndpoint kafka) {}
+    @Nullable KafkaEndpoint kafka,
+    TextFormat textFormat,
+    List<String> optionalColumns,
+    boolean removed) {
+
+  /** The {@link SourcePlan#eventTimeIndex} of rows without one. It equals no column's index. */
+  public static final int NO_EVENT_TIME = Integer.MIN_VALUE;
+
+  /** Returns the index of the table that has {@code name} and is not removed, or -1. */
+  public static int findIndex(List<TablePlan> tables, String name) {
+    return IntStream.range(0, tables.size())
+        .filter(
+            index -> !tables.get(index).removed && tables.get(index).name.equalsIgnoreCase(name))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Returns the names of the tables that are not removed. */
+  public static List<String> listNames(List<TablePlan> tables) {
+    return tables.stream().filter(table -> !table.removed).map(TablePlan::name).toList();
+  }
+
+  @JsonIgnore
+  public Column getKeyColumn() {
+    return columns.get(primaryKeyIndex);
+  }
+
+  public TablePlan withState(boolean isPartitioned, boolean isRemoved) {
+    return new TablePlan(
+        name,
+        columns,
+        primaryKeyIndex,
+        validFromIndex,
+        isPartitioned,
+        kafka,
+        textFormat,
+        optionalColumns,
+        isRemoved);
+  }
+
+  /** Returns a source that serves only to parse rows or, if {@code isKeyOnly}, their keys. */
+  public SourcePlan createParserSource(boolean isKeyOnly) {
+    List<Column> parsedColumns = isKeyOnly ? List.of(getKeyColumn()) : columns;
+    return new SourcePlan(
+        name,
+        parsedColumns,
+        isKeyOnly ? 0 : primaryKeyIndex,
+        NO_EVENT_TIME,
+        0,
+        0,
+        0,
+        textFormat.selectColumns(parsedColumns),
+        kafka,
+        null,
+        null,
+        optionalColumns);
+  }
+}

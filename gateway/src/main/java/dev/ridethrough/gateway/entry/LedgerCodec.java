@@ -60,6 +60,8 @@ public final class LedgerCodec {
   private static final int RESET_SOURCE_TAG = 27;
 
   private static final int UPDATE_PLAN_TAG = 40;
+  private static final int COMMIT_TABLE_TAG = 48;
+  private static final int CONFIRM_TABLES_TAG = 49;
 
   private LedgerCodec() {}
 
@@ -146,6 +148,10 @@ public final class LedgerCodec {
           limit.writeTo(
               writer.writeByte(UPDATE_PLAN_TAG).writeUuid(jobId).writeBytes(update.encodeUpdate()));
       case Commit commit -> CommitCodec.writeCommit(writer, commit);
+      case LedgerCommand.CommitTable table ->
+          table.commit().writeTo(writer.writeByte(COMMIT_TABLE_TAG));
+      case LedgerCommand.ConfirmTables(long version) ->
+          writer.writeByte(CONFIRM_TABLES_TAG).writeVarLong(version);
       case AdvanceWatermark(long timeMillis, boolean isLive) ->
           writer.writeByte(ADVANCE_WATERMARK_TAG).writeVarLong(timeMillis).writeBoolean(isLive);
       case FollowClock(long limitMillis, long entryCount) ->
@@ -233,6 +239,8 @@ public final class LedgerCodec {
               reader.readVarLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
       case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
+      case COMMIT_TABLE_TAG -> new LedgerCommand.CommitTable(TableCommit.readFrom(reader));
+      case CONFIRM_TABLES_TAG -> new LedgerCommand.ConfirmTables(reader.readVarLong());
       case DEFER_EXPIRY_TAG -> new LedgerCommand.DeferExpiry();
       case RENEW_ALL_PRODUCERS_TAG -> new LedgerCommand.RenewAllProducers();
       case EXPIRE_PRODUCERS_TAG -> new LedgerCommand.ExpireProducers(reader.readVarLong());

@@ -162,6 +162,12 @@ public sealed interface LedgerCommand {
 
   record ReportSource(String topicId, List<SourceReport> reports) implements LedgerCommand {}
 
+  /** Gives a change of a table the next table version. */
+  record CommitTable(TableCommit commit) implements LedgerCommand {}
+
+  /** States that every shard of the tables has a durable publication up to {@code version}. */
+  record ConfirmTables(long version) implements LedgerCommand {}
+
   /** Returns the commit that this command is or contains. */
   default @Nullable Commit findCommit() {
     return switch (this) {

@@ -32,6 +32,7 @@ import dev.ridethrough.gateway.ledger.ClosedInput;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.rejection.RejectedPage;
+import dev.ridethrough.gateway.table.TableIngest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -345,6 +346,11 @@ public final class IngestService implements Agent {
   public void registerLoad(
       UUID jobId, LedgerCommand.RegisterLoad command, Callback<IngestStatus> callback) {
     callJob(jobId, callback, job -> job.applyCommand(command, callback));
+  }
+
+  /** Passes a job's tables to {@code call}, or fails {@code callback}. */
+  public void callTables(UUID jobId, Callback<?> callback, Consumer<TableIngest> call) {
+    callJob(jobId, callback, job -> call.accept(job.getTables()));
   }
 
   /** Returns the jobs that have a Kafka source. */

@@ -17,6 +17,7 @@ import dev.ridethrough.gateway.ledger.LedgerReader;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.ledger.LedgerWriter;
 import dev.ridethrough.gateway.sealing.InputMaintenance;
+import dev.ridethrough.gateway.table.TableIngest;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final UpdatePublisher updatePublisher;
   private final InputMaintenance maintenance;
   private final SourceIngest source;
+  private final TableIngest tables;
   private final String jobName;
 
   private long workTimeMillis;
@@ -70,6 +72,7 @@ final class JobIngest implements LedgerReader.Listener {
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
     maintenance = new InputMaintenance(environment, job, ledger);
     source = new SourceIngest(environment, peers, job, this, pipeline.getCapacity());
+    tables = new TableIngest(environment, job.getId(), ledger);
     workTimeMillis = environment.clock().getMonotonicMillis();
     slowCheckTimeMillis = workTimeMillis;
   }
@@ -95,6 +98,7 @@ final class JobIngest implements LedgerReader.Listener {
       closes.bypassSilentGateways(gateways);
       updatePublisher.publishIfDue(ledger.getState());
       closes.sealIfDue();
+      workCount += tables.doWork();
       pipeline.appendDueNotices();
       workCount += maintenance.maintainInput(ledger.getState());
     }
@@ -219,6 +223,10 @@ final class JobIngest implements LedgerReader.Listener {
     return pipeline;
   }
 
+  TableIngest getTables() {
+    return tables;
+  }
+
   SourceIngest getSource() {
     return source;
   }
@@ -259,6 +267,7 @@ final class JobIngest implements LedgerReader.Listener {
   void handleDeletion(Exception cause) {
     maintenance.setEnabled(false);
     reader.closeCursor();
+    tables.handleDeletion(cause);
     conditions.failPermanently(cause);
   }
 }

@@ -40,7 +40,8 @@ final class LedgerMemory {
               .mapToLong(
                   state ->
                       state.getResponses().estimateHeapBytes()
-                          + state.getManifests().estimateHeapBytes())
+                          + state.getManifests().estimateHeapBytes()
+                          + state.getTables().estimateHeapBytes())
               .sum());
     }
   }

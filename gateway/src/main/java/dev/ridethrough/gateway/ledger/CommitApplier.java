@@ -55,6 +55,7 @@ final class CommitApplier {
   /** Acknowledges the rows of {@code commit}, without checking its preconditions. */
   void addCommit(Commit commit) {
     state.getManifests().addBlocks(commit.blocks());
+    state.getTables().addRows(commit);
     LateInputTable lateInput = state.findLateInput();
     if (lateInput != null && commit.lateArrival() != null) {
       lateInput.addArrival(commit.lateArrival(), state.getTime().getAppendTimeMillis());

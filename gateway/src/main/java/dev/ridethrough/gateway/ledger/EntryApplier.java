@@ -68,6 +68,15 @@ final class EntryApplier {
       case LedgerCommand.CommitSource source -> {
         return commits.applySourceCommit(source);
       }
+      case LedgerCommand.CommitTable table -> {
+        long minMillis =
+            Math.max(state.getClosingMillis(), state.getWatermark().isLive() ? clockMillis : 0);
+        return state
+            .getTables()
+            .applyCommit(table.commit(), minMillis, state.getTime().getAppendTimeMillis());
+      }
+      case LedgerCommand.ConfirmTables(long version) ->
+          state.getTables().confirmPublication(version);
       case LedgerCommand.RemoveWriter(long writerId) -> {
         boolean wasAdmitting = state.getWriters().stopAdmitting(writerId);
         return wasAdmitting ? CommandOutcome.APPLIED : CommandOutcome.IGNORED;

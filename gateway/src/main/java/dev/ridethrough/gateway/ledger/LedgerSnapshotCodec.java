@@ -27,6 +27,7 @@ final class LedgerSnapshotCodec {
     state.getLoads().writeTo(writer);
     state.getLoads().writeSummaries(writer);
     state.getSource().writeTo(writer);
+    state.getTables().writeTo(writer);
     for (EndpointRole role : EndpointRole.values()) {
       writer.writeOptional(state.findEndpointError(role), writer::writeString);
     }
@@ -54,6 +55,7 @@ final class LedgerSnapshotCodec {
     state.getLoads().readFrom(reader);
     state.getLoads().readSummaries(reader);
     state.getSource().readFrom(reader);
+    state.getTables().readFrom(reader);
     readEndpointErrors(reader, state);
   }
 

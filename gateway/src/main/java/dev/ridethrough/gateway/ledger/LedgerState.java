@@ -35,6 +35,7 @@ public final class LedgerState {
   private final LoggedWatermark watermark;
   private final SourceState source;
   private final ManifestTable manifests;
+  private final TableVersions tables;
   private @Nullable LateInputTable lateInput;
   private ClosedInput closedInput = ClosedInput.INITIAL;
   private long closingMillis;
@@ -45,6 +46,7 @@ public final class LedgerState {
     watermark = new LoggedWatermark(plan.source().watermarkDelayMillis());
     source = new SourceState(plan.source().watermarkDelayMillis());
     manifests = new ManifestTable(plan.layout().logPartitionCount());
+    tables = new TableVersions(plan.layout());
     lateInput = plan.source().allowsLateness() ? new LateInputTable(planState, watermark) : null;
   }
 
@@ -117,6 +119,10 @@ public final class LedgerState {
 
   void setEndpointError(EndpointRole role, @Nullable String message) {
     endpointErrors[role.ordinal()] = message;
+  }
+
+  public TableVersions getTables() {
+    return tables;
   }
 
   public ManifestTable getManifests() {

@@ -87,7 +87,8 @@ public final class NoticeWriter {
           environment.log(),
           Topics.getInput(jobId, logPartition),
           blocks.sequencesBySeries().lastKey().endMillis() - 1,
-          InputRecordCodec.encodeNotice(new CommitNotice(blocks)),
+          InputRecordCodec.encodeNotice(
+              new CommitNotice(blocks, state.getTables().findRequiredVersion(blocks))),
           Log.AppendMode.BATCHED,
           Callback.of(_ -> {}, _ -> changed.forEach(series -> addChange(logPartition, series))));
     }

@@ -126,7 +126,8 @@ public final class RevisionSealer {
           environment.log(),
           Topics.getInput(job.getId(), index),
           position.getEndMillis() - 1,
-          InputRecordCodec.encodeRevisionManifest(manifest),
+          InputRecordCodec.encodeRevisionManifest(
+              manifest.withTableVersion(state.getTables().findRequiredVersion(manifest.blocks()))),
           Log.AppendMode.BATCHED,
           Callback.ignoreOutcome());
     }

@@ -262,7 +262,11 @@ public final class Sealer {
     int appendCount = 0;
     for (int index = 0; index < manifests.size(); index++) {
 
-      Manifest manifest = manifests.get(index).withPlanVersion(state.getPlan().getVersion());
+      Manifest manifest = manifests.get(index);
+      manifest =
+          manifest.withVersions(
+              state.getPlan().getVersion(),
+              state.getTables().findRequiredVersion(manifest.blocks()));
       for (Manifest part : manifest.splitBySize()) {
         appendCount +=
             FragmentAppender.appendRecord(

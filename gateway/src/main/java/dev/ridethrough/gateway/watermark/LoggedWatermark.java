@@ -105,6 +105,8 @@ public final class LoggedWatermark {
           LedgerCommand.CountRejections _,
           LedgerCommand.ReleasePanes _,
           LedgerCommand.ReportOffsets _,
+          LedgerCommand.CommitTable _,
+          LedgerCommand.ConfirmTables _,
           LedgerCommand.RemoveWriter _ ->
           Long.MAX_VALUE;
       default -> 0;

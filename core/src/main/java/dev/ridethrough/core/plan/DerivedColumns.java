@@ -1,0 +1,81 @@
+package dev.ridethrough.core.plan;
+
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Where and for which event times the {@link DerivedColumn}s of a job are computed. */
+public final class DerivedColumns {
+  private DerivedColumns() {}
+
+  /**
+   * Returns the indexes of the <em>joined</em> columns: those with a lookup, or with a reference to
+   * another joined column. Workers compute them, and blocks store a constant in their place.
+   */
+  public static BitSet findJoinedColumns(List<DerivedColumn> columns, int sourceColumnCount) {
+    BitSet joinedColumns = new BitSet();
+    for (int index = 0; index < columns.size(); index++) {
+      joinedColumns.set(
+          index, isJoined(columns.get(index).expression(), joinedColumns, sourceColumnCount));
+    }
+    return joinedColumns;
+  }
+
+  /** Returns whether a derived column with {@code expression} is joined. */
+  public static boolean isJoined(
+      Expression expression, BitSet joinedColumns, int sourceColumnCount) {
+    return Lookup.containsLookup(expression)
+        || streamDerivedInputs(expression, sourceColumnCount).anyMatch(joinedColumns::get);
+  }
+
+  /** Returns the indexes of the derived columns that a query reads, directly or through others. */
+  public static BitSet findReadColumns(JobPlan plan, QueryPlan query) {
+    BitSet columns = new BitSet();
+    query.listColumnIndexes(plan.aggregations()).stream()
+        .mapToInt(column -> column - plan.getSubmittedColumnCount())
+        .filter(index -> index >= 0)
+        .forEach(columns::set);
+    // A column refers only to earlier ones.
+    for (int index = columns.length(); (index = columns.previousSetBit(index - 1)) >= 0; ) {
+      streamDerivedInputs(
+              plan.derivedColumns().get(index).expression(), plan.source().columns().size())
+          .forEach(columns::set);
+    }
+    return columns;
+  }
+
+  /** Returns, for each derived column, the event times for which a query reads it. */
+  public static TimeRanges[] findActiveTimes(JobPlan plan) {
+    TimeRanges[] times = new TimeRanges[plan.derivedColumns().size()];
+    if (plan.getVersion() == 0) {
+      Arrays.fill(times, TimeRanges.of(0, Long.MAX_VALUE));
+      return times;
+    }
+    Arrays.fill(times, TimeRanges.EMPTY);
+    for (int index = 0; index < plan.queries().size(); index++) {
+      TimeRanges queryTimes = plan.findComputedTimes(index);
+      findReadColumns(plan, plan.queries().get(index)).stream()
+          .forEach(column -> times[column] = times[column].addRanges(queryTimes));
+    }
+    return times;
+  }
+
+  /** Returns the lookups of a query, before and after its aggregation. */
+  public static Stream<Lookup> streamLookups(JobPlan plan, QueryPlan query) {
+    return Stream.concat(
+            findReadColumns(plan, query).stream()
+                .mapToObj(index -> plan.derivedColumns().get(index).expression()),
+            query.streamExpressions())
+        .flatMap(Lookup::streamLookups);
+  }
+
+  private static IntStream streamDerivedInputs(Expression expression, int sourceColumnCount) {
+    return expression
+        .streamColumns()
+        .mapToInt(column -> column.index() - sourceColumnCount)
+        .filter(index -> index >= 0);
+  }
+}

@@ -1,0 +1,272 @@
+package dev.ridethrough.core.table;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.PlainBlocks;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.TablePlan;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Applies one shard of a job's tables to a sink for each of some partitions; see {@link
+ * TableRecord}.
+ *
+ * <p>It holds rows until a publication lists or fences them. After a gap in the offsets, it applies
+ * nothing until it has read a snapshot of each partition whose base follows the gap. One exists,
+ * because no trim passes the bases of the partitions' latest snapshots. A version never decreases.
+ *
+ * @param <S> the state of one partition
+ */
+public final class ShardReader<S extends TableSink> {
+  /** A held record's map entry and objects. */
+  private static final int ENTRY_BYTES = 128;
+
+  private static final class Partition<S> {
+    S sink;
+    long version;
+    boolean needsSnapshot;
+
+    Partition(S sink) {
+      this.sink = sink;
+    }
+  }
+
+  private final LogCursor cursor;
+  private final Supplier<JobPlan> planSupplier;
+  private final IntFunction<S> sinkFactory;
+  private final SortedMap<Integer, Partition<S>> partitions = new TreeMap<>();
+  private final NavigableMap<Long, TableRecord.Rows> changeRows = new TreeMap<>();
+  private final Map<Long, TableRecord.Rows> snapshotRows = new HashMap<>();
+  private final Deque<TableRecord.Publication> publications = new ArrayDeque<>();
+  private final Map<Integer, TableRecord.Snapshot> latestSnapshots = new TreeMap<>();
+
+  /** The remaining steps of the publication or snapshot that is being applied. */
+  private final Deque<Runnable> steps = new ArrayDeque<>();
+
+  /** The tables that the plan must have, which the control topic may be about to bring. */
+  private int requiredTableCount;
+
+  private long nextOffset;
+  private long gapEndOffset;
+  private long lastSnapshotOffset;
+
+  /** {@code sinkFactory} returns the empty state of a partition. */
+  public ShardReader(
+      Log log,
+      LogPartition shard,
+      Log.ReadClass readClass,
+      Supplier<JobPlan> planSupplier,
+      Collection<Integer> partitionIndexes,
+      IntFunction<S> sinkFactory) {
+    this.planSupplier = planSupplier;
+    this.sinkFactory = sinkFactory;
+    cursor = log.openCursor(shard, 0, readClass);
+    partitionIndexes.forEach(
+        index -> partitions.put(index, new Partition<>(sinkFactory.apply(index))));
+  }
+
+  /** Removing an element stops reading that partition. */
+  public Set<Integer> listPartitions() {
+    return partitions.keySet();
+  }
+
+  /** The sink changes with a snapshot. It may hold a part of the version after its own. */
+  public S getSink(int partition) {
+    return getPartition(partition).sink;
+  }
+
+  public long getVersion(int partition) {
+    return getPartition(partition).version;
+  }
+
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns whether it has applied all that it has read, so that each sink is a whole version. */
+  public boolean isSettled() {
+    return steps.isEmpty() && publications.isEmpty() && !needsSnapshot();
+  }
+
+  /** Returns the base of a snapshot of the settled state. */
+  public long getBaseOffset() {
+    return changeRows.isEmpty() ? nextOffset : changeRows.firstKey();
+  }
+
+  /** Returns, by partition of the shard, the snapshot with the highest base that it has read. */
+  public Map<Integer, TableRecord.Snapshot> getLatestSnapshots() {
+    return latestSnapshots;
+  }
+
+  public long countRecordsSinceSnapshot() {
+    return nextOffset - lastSnapshotOffset;
+  }
+
+  /** Returns the size of the rows that it holds. */
+  public long getPendingBytes() {
+    return Stream.concat(changeRows.values().stream(), snapshotRows.values().stream())
+        .mapToLong(rows -> rows.block().length + ENTRY_BYTES)
+        .sum();
+  }
+
+  /** Takes over the partitions of {@code other} and closes it, if both are at the same record. */
+  public boolean absorbReader(ShardReader<S> other) {
+    if (nextOffset != other.nextOffset || !isSettled() || !other.isSettled()) {
+      return false;
+    }
+    partitions.putAll(other.partitions);
+    other.close();
+    return true;
+  }
+
+  /** Reads one record or applies one block, or returns false. */
+  public boolean runStep() {
+    if (planSupplier.get().tables().size() < requiredTableCount) {
+      return false;
+    }
+    if (!steps.isEmpty()) {
+      steps.removeFirst().run();
+    } else if (!publications.isEmpty() && !needsSnapshot()) {
+      startPublication(publications.removeFirst());
+    } else if (cursor.pollRecord() instanceof LogRecord record) {
+      addRecord(record);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  public void close() {
+    cursor.close();
+  }
+
+  private void addRecord(LogRecord record) {
+    if (record.offset() != nextOffset) {
+      gapEndOffset = record.offset();
+      changeRows.clear();
+      snapshotRows.clear();
+      publications.clear();
+      partitions.values().forEach(partition -> partition.needsSnapshot = true);
+    }
+    nextOffset = record.offset() + 1;
+    switch (TableRecord.decodeRecord(record)) {
+      case TableRecord.Rows rows -> {
+        requiredTableCount = Math.max(requiredTableCount, rows.tableIndex() + 1);
+        if (rows.snapshotPartition() == null) {
+          changeRows.put(record.offset(), rows);
+        } else if (needsSnapshot(rows.snapshotPartition())) {
+          snapshotRows.put(record.offset(), rows);
+        }
+      }
+      case TableRecord.Publication publication -> publications.addLast(publication);
+      case TableRecord.Snapshot snapshot -> {
+        lastSnapshotOffset = record.offset();
+        latestSnapshots.merge(
+            snapshot.partition(),
+            snapshot,
+            BinaryOperator.maxBy(Comparator.comparingLong(TableRecord.Snapshot::baseOffset)));
+        if (needsSnapshot(snapshot.partition()) && snapshot.baseOffset() >= gapEndOffset) {
+          startSnapshot(snapshot, getPartition(snapshot.partition()));
+        }
+      }
+    }
+  }
+
+  private void startSnapshot(TableRecord.Snapshot snapshot, Partition<S> partition) {
+    if (snapshot.version() > partition.version) {
+      S sink = sinkFactory.apply(snapshot.partition());
+      for (long offset : snapshot.offsets()) {
+        steps.add(() -> applyRows(snapshotRows, offset, 0, List.of(sink)));
+      }
+      steps.add(
+          () -> {
+            partition.sink = sink;
+            partition.version = snapshot.version();
+          });
+    }
+    steps.add(
+        () -> {
+          partition.needsSnapshot = false;
+          snapshotRows
+              .values()
+              .removeIf(rows -> !needsSnapshot(Objects.requireNonNull(rows.snapshotPartition())));
+        });
+  }
+
+  private void startPublication(TableRecord.Publication publication) {
+    for (Partition<S> partition : partitions.values()) {
+      if (partition.version < publication.afterVersion()) {
+        throw new FormatException(
+            "a table publication has afterVersion=%d, but its reader has version=%d"
+                .formatted(publication.afterVersion(), partition.version));
+      }
+    }
+    for (TableRecord.Change change : publication.changes()) {
+      List<S> sinks =
+          partitions.values().stream()
+              .filter(partition -> partition.version < change.version())
+              .map(partition -> partition.sink)
+              .toList();
+      for (long offset : change.offsets()) {
+        steps.add(() -> applyRows(changeRows, offset, change.effectiveMillis(), sinks));
+      }
+    }
+    steps.add(
+        () -> {
+          changeRows.headMap(publication.fenceOffset()).clear();
+          partitions
+              .values()
+              .forEach(
+                  partition ->
+                      partition.version = Math.max(partition.version, publication.lastVersion()));
+        });
+  }
+
+  private void applyRows(
+      Map<Long, TableRecord.Rows> heldRows, long offset, long effectiveMillis, List<S> sinks) {
+    TableRecord.Rows rows = heldRows.remove(offset);
+    if (sinks.isEmpty()) {
+      return;
+    }
+    if (rows == null) {
+      throw new FormatException(
+          "a table shard has no rows at offset=%d, which a record before nextOffset=%d lists"
+              .formatted(offset, nextOffset));
+    }
+    TablePlan table = planSupplier.get().tables().get(rows.tableIndex());
+    Block block = PlainBlocks.decodeBlock(TableShards.listStoredColumns(table), rows.block());
+    sinks.forEach(sink -> sink.applyRows(rows.tableIndex(), block, effectiveMillis));
+  }
+
+  private boolean needsSnapshot() {
+    return gapEndOffset > 0
+        && partitions.values().stream().anyMatch(partition -> partition.needsSnapshot);
+  }
+
+  private boolean needsSnapshot(int partition) {
+    return partitions.containsKey(partition) && getPartition(partition).needsSnapshot;
+  }
+
+  private Partition<S> getPartition(int partition) {
+    return Objects.requireNonNull(partitions.get(partition));
+  }
+}

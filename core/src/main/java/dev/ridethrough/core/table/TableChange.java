@@ -1,0 +1,91 @@
+package dev.ridethrough.core.table;
+
+import dev.ridethrough.core.block.ColumnVector;
+import dev.ridethrough.core.block.PlainBlocks;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.TablePlan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The encoded {@link TableRecord.Rows} of one change. Any thread may build it.
+ *
+ * @param recordsByShard for each shard, in the order in which they apply
+ */
+public record TableChange(int tableIndex, int rowCount, List<List<byte[]>> recordsByShard) {
+  /** Returns the first row that is too large for a log record, if there is one. */
+  public static OptionalInt findOversizedRow(List<ColumnVector> columns) {
+    return IntStream.range(0, columns.getFirst().getRowCount())
+        .filter(row -> PlainBlocks.estimateRowBytes(columns, row) > PlainBlocks.MAX_ROW_BYTES)
+        .findFirst();
+  }
+
+  /** Encodes the deletion of {@code keys}, none of which is NULL. */
+  public static TableChange encodeDeletion(JobPlan plan, int tableIndex, ColumnVector keys) {
+    TablePlan table = plan.tables().get(tableIndex);
+    List<ColumnVector> columns = new ArrayList<>();
+    for (Column column : table.columns()) {
+      ColumnVector nulls = new ColumnVector(column.type(), keys.getRowCount());
+      IntStream.range(0, keys.getRowCount()).forEach(_ -> nulls.appendNull());
+      columns.add(nulls);
+    }
+    columns.set(table.primaryKeyIndex(), keys);
+    return encodeChange(plan, tableIndex, columns, _ -> true);
+  }
+
+  /** {@code columns} are the table's. No key is NULL, nor any other value of a deletion not. */
+  public static TableChange encodeChange(
+      JobPlan plan, int tableIndex, List<ColumnVector> columns, IntPredicate isDeletion) {
+    TablePlan table = plan.tables().get(tableIndex);
+    TableShards shards = new TableShards(plan.layout());
+    List<ColumnVector> stored = appendStoredColumns(table, columns, isDeletion);
+    int partitionCount = shards.getPartitionCount(table);
+    int[] partitions =
+        PlainBlocks.computePartitions(columns.get(table.primaryKeyIndex()), partitionCount);
+    IntArrayList[] rowsByPartition =
+        Stream.generate(IntArrayList::new).limit(partitionCount).toArray(IntArrayList[]::new);
+    for (int row = 0; row < partitions.length; row++) {
+      rowsByPartition[partitions[row]].add(row);
+    }
+    List<IntArrayList> rowsByShard =
+        Stream.generate(IntArrayList::new).limit(shards.getShardCount()).toList();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      rowsByShard.get(shards.getShard(table, partition)).addAll(rowsByPartition[partition]);
+    }
+    List<List<byte[]>> records = new ArrayList<>();
+    for (IntArrayList rows : rowsByShard) {
+      records.add(
+          PlainBlocks.encodeBlocks(stored, partitions, rows.toIntArray()).stream()
+              .map(block -> new TableRecord.Rows(tableIndex, null, block).encodeRecord())
+              .toList());
+    }
+    return new TableChange(tableIndex, partitions.length, records);
+  }
+
+  private static List<ColumnVector> appendStoredColumns(
+      TablePlan table, List<ColumnVector> columns, IntPredicate isDeletion) {
+    int rowCount = columns.getFirst().getRowCount();
+    List<ColumnVector> stored = new ArrayList<>(columns);
+    TableShards.listStoredColumns(table).stream()
+        .skip(columns.size())
+        .forEach(column -> stored.add(new ColumnVector(column.type(), rowCount)));
+    Integer validFromIndex = table.validFromIndex();
+    for (int row = 0; row < rowCount; row++) {
+      boolean deletes = isDeletion.test(row);
+      stored
+          .get(columns.size())
+          .appendLong(
+              validFromIndex == null || deletes
+                  ? 0
+                  : Math.max(0, columns.get(validFromIndex).getLong(row)));
+      stored.getLast().appendLong(deletes ? 1 : 0);
+    }
+    return stored;
+  }
+}

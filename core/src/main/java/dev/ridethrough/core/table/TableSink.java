@@ -1,0 +1,15 @@
+package dev.ridethrough.core.table;
+
+import dev.ridethrough.core.block.Block;
+
+/**
+ * The state that a {@link ShardReader} builds for one partition.
+ *
+ * <p>A stored row starts at {@link TableShards#getStartMillis}, and applies until the next start of
+ * its key. Of two with one start, the higher valid_from wins, and then the later one. A deletion
+ * first removes the key's rows that start at or after it, and loses a tie with any later row.
+ */
+public interface TableSink {
+  /** Applies, in order, the rows that {@code block} has in this sink's partition. */
+  void applyRows(int tableIndex, Block block, long effectiveMillis);
+}

@@ -1,0 +1,79 @@
+package dev.ridethrough.gateway.table;
+
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.table.OrderedAppender;
+import dev.ridethrough.core.table.TableShards;
+import dev.ridethrough.gateway.entry.LedgerCommand;
+import dev.ridethrough.gateway.ledger.LedgerClient;
+import dev.ridethrough.gateway.ledger.TableVersions;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * Copies the committed changes of a job's tables from the ledger to every shard. The gateway that
+ * committed a change does so at once, and any other if the ledger shows no publication in time.
+ */
+final class TablePublisher {
+  private static final long MIN_INTERVAL_MILLIS = 25;
+  private static final long TAKEOVER_DELAY_MILLIS = 200;
+
+  private final NodeEnvironment environment;
+  private final UUID jobId;
+  private final LedgerClient ledger;
+
+  /** The version up to which this gateway is responsible for the publication. */
+  private long ownedVersion;
+
+  private long publishedVersion;
+  private long watchedVersion;
+  private long watchDeadlineMillis;
+  private long nextAppendMillis = Long.MIN_VALUE;
+
+  TablePublisher(NodeEnvironment environment, UUID jobId, LedgerClient ledger) {
+    this.environment = environment;
+    this.jobId = jobId;
+    this.ledger = ledger;
+  }
+
+  void takeOwnership(long version) {
+    ownedVersion = Math.max(ownedVersion, version);
+  }
+
+  void publishIfDue() {
+    TableVersions versions = ledger.getState().getTables();
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (publishedVersion > versions.getPublishedVersion()) {
+      ledger.submitUnlessPending(this, new LedgerCommand.ConfirmTables(publishedVersion));
+    }
+    long afterVersion = Math.max(publishedVersion, versions.getPublishedVersion());
+    if (watchedVersion <= afterVersion) {
+      watchedVersion = versions.getVersion();
+      watchDeadlineMillis = nowMillis + TAKEOVER_DELAY_MILLIS;
+    } else if (nowMillis >= watchDeadlineMillis) {
+      takeOwnership(watchedVersion);
+    }
+    if (ownedVersion <= afterVersion || nowMillis < nextAppendMillis) {
+      return;
+    }
+    nextAppendMillis = Long.MAX_VALUE;
+    long version = versions.getVersion();
+    List<List<byte[]>> records =
+        IntStream.range(0, new TableShards(ledger.getState().getPlan().layout()).getShardCount())
+            .mapToObj(
+                shard -> List.of(versions.createPublication(shard, afterVersion).encodeRecord()))
+            .toList();
+    OrderedAppender.appendToShards(
+        environment.log(),
+        jobId,
+        records,
+        Callback.of(
+            _ -> {
+              publishedVersion = version;
+              nextAppendMillis = nowMillis + MIN_INTERVAL_MILLIS;
+            },
+            _ ->
+                nextAppendMillis = environment.clock().getMonotonicMillis() + MIN_INTERVAL_MILLIS));
+  }
+}

@@ -1,0 +1,218 @@
+package dev.ridethrough.worker.table;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.BlockOverlay;
+import dev.ridethrough.core.block.ColumnVector;
+import dev.ridethrough.core.block.PlainBlocks;
+import dev.ridethrough.core.expression.LenientColumnEvaluator;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.DerivedColumns;
+import dev.ridethrough.core.plan.Expression;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Lookup;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the joined columns of a block, so that aggregations read them like stored ones; see
+ * {@link DerivedColumns#findJoinedColumns}. An acknowledged record cannot be rejected, so an
+ * operation that fails or overflows is NULL.
+ */
+final class BlockJoiner {
+  /** Finds the state of a table for the rows of a partition. */
+  interface TableFinder {
+    VersionedTable findTable(int tableIndex, int partition);
+  }
+
+  /** Computes a value for the current block when it is first needed. */
+  private final class Node<T> {
+    private final Supplier<T> computation;
+    private @Nullable T value;
+
+    Node(Supplier<T> computation) {
+      this.computation = computation;
+      nodes.add(this);
+    }
+
+    T getValue() {
+      if (value == null) {
+        value = computation.get();
+      }
+      return value;
+    }
+  }
+
+  private record JoinKey(int tableIndex, Expression key) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Matches(VersionedTable table, int[] references) {}
+
+  private record Output(int column, TimeRanges activeTimes, Node<ColumnVector> node) {}
+
+  private final JobPlan plan;
+  private final TableFinder tables;
+  private final BitSet joinedColumns;
+
+  /** The log columns, and then the computed keys. */
+  private final List<Column> schema;
+
+  private final List<Node<?>> nodes = new ArrayList<>();
+  private final Map<Expression, Node<ColumnVector>> columnNodes = new HashMap<>();
+  private final Map<JoinKey, Node<Matches>> matchNodes = new HashMap<>();
+  private final List<Output> outputs = new ArrayList<>();
+  private final BlockOverlay overlay;
+  private @Nullable Block view;
+  private int partition;
+
+  BlockJoiner(JobPlan plan, TableFinder tables) {
+    this.plan = plan;
+    this.tables = tables;
+    schema = new ArrayList<>(plan.listLogColumns());
+    joinedColumns =
+        DerivedColumns.findJoinedColumns(plan.derivedColumns(), plan.source().columns().size());
+    TimeRanges[] activeTimes = DerivedColumns.findActiveTimes(plan);
+    joinedColumns.stream()
+        .forEach(
+            index ->
+                outputs.add(
+                    new Output(
+                        plan.getSubmittedColumnCount() + index,
+                        activeTimes[index],
+                        compileColumn(plan.derivedColumns().get(index).expression()))));
+    overlay = new BlockOverlay(schema);
+  }
+
+  /**
+   * Returns a view of a block of one pane, which is valid for the rows of {@code blockPartition}
+   * until the next call.
+   */
+  Block joinRows(Block block, int blockPartition) {
+    if (outputs.isEmpty() || block.getRowCount(blockPartition) == 0) {
+      return block;
+    }
+    partition = blockPartition;
+    view = overlay.createView(block, partition);
+    for (Output output : outputs) {
+      if (output.column < block.getColumnCount()
+          && output.activeTimes.containsTime(block.getPaneStartMillis())) {
+        overlay.setColumn(output.column, output.node.getValue());
+      }
+    }
+    nodes.forEach(node -> node.value = null);
+    return view;
+  }
+
+  private Node<ColumnVector> compileColumn(Expression expression) {
+    Node<ColumnVector> node = columnNodes.get(expression);
+    if (node == null) {
+      node = createColumnNode(expression);
+      columnNodes.put(expression, node);
+    }
+    return node;
+  }
+
+  private Node<ColumnVector> createColumnNode(Expression expression) {
+    if (expression instanceof Expression.ColumnReference reference) {
+      int column = findStoredColumn(reference);
+      return column >= 0
+          ? new Node<>(() -> PlainBlocks.copyColumn(getView(), column, reference.type(), partition))
+          : compileColumn(
+              plan.derivedColumns()
+                  .get(reference.index() - plan.source().columns().size())
+                  .expression());
+    }
+    if (Lookup.fromExpression(expression) instanceof Lookup lookup) {
+      Node<Matches> matches = compileMatches(new JoinKey(lookup.tableIndex(), lookup.key()));
+      return new Node<>(
+          () -> gatherColumn(matches.getValue(), lookup.columnIndex(), expression.type()));
+    }
+    List<Node<ColumnVector>> inputs = new ArrayList<>();
+    Expression overInputs =
+        expression.replaceSubtrees(
+            subtree -> {
+              if (!(subtree instanceof Expression.ColumnReference)
+                  && Lookup.fromExpression(subtree) == null) {
+                return null;
+              }
+              inputs.add(compileColumn(subtree));
+              return new Expression.ColumnReference(inputs.size() - 1, subtree.type());
+            });
+    LenientColumnEvaluator evaluator = new LenientColumnEvaluator(overInputs);
+    return new Node<>(
+        () ->
+            evaluator.evaluateColumn(
+                inputs.stream().map(Node::getValue).toList(), getView().getRowCount(partition)));
+  }
+
+  private Node<Matches> compileMatches(JoinKey join) {
+    Node<Matches> node = matchNodes.get(join);
+    if (node != null) {
+      return node;
+    }
+    int storedColumn = findStoredColumn(join.key);
+    Node<ColumnVector> computedKeys = storedColumn < 0 ? compileColumn(join.key) : null;
+    if (storedColumn < 0) {
+      schema.add(new Column("join key", join.key.type()));
+    }
+    int keyColumn = storedColumn < 0 ? schema.size() - 1 : storedColumn;
+    KeyProbes probes = new KeyProbes(schema, keyColumn);
+    node =
+        new Node<>(
+            () -> {
+              if (computedKeys != null) {
+                overlay.setColumn(keyColumn, computedKeys.getValue());
+              }
+              return findMatches(tables.findTable(join.tableIndex, partition), probes);
+            });
+    matchNodes.put(join, node);
+    return node;
+  }
+
+  private Matches findMatches(VersionedTable table, KeyProbes probes) {
+    Block block = getView();
+    int firstRow = block.getFirstRow(partition);
+    int timeColumn = plan.source().eventTimeIndex();
+    return new Matches(
+        table,
+        table.findRows(
+            probes.loadKeys(block, partition),
+            block.getPaneStartMillis(),
+            index -> block.getLong(timeColumn, firstRow + index)));
+  }
+
+  private static ColumnVector gatherColumn(Matches matches, int column, ColumnType type) {
+    if (column != Lookup.ROW_EXISTS) {
+      return matches.table.gatherColumn(matches.references, column);
+    }
+    ColumnVector flags = new ColumnVector(type, matches.references.length);
+    for (int reference : matches.references) {
+      flags.appendLong(reference == VersionedTable.NO_ROW ? 0 : 1);
+    }
+    return flags;
+  }
+
+  /** Returns the log column that stores the value of {@code expression}, or -1. */
+  private int findStoredColumn(Expression expression) {
+    if (!(expression instanceof Expression.ColumnReference reference)) {
+      return -1;
+    }
+    int derivedIndex = reference.index() - plan.source().columns().size();
+    if (derivedIndex < 0) {
+      // The planner reads a column that an update has added through a derived column.
+      return Objects.checkIndex(reference.index(), plan.getSubmittedColumnCount());
+    }
+    return joinedColumns.get(derivedIndex) ? -1 : plan.getSubmittedColumnCount() + derivedIndex;
+  }
+
+  private Block getView() {
+    return Objects.requireNonNull(view);
+  }
+}

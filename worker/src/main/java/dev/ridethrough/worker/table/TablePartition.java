@@ -1,0 +1,79 @@
+package dev.ridethrough.worker.table;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.table.TableSink;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+
+/** The partitioned tables of one partition, or all copied tables. */
+final class TablePartition implements TableSink {
+  private final Supplier<JobPlan> planSupplier;
+  private final int partition;
+  private final SortedMap<Integer, VersionedTable> tables = new TreeMap<>();
+
+  /** The applied rows of the tables that have been dropped or replaced. */
+  private long droppedRowCount;
+
+  TablePartition(Supplier<JobPlan> planSupplier, int partition) {
+    this.planSupplier = planSupplier;
+    this.partition = partition;
+  }
+
+  @Override
+  public void applyRows(int tableIndex, Block block, long effectiveMillis) {
+    if (block.getRowCount(partition) > 0) {
+      openTable(tableIndex).applyRows(block, effectiveMillis);
+    }
+  }
+
+  VersionedTable openTable(int tableIndex) {
+    return tables.computeIfAbsent(
+        tableIndex,
+        _ -> new VersionedTable(planSupplier.get().tables().get(tableIndex), partition));
+  }
+
+  /** Returns a copy of the map from table indexes to tables. */
+  SortedMap<Integer, VersionedTable> copyTables() {
+    return new TreeMap<>(tables);
+  }
+
+  /**
+   * Replaces the tables with equivalent ones that have no dead rows, as a snapshot rebuilds them.
+   */
+  void replaceTables(TablePartition compacted) {
+    tables.clear();
+    tables.putAll(compacted.tables);
+    droppedRowCount = 0;
+  }
+
+  /** Removes the rows that apply only before {@code floorMillis}, and the unneeded tables. */
+  void removeDeadRows(long floorMillis, IntPredicate isTableNeeded) {
+    copyTables()
+        .forEach(
+            (index, table) -> {
+              if (isTableNeeded.test(index)) {
+                table.removeRowsBefore(floorMillis);
+              } else {
+                droppedRowCount += table.getAppliedRowCount();
+                tables.remove(index);
+              }
+            });
+  }
+
+  long countLiveRows() {
+    return tables.values().stream().mapToLong(VersionedTable::countLiveRows).sum();
+  }
+
+  /** Returns how many rows it has applied since it was last rebuilt from a snapshot, with those. */
+  long countAppliedRows() {
+    return droppedRowCount
+        + tables.values().stream().mapToLong(VersionedTable::getAppliedRowCount).sum();
+  }
+
+  long getRetainedBytes() {
+    return tables.values().stream().mapToLong(VersionedTable::getRetainedBytes).sum();
+  }
+}

@@ -1,0 +1,180 @@
+package dev.ridethrough.worker.table;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.StepDeadline;
+import dev.ridethrough.core.plan.DerivedColumns;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.table.TableShards;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.BitSet;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's tables on one worker: the rows of the partitions that it runs or is the standby of, and
+ * the copied tables. A block may be joined once its partition has the table version of a notice or
+ * manifest that lists it; later versions start after its rows. See journal/tables.md.
+ */
+public final class WorkerTables {
+  private final NodeEnvironment environment;
+  private final JobState job;
+  private final TableShards shards;
+  private final SortedMap<Integer, HostedShard> hostedShards = new TreeMap<>();
+  private @Nullable BlockJoiner joiner;
+  private int joinerPlanVersion;
+  private long removedBeforeMillis;
+
+  public WorkerTables(NodeEnvironment environment, JobState job) {
+    this.environment = environment;
+    this.job = job;
+    shards = new TableShards(job.getPlan().layout());
+  }
+
+  public boolean hasTables() {
+    return !job.getPlan().tables().isEmpty();
+  }
+
+  /** Holds the rows of exactly {@code partitions}, and the copied tables. */
+  public void setPartitions(Set<Integer> partitions) {
+    for (int shard = 0; hasTables() && shard < shards.getShardCount(); shard++) {
+      boolean isCopied = shard == shards.getCopiedShard();
+      Set<Integer> selected =
+          shards
+              .streamPartitions(shard)
+              .filter(partition -> isCopied || partitions.contains(partition))
+              .boxed()
+              .collect(Collectors.toSet());
+      if (!selected.isEmpty() || hostedShards.containsKey(shard)) {
+        hostedShards
+            .computeIfAbsent(shard, index -> new HostedShard(environment, job, index))
+            .setPartitions(selected);
+      }
+    }
+  }
+
+  /** Returns the table version with which the rows of {@code partition} can be joined. */
+  public long getVersion(int partition) {
+    HostedShard shard = findShard(partition);
+    return shard == null ? 0 : Math.min(shard.getVersion(partition), getCopiedVersion());
+  }
+
+  public long getCopiedVersion() {
+    HostedShard shard = hostedShards.get(shards.getCopiedShard());
+    return shard == null ? 0 : shard.getVersion(TableShards.COPIED_PARTITION);
+  }
+
+  /** Returns whether the first read of the tables of {@code partition} has reached their end. */
+  public boolean isLoaded(int partition) {
+    return !hasTables()
+        || (findShard(partition) instanceof HostedShard shard
+            && shard.isLoaded(partition)
+            && getCopiedShard().isLoaded(TableShards.COPIED_PARTITION));
+  }
+
+  /** See {@link BlockJoiner#joinRows}. */
+  public Block joinRows(Block block, int partition) {
+    JobPlan plan = job.getPlan();
+    if (plan.tables().isEmpty()) {
+      return block;
+    }
+    if (joiner == null || joinerPlanVersion != plan.getVersion()) {
+      joiner = new BlockJoiner(plan, this::findTable);
+      joinerPlanVersion = plan.getVersion();
+    }
+    return joiner.joinRows(block, partition);
+  }
+
+  /** Reads and compacts for a few milliseconds, and returns 0 if there was no work. */
+  public int runStep() {
+    if (hostedShards.isEmpty()) {
+      return 0;
+    }
+    return StepDeadline.startStep(environment.clock())
+        .repeatAction(
+            () -> {
+              boolean hasWorked = false;
+              for (HostedShard shard : hostedShards.values()) {
+                hasWorked |= shard.runStep();
+              }
+              return hasWorked;
+            });
+  }
+
+  /** Frees what no window needs. {@code hasRoom} tells whether that many bytes may be allocated. */
+  public void compactIfDue(LongPredicate hasRoom) {
+    long floorMillis = job.findInputFloorMillis();
+    if (floorMillis > removedBeforeMillis) {
+      removedBeforeMillis = floorMillis;
+      BitSet neededTables = findNeededTables(floorMillis);
+      streamPartitions().forEach(tables -> tables.removeDeadRows(floorMillis, neededTables::get));
+    }
+    hostedShards
+        .values()
+        .forEach(
+            shard ->
+                shard.compactIfDue(
+                    partition ->
+                        environment.identity().equals(job.getAssignment(partition).primary()),
+                    hasRoom));
+  }
+
+  /** Returns the statistics of the retained bytes of the partitions and the copied tables. */
+  public LongSummaryStatistics measurePartitions() {
+    return streamPartitions().mapToLong(TablePartition::getRetainedBytes).summaryStatistics();
+  }
+
+  public long getBufferBytes() {
+    return hostedShards.values().stream().mapToLong(HostedShard::getBufferBytes).sum();
+  }
+
+  public void close() {
+    hostedShards.values().forEach(shard -> shard.setPartitions(Set.of()));
+    hostedShards.clear();
+  }
+
+  /** A removed table is needed until the last windows of the queries that join it are final. */
+  private BitSet findNeededTables(long floorMillis) {
+    JobPlan plan = job.getPlan();
+    BitSet needed = new BitSet();
+    IntStream.range(0, plan.tables().size())
+        .filter(index -> !plan.tables().get(index).removed())
+        .forEach(needed::set);
+    for (int index = 0; index < plan.queries().size(); index++) {
+      if (plan.findComputedTimes(index).containsAny(TimeRanges.of(floorMillis, Long.MAX_VALUE))) {
+        DerivedColumns.streamLookups(plan, plan.queries().get(index))
+            .forEach(lookup -> needed.set(lookup.tableIndex()));
+      }
+    }
+    return needed;
+  }
+
+  private VersionedTable findTable(int tableIndex, int partition) {
+    TablePartition tables =
+        job.getPlan().tables().get(tableIndex).partitioned()
+            ? Objects.requireNonNull(findShard(partition)).getTables(partition)
+            : getCopiedShard().getTables(TableShards.COPIED_PARTITION);
+    return tables.openTable(tableIndex);
+  }
+
+  private Stream<TablePartition> streamPartitions() {
+    return hostedShards.values().stream().flatMap(HostedShard::streamPartitions);
+  }
+
+  private @Nullable HostedShard findShard(int partition) {
+    return hostedShards.get(shards.layout().getLogPartition(partition));
+  }
+
+  private HostedShard getCopiedShard() {
+    return Objects.requireNonNull(hostedShards.get(shards.getCopiedShard()));
+  }
+}
