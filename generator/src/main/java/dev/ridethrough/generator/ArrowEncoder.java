@@ -1,6 +1,5 @@
 package dev.ridethrough.generator;
 
-
 import com.google.flatbuffers.FlatBufferBuilder;
 import dev.ridethrough.generator.ReadingColumn.DecimalType;
 import dev.ridethrough.generator.ReadingColumn.IdType;
