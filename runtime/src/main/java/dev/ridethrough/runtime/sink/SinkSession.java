@@ -35,6 +35,9 @@ final class SinkSession {
   /** Exceeds the timeouts of the feed's own steps, so that their causes are reported. */
   private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
 
+  /** After a wait for results, lets those of one close share a transaction. */
+  private static final Duration LINGER = Duration.ofMillis(50);
+
   private final AgentCaller caller;
   private final ResultService results;
   private final UUID jobId;
@@ -103,10 +106,17 @@ final class SinkSession {
     }
   }
 
-  private SinkSubscription.Batch pollBatch(SinkSubscription subscription, SinkPosition committed) {
-    return subscription.position().equals(committed)
-        ? callFeed((feed, callback) -> feed.pollSubscription(subscription, callback))
-        : callFeed((feed, callback) -> feed.pollAhead(subscription, committed, callback));
+  private SinkSubscription.Batch pollBatch(SinkSubscription subscription, SinkPosition committed)
+      throws InterruptedException {
+    if (subscription.position().equals(committed)) {
+      SinkSubscription.Batch batch =
+          callFeed((feed, callback) -> feed.pollSubscription(subscription, callback));
+      if (batch.results().isEmpty()) {
+        return batch;
+      }
+      Thread.sleep(LINGER);
+    }
+    return callFeed((feed, callback) -> feed.pollAhead(subscription, committed, callback));
   }
 
   private <T> T callFeed(BiConsumer<SinkFeed, Callback<T>> call) {

@@ -56,6 +56,12 @@ final class SinkTopic implements AutoCloseable {
           "buffer.memory",
           BUFFER_BYTES);
 
+  // A connection has one request in flight, so each further one delays a result by a round trip.
+  // The commit sends a lingering batch, and a request's timeout refreshes the metadata.
+  private static final int MAX_LINGER_MILLIS = 1_000;
+  private static final int MAX_BATCH_BYTES = 64 << 10;
+  private static final int MAX_METADATA_AGE_MILLIS = 10_000;
+
   static final Duration MIN_TRANSACTION_TIMEOUT = Duration.ofSeconds(30);
 
   /** Kafka expires a position after {@code offsets.retention.minutes}, which is at least 1. */
@@ -96,7 +102,11 @@ final class SinkTopic implements AutoCloseable {
     int deliveryTimeoutMillis = (int) transactionTimeout.toMillis() / 3 * 2;
     Map<String, Object> properties =
         distantSettings.createProducerProperties(
-            Map.of("delivery.timeout.ms", deliveryTimeoutMillis));
+            Map.of(
+                "delivery.timeout.ms", deliveryTimeoutMillis,
+                "linger.ms", MAX_LINGER_MILLIS,
+                "batch.size", Math.min(maxMessageBytes, MAX_BATCH_BYTES),
+                "metadata.max.age.ms", MAX_METADATA_AGE_MILLIS));
     KafkaClientSettings.raiseProperty(properties, "max.block.ms", deliveryTimeoutMillis);
     KafkaClientSettings.raiseProperty(
         properties, "transaction.timeout.ms", transactionTimeout.toMillis());
