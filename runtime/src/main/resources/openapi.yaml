@@ -395,13 +395,20 @@ paths:
           description: The brokers as this gateway knows them.
           content:
             application/json:
-              schema: {type: object, properties: {brokers: {$ref: "#/components/schemas/Brokers"}}}
+              schema:
+                type: object
+                properties:
+                  brokers: {$ref: "#/components/schemas/Brokers"}
+                  fault_tolerance: {type: integer, description: The racks that the log survives while all brokers are ready.}
+                  tolerated_rack_losses: {type: integer, description: How many more it survives at present.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/brokers/{broker}:
     parameters: [{$ref: "#/components/parameters/Broker"}]
     delete:
       operationId: removeBroker
       summary: Remove a drained broker for good
+      parameters:
+        - {name: accept_data_loss, in: query, description: Removes a broker that is down without a drain., schema: {type: boolean}}
       responses:
         "204": {description: It is removed.}
         default: {$ref: "#/components/responses/Problem"}
@@ -747,6 +754,8 @@ components:
           state: {type: string, enum: [active, draining, drained, removed]}
           raft_role: {type: string, enum: [leader, follower, none]}
           live: {type: boolean}
+          partition_count: {type: integer, description: The input partitions of which it may hold records.}
+          drain_obstacle: {type: [string, "null"], description: Names the failed brokers for which its drain is waiting.}
     Cluster:
       type: object
       properties:
@@ -754,6 +763,8 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         jobs: {type: array, items: {type: string}}
         false_suspicion_count: {type: integer, format: int64}
+        fault_tolerance: {type: integer, description: The racks that the log survives while all brokers are ready.}
+        tolerated_rack_losses: {type: integer, description: "How many more racks may be lost at present, with their brokers, gateways and workers."}
         brokers: {$ref: "#/components/schemas/Brokers"}
         nodes:
           type: array

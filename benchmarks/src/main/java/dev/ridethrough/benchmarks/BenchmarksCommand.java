@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       RackLossScenario.class,
       AllRolesRackLossScenario.class,
       SecondRackScenario.class,
+      TwoRacksScenario.class,
       StragglersScenario.class,
       GrayFailuresScenario.class,
       SurgeScenario.class,

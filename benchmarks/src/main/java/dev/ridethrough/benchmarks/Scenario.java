@@ -56,6 +56,7 @@ public abstract class Scenario implements Callable<Integer> {
       return Sandbox.runMainClass(
           BenchmarksCommand.class, spec.root().commandLine().getParseResult().originalArgs());
     }
+    options.applyFaultTolerance();
     deriveDefaults(spec.commandLine().getParseResult());
     Map<String, @Nullable Object> report = new LinkedHashMap<>();
     report.put("scenario", spec.name());
@@ -64,6 +65,7 @@ public abstract class Scenario implements Callable<Integer> {
     report.put("worker_count", options.workerCount);
     report.put("gateway_count", options.gatewayCount);
     report.put("broker_count", options.brokerCount);
+    report.put("fault_tolerance", options.faultTolerance);
     report.put("long_window_ms", options.job.createShape().longWindowMillis());
     report.put("warm_up_ms", warmUp.toMillis());
     try (Testbed testbed = new Testbed(options)) {

@@ -92,6 +92,11 @@ public class BrokerLog implements Log, Agent {
   }
 
   @Override
+  public LogCursor openTimestampCursor(LogPartition partition, long timestampMillis, int attempt) {
+    return blockClient.openTimestampCursor(partition, timestampMillis, attempt);
+  }
+
+  @Override
   public void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback) {
     if (isInput(partition)) {
       blockClient.getOffsetRange(callback);

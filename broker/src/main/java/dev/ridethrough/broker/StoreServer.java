@@ -2,6 +2,7 @@ package dev.ridethrough.broker;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedClient;
+import dev.ridethrough.broker.ordered.StoreSummary;
 import dev.ridethrough.broker.store.BlockStore;
 import dev.ridethrough.broker.store.StoreEnvironment;
 import dev.ridethrough.broker.store.StoreStatus;
@@ -63,9 +64,8 @@ public final class StoreServer implements Agent {
     return store.getStatus();
   }
 
-  /** See {@link BlockStore#mayHoldOnlyCopy}. */
-  public boolean mayHoldOnlyCopy() {
-    return store.mayHoldOnlyCopy();
+  public StoreSummary getSummary() {
+    return store.getSummary();
   }
 
   @Override

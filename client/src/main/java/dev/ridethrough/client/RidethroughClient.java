@@ -188,6 +188,11 @@ public final class RidethroughClient {
     return getJson("/v1/cluster").path("brokers").valueStream().toList();
   }
 
+  /** Returns the body of {@code GET /v1/brokers}, which may be stale, but needs no quorum. */
+  public JsonNode getBrokerStatus() {
+    return getJson("/v1/brokers");
+  }
+
   /** Begins or undoes a drain. {@link #listBrokers} shows its progress. */
   public void setBrokerDraining(String brokerId, boolean draining) {
     sendRequest(
@@ -199,6 +204,14 @@ public final class RidethroughClient {
   /** Removes a drained broker for good. */
   public void removeBroker(String brokerId) {
     deleteResource(ApiRequest.withoutBody("DELETE", formatBrokerPath(brokerId)));
+  }
+
+  /**
+   * Removes a broker that is down without a drain. Records of which it has the only copy are lost.
+   */
+  public void removeLostBroker(String brokerId) {
+    deleteResource(
+        ApiRequest.withoutBody("DELETE", formatBrokerPath(brokerId) + "?accept_data_loss=true"));
   }
 
   private static String formatBrokerPath(String brokerId) {

@@ -289,7 +289,7 @@ class LogImportTest {
         new NodeConfig("broker", "rack", address, address, 0, address.toString(), null);
     BrokerServer server =
         new BrokerServer(
-            config, new BrokerFiles(directory, directory.resolve("witness.json"), false));
+            config, new BrokerFiles(directory, directory.resolve("witness.json"), false), 1);
     server.startServer(Migration.attachToServer(config, directory, server));
     return address.toString();
   }

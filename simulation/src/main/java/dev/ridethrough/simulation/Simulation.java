@@ -61,12 +61,21 @@ public final class Simulation {
     scheduler = cluster.getScheduler();
     random = scheduler.getRandom().split();
     report = new RunReport(scheduler, trace);
-    workerCount = fixedWorkerCount == null ? drawWorkerCount() : fixedWorkerCount;
-    int rackCount = Math.max(workerCount / RACK_SIZE, random.nextInt(1, 5));
+    boolean spansFiveRacks = logKind == LogKind.BROKERS && spansFiveRacks(seed);
+    int minRackCount = spansFiveRacks ? BrokerFleet.TWO_FAULT_RACK_COUNT : 1;
+    workerCount =
+        fixedWorkerCount == null ? Math.max(minRackCount, drawWorkerCount()) : fixedWorkerCount;
+    int rackCount = Math.max(workerCount / RACK_SIZE, Math.max(minRackCount, random.nextInt(1, 5)));
     brokers =
-        new BrokerFleet(
-            cluster,
-            logKind == LogKind.BROKERS ? Draws.drawElement(random, 1, 3, 3, 3, 3, 3, 4, 5) : 0);
+        spansFiveRacks
+            ? new BrokerFleet(
+                cluster,
+                Draws.drawElement(random, 5, 5, 5, 7),
+                minRackCount,
+                Draws.drawElement(random, 1, 2, 2))
+            : new BrokerFleet(
+                cluster,
+                logKind == LogKind.BROKERS ? Draws.drawElement(random, 1, 3, 3, 3, 3, 3, 4, 5) : 0);
     fleet = new Fleet(cluster, rackCount, random.nextInt(1, 4), workerCount);
     report.traceEvent(
         () -> "%s in %d racks, brokers=%s".formatted(fleet.listMachines(), rackCount, brokers));
@@ -76,6 +85,11 @@ public final class Simulation {
   /** Returns whether the jobs of {@code seed} have an allowed lateness. */
   public static boolean allowsLateness(long seed) {
     return Math.floorMod(seed, 3) == 1;
+  }
+
+  /** Returns whether the production brokers of {@code seed} run in five racks. */
+  private static boolean spansFiveRacks(long seed) {
+    return Math.floorMod(seed, 7) == 6;
   }
 
   /** Runs {@code seed}, with a random number of workers unless {@code workerCount} is given. */
@@ -111,10 +125,14 @@ public final class Simulation {
 
   private void runFaults() {
     FaultProfile profile =
-        FaultProfile.drawProfile(random, workerCount < RACK_SIZE, brokers.isReplicated());
+        brokers.spansFiveRacks()
+                && workerCount >= BrokerFleet.TWO_FAULT_RACK_COUNT
+                && random.nextInt(3) == 0
+            ? FaultProfile.createTwoRackProfile()
+            : FaultProfile.drawProfile(random, workerCount < RACK_SIZE, brokers.isReplicated());
 
     report.traceEvent(profile::toString);
-    if (profile.scope() != FaultProfile.Scope.EVERYTHING) {
+    if (profile.scope() != FaultProfile.Scope.EVERYTHING || brokers.toleratesTwoRacks()) {
       scheduler.runUntil(() -> brokers.findIncompleteBroker() == null, START_TIMEOUT_MILLIS);
     }
     // A job usually finds its workers, and otherwise they join while it runs.

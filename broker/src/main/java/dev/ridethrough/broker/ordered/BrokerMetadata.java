@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.ordered;
 
+import dev.ridethrough.broker.raft.Members;
 import dev.ridethrough.core.log.Topics;
 import java.util.List;
 import java.util.Optional;
@@ -13,9 +14,14 @@ import java.util.Optional;
  *     copied the first broker's input.
  */
 public record BrokerMetadata(
-    long version, List<Broker> brokers, List<Topic> topics, boolean mayLackSecondCopies) {
+    long version,
+    List<Broker> brokers,
+    List<Topic> topics,
+    boolean mayLackSecondCopies,
+    FaultTolerance faultTolerance) {
   /** What a client knows before a broker has answered. */
-  public static final BrokerMetadata EMPTY = new BrokerMetadata(0, List.of(), List.of(), false);
+  public static final BrokerMetadata EMPTY =
+      new BrokerMetadata(0, List.of(), List.of(), false, FaultTolerance.DEFAULT);
 
   /** A broker registers as ACTIVE. An operator may then set any state. */
   public enum BrokerState {
@@ -36,7 +42,7 @@ public record BrokerMetadata(
   /**
    * The stores of one input partition, by broker ID.
    *
-   * @param currentStores those that receive appends: three in three racks, if there are as many
+   * @param currentStores those that receive appends: each in another rack, if there are as many
    * @param earlierStores those that may still hold records of the partition
    */
   public record StoreSet(List<String> currentStores, List<String> earlierStores) {
@@ -65,6 +71,26 @@ public record BrokerMetadata(
 
   public Optional<Broker> findBroker(String id) {
     return brokers.stream().filter(broker -> broker.id().equals(id)).findFirst();
+  }
+
+  public List<Broker> findBrokers(List<String> ids) {
+    return ids.stream().flatMap(id -> findBroker(id).stream()).toList();
+  }
+
+  /**
+   * Returns the number of a partition's stores without which the others still hold every
+   * acknowledged entry. A third voter shows that each has a second copy; see {@link VoterPlanner}.
+   */
+  public int countRedundantStores() {
+    long voterCount = brokers.stream().filter(Broker::isVoter).count();
+    return mayLackSecondCopies || voterCount < Members.MIN_REDUNDANT_VOTER_COUNT
+        ? 0
+        : faultTolerance.confirmed();
+  }
+
+  /** Returns the distinct store sets of all input partitions. */
+  List<StoreSet> listStoreSets() {
+    return topics.stream().flatMap(topic -> topic.partitions().stream()).distinct().toList();
   }
 
   /** Returns whether the broker holds nothing that the cluster needs, and will be given nothing. */

@@ -17,6 +17,7 @@ record BrokerReport(
     long epochMillis,
     long usableBytes,
     long completeIndex,
+    Redundancy redundancy,
     List<BlobId> syncedChunks,
     List<String> liveAddresses,
     ProcessState process) {
@@ -25,7 +26,8 @@ record BrokerReport(
    *
    * @param id is random
    * @param hasNewDisk whether it started on an empty disk, and no leader has accepted it since
-   * @param mayHoldOnlyCopy whether its block store may hold the only copy of acknowledged input
+   * @param isReady see {@link OrderedServer.ServerStatus}
+   * @param requestedFaultTolerance see {@link OrderedServer.Config}
    * @param acceptedIds from the leader: the registered processes to which no vote is due to move
    * @param agreedEpochMillis the time of its {@link MedianClock}, if two clocks have confirmed it
    * @param restoredEpochMillis that time according to the record of an earlier process
@@ -34,7 +36,9 @@ record BrokerReport(
       long id,
       boolean hasNewDisk,
       boolean isJournalHealthy,
-      boolean mayHoldOnlyCopy,
+      boolean isReady,
+      StoreSummary store,
+      int requestedFaultTolerance,
       List<Long> acceptedIds,
       List<Silence> silences,
       Optional<Long> agreedEpochMillis,

@@ -36,7 +36,7 @@ final class ClusterBinding {
     this.clock = clock;
     this.bootstrapCount = bootstrapCount;
     this.clusterIdSupplier = clusterIdSupplier;
-    quorumSize = Math.min(bootstrapCount, Members.MAX_VOTER_COUNT) / 2 + 1;
+    quorumSize = Math.min(bootstrapCount, Members.MIN_REDUNDANT_VOTER_COUNT) / 2 + 1;
   }
 
   /** Returns 0 while it is unknown. */

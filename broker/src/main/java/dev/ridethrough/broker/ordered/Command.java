@@ -56,7 +56,9 @@ sealed interface Command
           SetAbsentBrokers,
           SetVoters,
           DrainBroker,
-          ConfirmRedundancy {}
+          ConfirmRedundancy,
+          SetSuspectedBrokers,
+          RaiseFaultTolerance {}
 
   record ReadMetadata() implements MetadataCommand {}
 
@@ -76,7 +78,7 @@ sealed interface Command
 
   record SetBrokerState(String brokerId, BrokerState state) implements MetadataCommand {}
 
-  /** Sets the state DRAINING, unless that would lose one of three racks. */
+  /** Sets the state DRAINING, unless the replicas would then span fewer racks. */
   record DrainBroker(String brokerId) implements MetadataCommand {}
 
   /** Clears {@link BrokerMetadata#mayLackSecondCopies}. */
@@ -85,6 +87,12 @@ sealed interface Command
   record RegisterBroker(String brokerId, String address, String rack) implements MetadataCommand {}
 
   record SetAbsentBrokers(List<String> addresses) implements MetadataCommand {}
+
+  /** Names the brokers that have stopped reporting; see {@link StoreAssigner}. */
+  record SetSuspectedBrokers(List<String> addresses) implements MetadataCommand {}
+
+  /** Raises each value of {@link BrokerMetadata#faultTolerance} that is lower. */
+  record RaiseFaultTolerance(FaultTolerance faultTolerance) implements MetadataCommand {}
 
   record SetVoters(List<String> addresses) implements MetadataCommand {}
 

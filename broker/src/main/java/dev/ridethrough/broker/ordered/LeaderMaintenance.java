@@ -4,6 +4,7 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.raft.Members;
 import dev.ridethrough.broker.raft.PeerReport;
+import dev.ridethrough.broker.raft.PeerTable;
 import dev.ridethrough.broker.raft.RaftReplica;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,6 +28,12 @@ final class LeaderMaintenance {
 
   /** A broker from which no other has heard for this long is replaced. A reboot takes less. */
   private static final long ABSENCE_TIMEOUT_MILLIS = 120_000;
+
+  /** Brokers report to each voter every 100 ms. A wrong suspicion at most moves partitions. */
+  private static final long SUSPICION_TIMEOUT_MILLIS = 500;
+
+  /** After a restart of all brokers, those that start this much later keep their partitions. */
+  private static final long FIRST_REPORT_TIMEOUT_MILLIS = 5_000;
 
   private final ServerContext context;
   private final RandomGenerator random;
@@ -141,17 +148,44 @@ final class LeaderMaintenance {
     registerBrokers(reports, commands);
     updateAbsentBrokers(reports, commands);
     updateVoters(planner, commands);
-    confirmRedundancy(planner, commands);
+    updateSuspectedBrokers(commands);
+    raiseFaultTolerance(reports, planner, commands);
     return commands;
   }
 
-  private void confirmRedundancy(VoterPlanner planner, List<Command> commands) {
+  private void raiseFaultTolerance(
+      Map<String, BrokerReport> reports, VoterPlanner voterPlanner, List<Command> commands) {
     BrokerMetadata metadata = context.state().getMetadata();
-    if (metadata.mayLackSecondCopies()
-        && metadata.brokers().stream()
-            .filter(broker -> metadata.hasInput(broker.id()))
-            .allMatch(broker -> planner.redundantAddresses().contains(broker.address()))) {
+    List<String> voters = voterPlanner.members().voters();
+    FaultTolerancePlanner planner = new FaultTolerancePlanner(metadata, voters, reports);
+    if (metadata.mayLackSecondCopies() && planner.hasCopiedInput(1)) {
       commands.add(new Command.ConfirmRedundancy());
+    }
+    planner
+        .planRaise(voterPlanner.completeAddresses().containsAll(voters))
+        .ifPresent(commands::add);
+  }
+
+  /** Without a spare broker, no partition could move. */
+  private void updateSuspectedBrokers(List<Command> commands) {
+    BrokerMetadata metadata = context.state().getMetadata();
+    PeerTable peers = context.raft().getPeers();
+    List<String> previous = context.state().listSuspectedAddresses();
+    boolean hasSpareBroker =
+        metadata.brokers().size() > metadata.faultTolerance().getReplicaCount();
+    List<String> suspected =
+        metadata.brokers().stream()
+            .map(Broker::address)
+            .filter(address -> hasSpareBroker && !address.equals(context.address()))
+            .filter(address -> !peers.hasReportedWithin(address, SUSPICION_TIMEOUT_MILLIS))
+            .filter(
+                address ->
+                    previous.contains(address)
+                        || peers.findReport(address).isPresent()
+                        || peers.getActiveMillis() >= FIRST_REPORT_TIMEOUT_MILLIS)
+            .toList();
+    if (!suspected.equals(previous)) {
+      commands.add(new Command.SetSuspectedBrokers(suspected));
     }
   }
 
@@ -186,9 +220,12 @@ final class LeaderMaintenance {
         address -> !Objects.requireNonNull(reports.get(address)).process().isJournalHealthy());
     Set<String> redundant = new HashSet<>(reports.keySet());
     redundant.removeIf(
-        address -> Objects.requireNonNull(reports.get(address)).process().mayHoldOnlyCopy());
+        address ->
+            Objects.requireNonNull(reports.get(address)).process().store().confirmedFaultTolerance()
+                == 0);
     return new VoterPlanner(
         members,
+        context.state().getMetadata().faultTolerance().getReplicaCount(),
         context.state().getMetadata().brokers(),
         context.state().listAbsentAddresses(),
         reports.keySet(),
@@ -287,7 +324,7 @@ final class LeaderMaintenance {
   private static void updateVoters(VoterPlanner planner, List<Command> commands) {
     List<String> voters = planner.members().voters();
     boolean isCopied = planner.completeAddresses().containsAll(voters);
-    boolean isReplaced = isCopied && voters.size() == Members.MAX_VOTER_COUNT;
+    boolean isReplaced = isCopied && voters.size() == planner.targetVoterCount();
     List<Broker> expected =
         planner.brokers().stream()
             .filter(

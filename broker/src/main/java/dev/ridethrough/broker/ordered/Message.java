@@ -24,8 +24,9 @@ sealed interface Message
    * Asks a voter to have the request committed, and to reply when it applies the request.
    *
    * @param firstEpoch no copy of the request was applied in an earlier epoch
+   * @param voterCount the voters that the client knew, of which a majority has synced its payload
    */
-  record Submit(Request request, long firstEpoch) implements Message {}
+  record Submit(Request request, long firstEpoch, int voterCount) implements Message {}
 
   /** A request that a follower passes to the leader. */
   record Forward(Submit submit) implements Message {}
@@ -36,13 +37,20 @@ sealed interface Message
 
   record StatusRequest(long metadataVersion) implements Message {}
 
-  /** One broker's view of the cluster. Has {@code metadata} if the client's may be older. */
+  /**
+   * One broker's view of the cluster.
+   *
+   * @param unconfirmedBrokers those on the sender's disk, if it cannot confirm the metadata
+   * @param metadata is present if the client's may be older
+   */
   record Status(
       Members members,
       Optional<String> leaderAddress,
       long epoch,
       long usableBytes,
       List<String> liveBrokerIds,
+      int toleratedRackLossCount,
+      List<BrokerMetadata.Broker> unconfirmedBrokers,
       Optional<BrokerMetadata> metadata)
       implements Response {}
 

@@ -30,6 +30,7 @@ final class MetadataCache {
   private long pollMillis = Long.MIN_VALUE;
   private long statusMillis = Long.MIN_VALUE;
   private List<String> reportedLiveBrokerIds = List.of();
+  private List<BrokerMetadata.Broker> unconfirmedBrokers = List.of();
   private long reportMillis = Long.MIN_VALUE;
   private int pollCount;
   private int unansweredPollCount;
@@ -45,7 +46,9 @@ final class MetadataCache {
     this.link = link;
     members =
         new Members(
-            0, bootstrapAddresses.stream().limit(Members.MAX_VOTER_COUNT).toList(), List.of());
+            0,
+            bootstrapAddresses.stream().limit(Members.MIN_REDUNDANT_VOTER_COUNT).toList(),
+            List.of());
   }
 
   /** Returns a guess until {@link #findStatus} is present. */
@@ -79,12 +82,20 @@ final class MetadataCache {
     return isReportRecent ? reportedLiveBrokerIds : List.of();
   }
 
+  /** Without metadata, returns the brokers on the disk of one that awaits a quorum. */
+  List<BrokerMetadata.Broker> listBrokers() {
+    return metadata.version() == 0 ? unconfirmedBrokers : metadata.brokers();
+  }
+
   void requestRefresh() {
     isRefreshRequested = true;
   }
 
   void recordLiveBrokers(Message.Status received) {
     reportedLiveBrokerIds = received.liveBrokerIds();
+    if (!received.unconfirmedBrokers().isEmpty()) {
+      unconfirmedBrokers = received.unconfirmedBrokers();
+    }
     reportMillis = clock.getMonotonicMillis();
   }
 

@@ -1,5 +1,7 @@
 package dev.ridethrough.broker.ordered;
 
+import static dev.ridethrough.broker.ordered.FaultTolerance.countRacks;
+
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
@@ -17,6 +19,7 @@ final class MetadataState {
 
   private BrokerMetadata metadata = BrokerMetadata.EMPTY;
   private List<String> absentAddresses = List.of();
+  private List<String> suspectedAddresses = List.of();
 
   BrokerMetadata getMetadata() {
     return metadata;
@@ -27,14 +30,29 @@ final class MetadataState {
     return absentAddresses;
   }
 
-  void restoreSnapshot(BrokerMetadata restoredMetadata, List<String> restoredAbsentAddresses) {
+  /** Returns the brokers that no partition's write quorum may depend on, if there are others. */
+  List<String> listSuspectedAddresses() {
+    return suspectedAddresses;
+  }
+
+  void restoreSnapshot(
+      BrokerMetadata restoredMetadata,
+      List<String> restoredAbsentAddresses,
+      List<String> restoredSuspectedAddresses) {
     metadata = restoredMetadata;
     absentAddresses = restoredAbsentAddresses;
+    suspectedAddresses = restoredSuspectedAddresses;
   }
 
   /** Keeps the version, from which the stored entries that follow derive their topic IDs. */
   void markRedundancyUnconfirmed() {
-    metadata = new BrokerMetadata(metadata.version(), metadata.brokers(), metadata.topics(), true);
+    metadata =
+        new BrokerMetadata(
+            metadata.version(),
+            metadata.brokers(),
+            metadata.topics(),
+            true,
+            metadata.faultTolerance());
   }
 
   Outcome applyCommand(Command.MetadataCommand command) {
@@ -49,7 +67,11 @@ final class MetadataState {
       case Command.ConfirmRedundancy _ -> {
         metadata =
             new BrokerMetadata(
-                metadata.version() + 1, metadata.brokers(), metadata.topics(), false);
+                metadata.version() + 1,
+                metadata.brokers(),
+                metadata.topics(),
+                false,
+                metadata.faultTolerance());
         yield Outcome.fromValues(metadata.version());
       }
       case Command.RegisterBroker registration -> registerBroker(registration);
@@ -57,6 +79,11 @@ final class MetadataState {
         absentAddresses = addresses;
         yield reassignStores(metadata.brokers(), metadata.topics());
       }
+      case Command.SetSuspectedBrokers(List<String> addresses) -> {
+        suspectedAddresses = addresses;
+        yield reassignStores(metadata.brokers(), metadata.topics());
+      }
+      case Command.RaiseFaultTolerance raise -> raiseFaultTolerance(raise.faultTolerance());
       case Command.SetVoters(List<String> addresses) ->
           updateMetadata(
               metadata.brokers().stream()
@@ -73,6 +100,20 @@ final class MetadataState {
     };
   }
 
+  private Outcome raiseFaultTolerance(FaultTolerance requested) {
+    FaultTolerance previous = metadata.faultTolerance();
+    metadata =
+        new BrokerMetadata(
+            metadata.version() + 1,
+            metadata.brokers(),
+            metadata.topics(),
+            metadata.mayLackSecondCopies(),
+            new FaultTolerance(
+                Math.max(previous.target(), requested.target()),
+                Math.max(previous.confirmed(), requested.confirmed())));
+    return reassignStores(metadata.brokers(), metadata.topics());
+  }
+
   private Outcome updateMetadata(List<Broker> brokers, List<Topic> topics) {
     if (!brokers.equals(metadata.brokers()) || !topics.equals(metadata.topics())) {
       metadata =
@@ -80,13 +121,17 @@ final class MetadataState {
               metadata.version() + 1,
               List.copyOf(brokers),
               List.copyOf(topics),
-              metadata.mayLackSecondCopies());
+              metadata.mayLackSecondCopies(),
+              metadata.faultTolerance());
     }
     return Outcome.fromValues(metadata.version());
   }
 
   private Outcome reassignStores(List<Broker> brokers, List<Topic> topics) {
-    return updateMetadata(brokers, StoreAssigner.assignStores(topics, brokers, absentAddresses));
+    StoreAssigner assigner =
+        new StoreAssigner(
+            brokers, metadata.faultTolerance().target(), absentAddresses, suspectedAddresses);
+    return updateMetadata(brokers, assigner.assignStores(topics));
   }
 
   private Outcome replaceTopic(Topic replacement) {
@@ -164,8 +209,9 @@ final class MetadataState {
         metadata.brokers().stream().filter(broker -> broker.state() == BrokerState.ACTIVE).toList();
     List<Broker> remaining =
         active.stream().filter(broker -> !broker.id().equals(brokerId)).toList();
-    if (remaining.size() < Math.min(StoreAssigner.COPY_COUNT, active.size())
-        || countRacks(remaining) < Math.min(StoreAssigner.COPY_COUNT, countRacks(active))) {
+    int replicaCount = metadata.faultTolerance().getReplicaCount();
+    if (remaining.size() < Math.min(replicaCount, active.size())
+        || countRacks(remaining) < Math.min(replicaCount, countRacks(active))) {
       return Outcome.fromError(
           "draining broker=%s would leave %d brokers in %d racks; add a broker in rack=%s first",
           brokerId,
@@ -174,10 +220,6 @@ final class MetadataState {
           metadata.findBroker(brokerId).orElseThrow().rack());
     }
     return setBrokerState(brokerId, BrokerState.DRAINING);
-  }
-
-  private static long countRacks(List<Broker> brokers) {
-    return brokers.stream().map(Broker::rack).distinct().count();
   }
 
   private Outcome setBrokerState(String brokerId, BrokerState state) {
@@ -191,8 +233,12 @@ final class MetadataState {
         metadata.brokers().stream()
             .filter(other -> !other.equals(broker) && other.state() == BrokerState.ACTIVE)
             .count();
-    // Removing a dead broker lowers no redundancy, but Raft cannot go back to one voter.
-    int requiredCount = state == BrokerState.DRAINING ? StoreAssigner.COPY_COUNT : 2;
+    // Removing a dead broker lowers no redundancy, but a write quorum must remain.
+    FaultTolerance faultTolerance = metadata.faultTolerance();
+    int requiredCount =
+        state == BrokerState.DRAINING
+            ? faultTolerance.getReplicaCount()
+            : faultTolerance.target() + 1;
     if (state != BrokerState.ACTIVE && state != broker.state() && otherCount < requiredCount) {
       return Outcome.fromError(
           "%d other brokers are active, but %d are required; add a broker before %s leaves",

@@ -103,7 +103,7 @@ public final class OrderedClient implements Agent {
       handleResponse(address, message);
     } else if (message instanceof Message.Status status) {
       binding.checkVoters(view.listVoters());
-      if (origin.clusterId() == 0) {
+      if (origin.clusterId() == 0 || !binding.isBound()) {
         view.recordLiveBrokers(status);
       }
     }
@@ -179,6 +179,21 @@ public final class OrderedClient implements Agent {
   /** Returns the IDs of the brokers that have reported recently, also without a leader. */
   public List<String> listLiveBrokers() {
     return view.listLiveBrokers();
+  }
+
+  /** Returns the brokers, also while no quorum can confirm them. Use it only for display. */
+  public List<BrokerMetadata.Broker> listKnownBrokers() {
+    return view.listBrokers();
+  }
+
+  /** Reports no tolerated loss while no voter names a leader. */
+  public Redundancy getRedundancy() {
+    return new Redundancy(
+        getMetadata().faultTolerance(),
+        view.findStatus()
+            .filter(_ -> view.isStatusRecent())
+            .map(Message.Status::toleratedRackLossCount)
+            .orElse(0));
   }
 
   /** Returns the least free disk space of any live broker, or Long.MAX_VALUE if it is unknown. */
@@ -337,7 +352,9 @@ public final class OrderedClient implements Agent {
     submitCommand(new Command.SetBrokerState(brokerId, state), List::getFirst, callback);
   }
 
-  /** Like {@link #setBrokerState} with DRAINING, but also refuses to lose one of three racks. */
+  /**
+   * Like {@link #setBrokerState} with DRAINING, but also refuses to leave the replicas fewer racks.
+   */
   public void drainBroker(String brokerId, Callback<Long> callback) {
     submitCommand(new Command.DrainBroker(brokerId), List::getFirst, callback);
   }

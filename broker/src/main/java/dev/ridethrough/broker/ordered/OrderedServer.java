@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,27 +29,28 @@ public final class OrderedServer implements Agent {
    * @param trustsDisk starts without the other voters' confirmation that the disk is current. That
    *     recovers a cluster which has lost two voters for good, but can lose acknowledged records,
    *     so it is off by default. See {@code journal/voter-recovery.md}.
+   * @param faultTolerance the cluster is raised to it, and this broker is ready only then
    */
   public record Config(
       String id,
       String address,
       String rack,
       List<String> bootstrapAddresses,
-      boolean trustsDisk) {}
+      boolean trustsDisk,
+      int faultTolerance) {}
 
   /**
    * Where the server stores its files. Separate queues keep large writes from delaying commits.
    *
    * @param witness a directory in volatile memory, which must survive neither a reboot nor a
    *     restore of the disk. With it, a voter whose process crashed needs no confirmation.
-   * @param mayHoldOnlyCopy tells, on the server's event loop, whether the broker's block store may
-   *     hold the only copy of acknowledged input
+   * @param storeSummary is called on the server's event loop
    */
   public record Storage(
       DiskQueue journal,
       DiskQueue blobs,
       @Nullable Disk witness,
-      BooleanSupplier mayHoldOnlyCopy) {}
+      Supplier<StoreSummary> storeSummary) {}
 
   /**
    * The state of a server.
@@ -57,6 +58,7 @@ public final class OrderedServer implements Agent {
    * @param isReady whether it knows a leader, is registered at its address, has stored the
    *     cluster's ID, can write its journal, and votes if it is due to. A voter must also have
    *     caught up with the leader's log, and have copied its blobs.
+   * @param toleratedRackLossCount how many more racks the brokers can lose at present
    */
   public record ServerStatus(
       boolean isVoter,
@@ -65,12 +67,16 @@ public final class OrderedServer implements Agent {
       int term,
       long commitIndex,
       int missingBlobCount,
-      long repairedBlobCount) {}
+      long repairedBlobCount,
+      int toleratedRackLossCount) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(OrderedServer.class);
 
   /** After a longer pause, a broker needs this long to learn whether it still has its vote. */
   private static final long PAUSE_MILLIS = 2_000;
+
+  private static final long HEALTH_CHECK_INTERVAL_MILLIS = 200;
+  private static final long MISSING_RACKS_TIMEOUT_MILLIS = 10_000;
 
   private final Config config;
   private final Clock clock;
@@ -85,7 +91,7 @@ public final class OrderedServer implements Agent {
   private final RequestRouter router;
   private final LeaderMaintenance maintenance;
   private final ClientFilter clientFilter;
-  private final BooleanSupplier mayHoldOnlyCopy;
+  private final Supplier<StoreSummary> storeSummary;
   private final long processId;
   private final Map<String, BrokerReport> peerReports = new HashMap<>();
 
@@ -94,6 +100,9 @@ public final class OrderedServer implements Agent {
 
   private long stepMillis;
   private long staleUntilMillis = Long.MIN_VALUE;
+  private long healthCheckMillis = Long.MIN_VALUE;
+  private boolean wasReady;
+  private boolean hasLoggedMissingRacks;
   private boolean wasAccepted;
   private boolean hasLoggedDuplicateId;
   private volatile long confirmedClusterId;
@@ -102,7 +111,7 @@ public final class OrderedServer implements Agent {
       Config config, Clock clock, RandomGenerator random, Transport transport, Storage storage) {
     this.config = config;
     this.clock = clock;
-    mayHoldOnlyCopy = storage.mayHoldOnlyCopy();
+    storeSummary = storage.storeSummary();
     stepMillis = clock.getMonotonicMillis();
     processId = random.nextLong();
     link = new MessageLink(transport, this::createOrigin);
@@ -151,7 +160,27 @@ public final class OrderedServer implements Agent {
         isVoter() && nowMillis >= staleUntilMillis
             ? Math.min(readyIndex, raft.findLeaderIndex().orElse(Long.MAX_VALUE))
             : Long.MAX_VALUE;
+    if (nowMillis >= healthCheckMillis) {
+      healthCheckMillis = nowMillis + HEALTH_CHECK_INTERVAL_MILLIS;
+      wasReady = isReady();
+      statuses.updateRedundancy();
+      logMissingRacks();
+    }
     return remainingCount;
+  }
+
+  private void logMissingRacks() {
+    if (!hasLoggedMissingRacks
+        && statuses.getRedundancy().faultTolerance().target() < config.faultTolerance()
+        && raft.getPeers().getActiveMillis() >= MISSING_RACKS_TIMEOUT_MILLIS
+        && findLeaderAddress().isPresent()) {
+      hasLoggedMissingRacks = true;
+      LOGGER.warn(
+          "This broker is not ready until active brokers run in {} racks, which fault-tolerance={}"
+              + " requires",
+          FaultTolerance.countReplicas(config.faultTolerance()),
+          config.faultTolerance());
+    }
   }
 
   private Optional<String> findRegisteredAddress() {
@@ -207,30 +236,36 @@ public final class OrderedServer implements Agent {
     return Optional.of(new MessageLink.Origin(raft.getConfirmedClusterId(), position));
   }
 
+  private boolean isReady() {
+    return findLeaderAddress().isPresent()
+        && stepMillis >= staleUntilMillis
+        && clock.getMonotonicMillis() - stepMillis <= PAUSE_MILLIS
+        && raft.isClusterIdStored()
+        && raft.isJournalHealthy()
+        && !appendClock.isUnconfirmed()
+        && (isVoter()
+            ? raft.isCurrent()
+                && findRegisteredAddress().filter(config.address()::equals).isPresent()
+                && state.getClusterId() != 0
+                && repair.getCompleteIndex() >= readyIndex
+            : isAccepted());
+  }
+
   /** Must be called on the server's event loop. */
   public ServerStatus getStatus() {
-    boolean isVoter = isVoter();
-    boolean isReady =
-        findLeaderAddress().isPresent()
-            && stepMillis >= staleUntilMillis
-            && clock.getMonotonicMillis() - stepMillis <= PAUSE_MILLIS
-            && raft.isClusterIdStored()
-            && raft.isJournalHealthy()
-            && !appendClock.isUnconfirmed()
-            && (isVoter
-                ? raft.isCurrent()
-                    && findRegisteredAddress().filter(config.address()::equals).isPresent()
-                    && state.getClusterId() != 0
-                    && repair.getCompleteIndex() >= readyIndex
-                : isAccepted());
     return new ServerStatus(
-        isVoter,
+        isVoter(),
         raft.isLeader(),
-        isReady,
+        isReady() && hasRequestedFaultTolerance(),
         raft.getTerm(),
         raft.getCommitIndex(),
         repair.getMissingCount(),
-        repair.getRepairedCount());
+        repair.getRepairedCount(),
+        statuses.getRedundancy().toleratedRackLossCount());
+  }
+
+  private boolean hasRequestedFaultTolerance() {
+    return statuses.getRedundancy().faultTolerance().confirmed() >= config.faultTolerance();
   }
 
   Optional<String> findLeaderAddress() {
@@ -276,13 +311,16 @@ public final class OrderedServer implements Agent {
         clock.getEpochMillis(),
         blobs.getUsableBytes(),
         repair.getCompleteIndex(),
+        statuses.getRedundancy(),
         state.getUnreleasedChunks().keySet().stream().filter(blobs::isSynced).toList(),
         raft.getPeers().listLiveAddresses(),
         new BrokerReport.ProcessState(
             processId,
             raft.hasNewDisk() && !wasAccepted,
             raft.isJournalHealthy(),
-            mayHoldOnlyCopy.getAsBoolean(),
+            wasReady,
+            storeSummary.get(),
+            config.faultTolerance(),
             maintenance.listAcceptedProcessIds(),
             maintenance.listSilences(),
             appendClock.findAgreedEpochMillis(),

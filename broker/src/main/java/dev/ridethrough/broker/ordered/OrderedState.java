@@ -44,7 +44,9 @@ final class OrderedState implements ReplicatedState {
       List<OrderedTopic.Snapshot> topics,
       List<UnreleasedChunk> chunks,
       Optional<List<HistoryPosition>> termStarts,
-      Optional<Boolean> mayLackSecondCopies) {}
+      Optional<Boolean> mayLackSecondCopies,
+      Optional<FaultTolerance> faultTolerance,
+      Optional<List<String>> suspectedAddresses) {}
 
   /** Observes the state on one broker. It must not call Raft. */
   interface Listener {
@@ -55,7 +57,7 @@ final class OrderedState implements ReplicatedState {
 
   /**
    * Version 1 has no term IDs and no {@link Command.DrainBroker}, and version 2 no {@link
-   * Command.ConfirmRedundancy}.
+   * Command.ConfirmRedundancy} and no later command.
    */
   private static final int VERSION = 3;
 
@@ -130,6 +132,10 @@ final class OrderedState implements ReplicatedState {
 
   List<String> listAbsentAddresses() {
     return metadata.listAbsentAddresses();
+  }
+
+  List<String> listSuspectedAddresses() {
+    return metadata.listSuspectedAddresses();
   }
 
   @Nullable OrderedTopic findTopic(String name) {
@@ -259,7 +265,9 @@ final class OrderedState implements ReplicatedState {
                 .map(entry -> new UnreleasedChunk(entry.getKey(), entry.getValue()))
                 .toList(),
             Optional.of(history.createSnapshot()),
-            Optional.of(getMetadata().mayLackSecondCopies())));
+            Optional.of(getMetadata().mayLackSecondCopies()),
+            Optional.of(getMetadata().faultTolerance()),
+            Optional.of(listSuspectedAddresses())));
     return writer.toByteArray();
   }
 
@@ -277,8 +285,10 @@ final class OrderedState implements ReplicatedState {
             snapshot.metadataVersion(),
             snapshot.brokers(),
             snapshot.topicMetadata(),
-            snapshot.mayLackSecondCopies().orElse(!history.hasFirstTerm())),
-        snapshot.absentAddresses());
+            snapshot.mayLackSecondCopies().orElse(!history.hasFirstTerm()),
+            snapshot.faultTolerance().orElse(FaultTolerance.DEFAULT)),
+        snapshot.absentAddresses(),
+        snapshot.suspectedAddresses().orElse(List.of()));
     topics.clear();
     snapshot.topics().forEach(topic -> topics.put(topic.name(), new OrderedTopic(topic)));
     unreleasedChunks.clear();

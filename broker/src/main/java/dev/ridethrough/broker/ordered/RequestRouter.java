@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.ordered;
 
+import dev.ridethrough.broker.raft.Members;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ final class RequestRouter {
     final Request request;
     final long expiryMillis;
     long firstEpoch;
+    int voterCount;
     @Nullable String clientAddress;
 
     PendingRequest(Request request, long expiryMillis) {
@@ -75,6 +77,7 @@ final class RequestRouter {
       unsentRequests.put(request.id(), request);
     }
     pending.firstEpoch = submit.firstEpoch();
+    pending.voterCount = submit.voterCount();
     if (clientAddress != null) {
       pending.clientAddress = clientAddress;
     }
@@ -133,7 +136,8 @@ final class RequestRouter {
               .link()
               .sendMessage(
                   leaderAddress,
-                  new Message.Forward(new Message.Submit(request, pending.firstEpoch)));
+                  new Message.Forward(
+                      new Message.Submit(request, pending.firstEpoch, pending.voterCount)));
         }
       }
       unsentRequests.clear();
@@ -161,6 +165,14 @@ final class RequestRouter {
     }
   }
 
+  /** A client that has missed a raise of the fault tolerance has stored too few copies. */
+  private boolean lacksPayloadCopies(Request request) {
+    return request.command() instanceof Command.Append append
+        && append.record().payload().isPresent()
+        && getPendingRequest(request).voterCount <= Members.MIN_REDUNDANT_VOTER_COUNT
+        && context.raft().getEffectiveMembers().voters().size() >= Members.TWO_FAULT_VOTER_COUNT;
+  }
+
   private List<Request> takeBatch(boolean hasAppendTime, long epoch) {
     boolean acceptsRecords =
         hasAppendTime && context.state().getUnreleasedChunks().size() < MAX_UNRELEASED_CHUNKS;
@@ -168,8 +180,8 @@ final class RequestRouter {
     Iterator<Request> requests = unsentRequests.values().iterator();
     for (int byteCount = 0; byteCount < ENTRY_BYTES && requests.hasNext(); ) {
       Request request = requests.next();
-      if (getPendingRequest(request).firstEpoch < epoch - 1) {
-        // Its session may have expired, so it could be applied a second time.
+      // After its session has expired, a request could be applied a second time.
+      if (getPendingRequest(request).firstEpoch < epoch - 1 || lacksPayloadCopies(request)) {
         requests.remove();
         removeRequest(request.id());
       } else if (acceptsRecords

@@ -18,14 +18,21 @@ final class RequestSender {
     final Request request;
     final Callback<List<Long>> callback;
     final long firstEpoch;
+    final int voterCount;
     final long deadlineMillis;
     long retryMillis;
     long retryDelayMillis = HEDGE_DELAY_MILLIS;
 
-    Call(Request request, Callback<List<Long>> callback, long firstEpoch, long nowMillis) {
+    Call(
+        Request request,
+        Callback<List<Long>> callback,
+        long firstEpoch,
+        int voterCount,
+        long nowMillis) {
       this.request = request;
       this.callback = callback;
       this.firstEpoch = firstEpoch;
+      this.voterCount = voterCount;
       deadlineMillis = nowMillis + TIMEOUT_MILLIS;
       retryMillis = nowMillis + HEDGE_DELAY_MILLIS;
     }
@@ -57,7 +64,13 @@ final class RequestSender {
             new Request.Id(clientId, sequence),
             calls.isEmpty() ? sequence : calls.firstKey(),
             command);
-    Call call = new Call(request, callback, view.getEpoch(), clock.getMonotonicMillis());
+    Call call =
+        new Call(
+            request,
+            callback,
+            view.getEpoch(),
+            view.listVoters().size(),
+            clock.getMonotonicMillis());
     calls.put(sequence, call);
     checkMillis = Math.min(checkMillis, call.retryMillis);
     link.sendMessage(
@@ -67,7 +80,8 @@ final class RequestSender {
 
   /** A call is shorter than an epoch, which also bounds it if the client's epoch was stale. */
   private Message.Submit createSubmit(Call call) {
-    return new Message.Submit(call.request, Math.max(call.firstEpoch, view.getEpoch() - 1));
+    return new Message.Submit(
+        call.request, Math.max(call.firstEpoch, view.getEpoch() - 1), call.voterCount);
   }
 
   void handleReply(String address, Message.Reply reply) {

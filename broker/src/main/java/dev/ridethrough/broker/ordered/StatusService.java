@@ -20,10 +20,34 @@ final class StatusService {
   private final Supplier<Map<String, BrokerReport>> liveReportSupplier;
   private final SequencedMap<String, Long> expiryMillisByClient = new LinkedHashMap<>();
   private BrokerMetadata checkedMetadata = BrokerMetadata.EMPTY;
+  private Redundancy redundancy = Redundancy.UNKNOWN;
 
   StatusService(ServerContext context, Supplier<Map<String, BrokerReport>> liveReportSupplier) {
     this.context = context;
     this.liveReportSupplier = liveReportSupplier;
+  }
+
+  Redundancy getRedundancy() {
+    return redundancy;
+  }
+
+  /** Only the leader computes it, since a broker without a vote has no current metadata. */
+  void updateRedundancy() {
+    Map<String, BrokerReport> reports = liveReportSupplier.get();
+    if (context.raft().isLeader()) {
+      BrokerMetadata metadata = context.state().getMetadata();
+      FaultTolerancePlanner planner =
+          new FaultTolerancePlanner(metadata, context.raft().getMembers().voters(), reports);
+      redundancy = new Redundancy(metadata.faultTolerance(), planner.countToleratedRackLosses());
+    } else {
+      redundancy =
+          context
+              .raft()
+              .findLeaderAddress()
+              .map(reports::get)
+              .map(BrokerReport::redundancy)
+              .orElse(new Redundancy(redundancy.faultTolerance(), 0));
+    }
   }
 
   Message.Status createStatus(long knownMetadataVersion) {
@@ -46,6 +70,8 @@ final class StatusService {
         context.state().getEpoch(),
         usableBytes,
         reports.stream().map(BrokerReport::brokerId).toList(),
+        redundancy.toleratedRackLossCount(),
+        List.of(),
         metadata.version() > knownMetadataVersion ? Optional.of(metadata) : Optional.empty());
   }
 
@@ -69,6 +95,8 @@ final class StatusService {
             status.epoch(),
             status.usableBytes(),
             status.liveBrokerIds(),
+            0,
+            context.state().getMetadata().brokers(),
             Optional.empty()));
   }
 

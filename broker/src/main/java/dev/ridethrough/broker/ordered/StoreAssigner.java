@@ -12,33 +12,60 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Chooses the stores of every input partition: in different racks, evenly, and with few moves. */
+/**
+ * Chooses the stores of every input partition: in different racks, evenly, and with few moves.
+ *
+ * <p>A move copies all that the partition retains, so a broker keeps its partitions through a
+ * restart, until it is <em>absent</em>. A <em>suspected</em> broker gets no further partition, and
+ * loses those that have no write quorum without the suspected ones.
+ */
 final class StoreAssigner {
-  static final int COPY_COUNT = 3;
-
   private final List<Broker> brokers;
+  private final int faultTolerance;
   private final List<String> absentAddresses;
+  private final List<String> suspectedAddresses;
   private final Map<String, Integer> partitionCounts = new HashMap<>();
 
-  private StoreAssigner(List<Broker> brokers, List<String> absentAddresses) {
+  StoreAssigner(
+      List<Broker> brokers,
+      int faultTolerance,
+      List<String> absentAddresses,
+      List<String> suspectedAddresses) {
     this.brokers =
         brokers.stream().filter(broker -> broker.state() != BrokerState.REMOVED).toList();
+    this.faultTolerance = faultTolerance;
     this.absentAddresses = absentAddresses;
+    this.suspectedAddresses = suspectedAddresses;
   }
 
-  static List<Topic> assignStores(
-      List<Topic> topics, List<Broker> brokers, List<String> absentAddresses) {
-    StoreAssigner assigner = new StoreAssigner(brokers, absentAddresses);
+  /** Call it once. */
+  List<Topic> assignStores(List<Topic> topics) {
     topics.forEach(
-        topic ->
-            topic
-                .partitions()
-                .forEach(stores -> assigner.countPartition(stores.currentStores(), 1)));
+        topic -> topic.partitions().forEach(stores -> countPartition(stores.currentStores(), 1)));
     return topics.stream()
         .map(
             topic ->
                 topic.withPartitions(
-                    topic.partitions().stream().map(assigner::assignPartition).toList()))
+                    topic.partitions().stream().map(this::assignPartition).toList()))
+        .toList();
+  }
+
+  private boolean isSuspected(Broker broker) {
+    return suspectedAddresses.contains(broker.address());
+  }
+
+  /** Returns the brokers that serve the partition only if no other can. */
+  private List<Broker> listUnavailableBrokers(StoreSet previous) {
+    List<Broker> stores =
+        brokers.stream().filter(broker -> previous.currentStores().contains(broker.id())).toList();
+    boolean hasQuorum =
+        FaultTolerance.isWriteQuorum(
+            stores.stream().filter(store -> !isSuspected(store)).toList(), stores, faultTolerance);
+    return brokers.stream()
+        .filter(
+            broker ->
+                absentAddresses.contains(broker.address())
+                    || (isSuspected(broker) && !(hasQuorum && stores.contains(broker))))
         .toList();
   }
 
@@ -50,15 +77,18 @@ final class StoreAssigner {
     countPartition(previous.currentStores(), -1);
     List<String> chosenIds = new ArrayList<>();
     Set<String> racks = new HashSet<>();
-    // An absent broker stays if no other can provide the second rack.
+    List<Broker> unavailableBrokers = listUnavailableBrokers(previous);
+    // An unavailable broker stays if no other can provide the racks of a write quorum.
     Comparator<Broker> preference =
         Comparator.comparing((Broker broker) -> broker.state() != BrokerState.ACTIVE)
-            .thenComparing(broker -> racks.size() == 1 && racks.contains(broker.rack()))
-            .thenComparing(broker -> absentAddresses.contains(broker.address()))
+            .thenComparing(
+                broker -> racks.size() <= faultTolerance && racks.contains(broker.rack()))
+            .thenComparing(unavailableBrokers::contains)
             .thenComparing(broker -> racks.contains(broker.rack()))
             .thenComparing(broker -> partitionCounts.getOrDefault(broker.id(), 0))
             .thenComparing(broker -> !previous.currentStores().contains(broker.id()));
-    while (chosenIds.size() < Math.min(COPY_COUNT, brokers.size())) {
+    while (chosenIds.size()
+        < Math.min(FaultTolerance.countReplicas(faultTolerance), brokers.size())) {
       Broker chosen =
           brokers.stream()
               .filter(broker -> !chosenIds.contains(broker.id()))

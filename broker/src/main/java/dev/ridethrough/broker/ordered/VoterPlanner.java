@@ -12,9 +12,12 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Chooses the next step towards three voters on active brokers in three racks. A replacement
- * catches up as a learner, and is promoted before a live voter leaves, so that every configuration
- * on the way survives a failure.
+ * Chooses the next step towards {@code targetVoterCount} voters on active brokers, each in another
+ * rack. A replacement catches up as a learner, and is promoted before a live voter leaves, so that
+ * every configuration on the way survives as many failures.
+ *
+ * <p>Of five voters, a lost one too leaves only after its successor's promotion. So a commit always
+ * needs three of them, on which a recovering voter relies when it skips a silent one.
  *
  * @param liveAddresses the brokers from which the leader receives reports, and the leader
  * @param writableAddresses those that can write their journal
@@ -24,6 +27,7 @@ import java.util.Set;
  */
 record VoterPlanner(
     Members members,
+    int targetVoterCount,
     List<Broker> brokers,
     Collection<String> absentAddresses,
     Set<String> liveAddresses,
@@ -36,12 +40,12 @@ record VoterPlanner(
   Optional<Step> planStep() {
     List<String> voters = members.voters();
     String leaving = findLeavingVoter().orElse(null);
-    if (voters.size() > Members.MAX_VOTER_COUNT) {
+    if (voters.size() > targetVoterCount) {
       return Optional.of(
           new Step(
               leaving == null ? voters.getLast() : leaving, MembershipChangeMode.REMOVE_MEMBER));
     }
-    boolean hasVacancy = voters.size() < Members.MAX_VOTER_COUNT;
+    boolean hasVacancy = voters.size() < targetVoterCount;
     String candidate = findSuccessor().orElse(null);
     for (String learner : members.learners()) {
       if (!learner.equals(candidate)) {
@@ -49,9 +53,13 @@ record VoterPlanner(
       }
     }
     List<String> staying = listStayingVoters();
-    boolean canReplace = currentAddresses.containsAll(staying);
-    // A starting broker waits for the report of every voter, so a lost one leaves first.
+    boolean removesLostVoterFirst = targetVoterCount == Members.MIN_REDUNDANT_VOTER_COUNT;
+    List<String> required =
+        staying.stream().filter(voter -> removesLostVoterFirst || !isLost(voter)).toList();
+    boolean canReplace = currentAddresses.containsAll(required);
+    // Beside three voters, a starting broker waits for the report of each.
     if (leaving != null
+        && removesLostVoterFirst
         && !hasVacancy
         && isLost(leaving)
         && canReplace
@@ -75,9 +83,20 @@ record VoterPlanner(
 
   /** Returns whether a vote is due to move to the broker at {@code address}. */
   boolean isVoteDue(String address) {
+    Broker broker = findBroker(address).filter(this::isCandidate).orElse(null);
+    if (broker == null) {
+      return false;
+    }
+    // Several votes may be due, which move one at a time.
+    List<String> racks =
+        members.voters().stream()
+            .filter(voter -> !isLost(voter))
+            .map(this::getRack)
+            .distinct()
+            .toList();
     return members.voters().size() == 1
-        ? findBroker(address).filter(this::isCandidate).isPresent()
-        : findSuccessor().filter(address::equals).isPresent();
+        || findSuccessor().filter(address::equals).isPresent()
+        || (racks.size() < targetVoterCount && !racks.contains(broker.rack()));
   }
 
   /**
@@ -85,7 +104,7 @@ record VoterPlanner(
    * waits until that input has a second copy. The second voter does not, since it protects the log.
    */
   private boolean canAddVoter() {
-    return members.voters().size() == 1 || redundantAddresses.containsAll(members.voters());
+    return members.voters().size() != 2 || redundantAddresses.containsAll(members.voters());
   }
 
   private List<String> listStayingVoters() {
@@ -95,7 +114,7 @@ record VoterPlanner(
 
   private Optional<String> findSuccessor() {
     List<String> staying = listStayingVoters();
-    return staying.size() < Members.MAX_VOTER_COUNT
+    return staying.size() < targetVoterCount
         ? findCandidate(staying).map(Broker::address)
         : Optional.empty();
   }
@@ -128,7 +147,7 @@ record VoterPlanner(
     List<String> voters = members.voters();
     List<String> racks = voters.stream().map(this::getRack).toList();
     boolean canLeaveRack =
-        voters.size() > Members.MAX_VOTER_COUNT
+        voters.size() > targetVoterCount
             || findCandidate(voters).filter(broker -> !racks.contains(broker.rack())).isPresent();
     return voters.stream()
         .filter(this::isLost)

@@ -4,9 +4,11 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.PreVoteResponse;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -30,12 +32,13 @@ final class ElectionTimer {
 
   private final PeerTable peers;
   private final RandomGenerator random;
+  private final PreVoteGrants grants = new PreVoteGrants();
   private long libraryMillis = TimeUnit.DAYS.toMillis(1);
   private long contactMillis;
   private long tieBreakStartMillis;
   private long preVoteMillis;
   private long abstentionEndMillis;
-  private long handoverEndMillis;
+
   private long decayMillis;
   private int recentTermCount;
   private int term;
@@ -64,10 +67,12 @@ final class ElectionTimer {
   void recordLeaderContact() {
     contactMillis = peers.getActiveMillis();
     abstentionEndMillis = 0;
+    grants.abandonPreVote();
   }
 
   void suspectLeader(RaftNodeImpl node) {
     expireHeartbeat(node);
+    grants.setFormerLeader(node.state().leader());
     node.leader(null);
     isCampaigning = false;
     tieBreakStartMillis = peers.getActiveMillis();
@@ -81,21 +86,29 @@ final class ElectionTimer {
   void resignLeadership(RaftNodeImpl node) {
     node.toFollower(node.state().term());
     abstentionEndMillis = peers.getActiveMillis() + RESIGNATION_MILLIS;
-    handoverEndMillis = peers.getActiveMillis() + TIE_BREAK_MILLIS;
   }
 
-  /**
-   * Returns whether this member has just resigned, and a live voter ranks above the candidate. Of
-   * four voters, the second in rank would otherwise win its pre-vote too, and split the vote.
-   */
-  boolean prefersOtherSuccessor(RaftState state, String candidateAddress) {
-    return peers.getActiveMillis() < handoverEndMillis
-        && state.remoteVotingMembers().stream()
-            .map(MemberEndpoint::getAddress)
-            .anyMatch(
-                address ->
-                    address.compareTo(candidateAddress) < 0
-                        && peers.hasReportedWithin(address, TIE_BREAK_MILLIS));
+  /** Gives up this member's pre-vote for that of a rival that ranks higher. */
+  void yieldToRival(RaftState state) {
+    if (PreVoteGrants.isRequired(state) && isBreakingTie(state)) {
+      grants.abandonPreVote();
+      preVoteMillis = peers.getActiveMillis() + 2 * PRE_VOTE_INTERVAL_MILLIS;
+    }
+  }
+
+  /** The rank counts only for a time, since the best member may be unable to win. */
+  private boolean isBreakingTie(RaftState state) {
+    return state.leader() == null
+        && peers.getActiveMillis() < tieBreakStartMillis + TIE_BREAK_MILLIS;
+  }
+
+  /** Passes {@code grant} to the library, now or in a later {@link #checkTimeouts}. */
+  void handleGrant(RaftNodeImpl node, PreVoteResponse grant) {
+    if (PreVoteGrants.isRequired(node.state())) {
+      grants.addGrant(node.state(), grant, peers.getActiveMillis());
+    } else {
+      node.handle(grant);
+    }
   }
 
   /**
@@ -103,8 +116,7 @@ final class ElectionTimer {
    * ignore the rival's, since two members that grant each other's would split the vote.
    */
   boolean preemptRival(RaftNodeImpl node) {
-    if (node.state().leader() != null
-        || peers.getActiveMillis() >= tieBreakStartMillis + TIE_BREAK_MILLIS) {
+    if (!isBreakingTie(node.state())) {
       return false;
     }
     preVoteMillis = 0;
@@ -115,8 +127,14 @@ final class ElectionTimer {
     RaftState state = node.state();
     long nowMillis = peers.getActiveMillis();
     if (state.term() > term) {
+      // A recovering voter has skipped terms, in which no election runs.
+      boolean isSkip =
+          state.term() >= term + RecoveryFence.SKIPPED_TERM_COUNT
+              && state.votedEndpoint() == null
+              && PreVoteGrants.isRequired(state);
       term = state.term();
       isCampaigning = false;
+      grants.abandonPreVote();
       expireHeartbeatIfLeaderless(node);
       recentTermCount = Math.min(MAX_RECENT_TERMS, recentTermCount + 1);
       decayMillis = nowMillis + TERM_DECAY_MILLIS;
@@ -124,6 +142,10 @@ final class ElectionTimer {
       // A pre-vote during an election would be granted, and would start the next one.
       abstentionEndMillis =
           nowMillis + random.nextLong(2 * getLeaderTimeoutMillis(), 3 * getLeaderTimeoutMillis());
+      if (isSkip) {
+        abstentionEndMillis = 0;
+        tieBreakStartMillis = nowMillis;
+      }
     } else if (recentTermCount > 0 && nowMillis >= decayMillis) {
       recentTermCount--;
       decayMillis = nowMillis + TERM_DECAY_MILLIS;
@@ -135,7 +157,15 @@ final class ElectionTimer {
     if (state.leader() != null && nowMillis - contactMillis >= getLeaderTimeoutMillis()) {
       suspectLeader(node);
     }
+    List<PreVoteResponse> dueGrants = grants.takeDueGrants(nowMillis);
+    if (!dueGrants.isEmpty()) {
+      if (mayCampaign.getAsBoolean()) {
+        dueGrants.forEach(node::handle);
+      }
+      return;
+    }
     if (state.leader() == null
+        && !grants.hasMajority()
         && nowMillis >= Math.max(preVoteMillis, abstentionEndMillis)
         && mayCampaign.getAsBoolean()) {
       preVoteMillis =
@@ -180,6 +210,7 @@ final class ElectionTimer {
       node.state().toCandidate();
       node.toLeader();
     } else {
+      grants.startPreVote(peers.getActiveMillis());
       node.runPreVote();
     }
   }

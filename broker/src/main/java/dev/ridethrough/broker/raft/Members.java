@@ -11,8 +11,11 @@ import java.util.stream.Stream;
 
 /** The addresses of a Raft configuration, and the index of the entry that set it. */
 public record Members(long index, List<String> voters, List<String> learners) {
-  /** There is one more between a successor's promotion and its predecessor's removal. */
-  public static final int MAX_VOTER_COUNT = 3;
+  /** The voters of a new cluster, and the fewest that survive the loss of one. */
+  public static final int MIN_REDUNDANT_VOTER_COUNT = 3;
+
+  /** The fewest voters that survive the loss of two. A cluster that has them never has fewer. */
+  public static final int TWO_FAULT_VOTER_COUNT = 5;
 
   static Members fromEndpoints(
       long index, Collection<RaftEndpoint> members, Collection<RaftEndpoint> voters) {

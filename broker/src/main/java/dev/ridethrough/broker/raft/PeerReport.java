@@ -7,6 +7,7 @@ import java.util.Optional;
  * What a broker periodically tells the others. The leader's reports are its heartbeats.
  *
  * @param sequence grows with every report of one process
+ * @param durableTerm the term that the journal has synced
  * @param position covers every entry that this broker has counted, or can count, as committed
  * @param attachment opaque to this package
  * @param knownMembers those of the broker's {@link ClusterIdentity}, which its log may lack
@@ -16,6 +17,7 @@ import java.util.Optional;
 public record PeerReport(
     long sequence,
     int term,
+    int durableTerm,
     RaftRole role,
     LogPosition position,
     boolean hasCommitted,

@@ -60,7 +60,7 @@ public final class PeerTable {
     return receipts.values().stream().map(Receipt::report).toList();
   }
 
-  boolean hasReportedWithin(String address, long durationMillis) {
+  public boolean hasReportedWithin(String address, long durationMillis) {
     Receipt receipt = receipts.get(address);
     return receipt != null && activeMillis - receipt.activeMillis < durationMillis;
   }

@@ -144,6 +144,10 @@ final class RaftMember implements io.microraft.transport.Transport {
     return Collections.min(List.of(required, getPosition()));
   }
 
+  int getDurableTerm() {
+    return journal.getDurableTerm();
+  }
+
   boolean isJournalHealthy() {
     return journal.isHealthy();
   }
@@ -209,6 +213,7 @@ final class RaftMember implements io.microraft.transport.Transport {
     if (!fence.isAdmitted()) {
       return;
     }
+    fence.trySkipSilentVoters(state.term()).ifPresent(this::forfeitVotes);
     if (fence.tryRelease(getPosition())) {
       journal.markChanged();
     }
@@ -282,7 +287,24 @@ final class RaftMember implements io.microraft.transport.Transport {
   }
 
   void handleMessage(RaftMessage message) {
-    if (!fence.isAdmitted() || !isPermitted(message)) {
+    if (!fence.isAdmitted()) {
+      return;
+    }
+    if (message instanceof PreVoteRequest && message.getTerm() > journal.getDurableTerm() + 1) {
+      // See RecoveryFence.SKIPPED_TERM_COUNT. The sender repeats its request.
+      if (state.leader() == null && message.getTerm() > state.term() + 1) {
+        node.toFollower(message.getTerm() - 1);
+      }
+      return;
+    }
+    if (!isPermitted(message)) {
+      return;
+    }
+    if (message instanceof PreVoteResponse response && response.isGranted()) {
+      // The library would also count a grant for the present term.
+      if (response.getTerm() == state.term() + 1) {
+        timer.handleGrant(node, response);
+      }
       return;
     }
     if (message instanceof AppendEntriesFailureResponse rejection
@@ -328,10 +350,13 @@ final class RaftMember implements io.microraft.transport.Transport {
               || (order == 0
                   && MemberEndpoint.getAddress(message.getSender()).compareTo(context.address())
                       > 0);
-      return fence.permitsCandidate(position)
-          && !isAwaitingVotes()
-          && !timer.prefersOtherSuccessor(state, MemberEndpoint.getAddress(message.getSender()))
-          && !(ranksLower && isEligible() && timer.preemptRival(node));
+      if (!fence.permitsCandidate(position) || isAwaitingVotes()) {
+        return false;
+      }
+      if (!ranksLower) {
+        timer.yieldToRival(state);
+      }
+      return !(ranksLower && isEligible() && timer.preemptRival(node));
     }
     return !(message instanceof PreVoteResponse) || isEligible();
   }

@@ -91,7 +91,7 @@ public final class RaftReplica {
     foundingMembers =
         new Members(
             0,
-            config.bootstrapAddresses().stream().limit(Members.MAX_VOTER_COUNT).toList(),
+            config.bootstrapAddresses().stream().limit(Members.MIN_REDUNDANT_VOTER_COUNT).toList(),
             List.of());
     convertedMembers = foundingMembers;
     identity = new IdentityTracker(state);
@@ -198,11 +198,13 @@ public final class RaftReplica {
       if (nowMillis >= entry.getValue()) {
         report = report == null ? createReport(recoveryFence) : report;
         Members members = report.effectiveMembers();
-        boolean areMembers =
-            members.hasMember(config.address()) && members.hasMember(entry.getKey());
         long memberIntervalMillis =
             isLeader ? HEARTBEAT_INTERVAL_MILLIS : VOTER_REPORT_INTERVAL_MILLIS;
-        entry.setValue(nowMillis + (areMembers ? memberIntervalMillis : REPORT_INTERVAL_MILLIS));
+        entry.setValue(
+            nowMillis
+                + (members.hasMember(entry.getKey())
+                    ? memberIntervalMillis
+                    : REPORT_INTERVAL_MILLIS));
         context
             .link()
             .sendReport(
@@ -249,6 +251,7 @@ public final class RaftReplica {
     return new PeerReport(
         ++reportSequence,
         getTerm(),
+        member == null ? 0 : member.getDurableTerm(),
         member == null ? RaftRole.LEARNER : member.getState().role(),
         member == null ? LogPosition.EMPTY : member.getReportedPosition(),
         getCommitIndex() > 0,
@@ -268,7 +271,8 @@ public final class RaftReplica {
         : convertMembers(member.getState().committedGroupMembers());
   }
 
-  private Members getEffectiveMembers() {
+  /** Returns the last configuration in this broker's log, which may be uncommitted. */
+  public Members getEffectiveMembers() {
     return member == null
         ? foundingMembers
         : convertMembers(member.getState().effectiveGroupMembers());
@@ -440,7 +444,7 @@ public final class RaftReplica {
           && report.committedMembers().index() > getEffectiveMembers().index()) {
         throw createOutdatedDiskException(report);
       }
-      fence.recordPosition(address, report.term(), report.position());
+      fence.recordReport(address, report);
       member.handleReport(address, report);
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,6 +24,11 @@ import org.slf4j.LoggerFactory;
  * part until all others have reported, and then adopts their highest term without a vote. Until its
  * own log has reached all of theirs, it votes only for a candidate whose log has. See {@code
  * journal/voter-recovery.md}.
+ *
+ * <p>It may skip a silent learner, and the voters beyond a {@link RecoveryQuorum}. Those may be
+ * alive, and still count a vote or an acknowledgement that this disk has lost. So the member moves
+ * to a term beyond any of theirs, and a voter's report counts only once that voter has synced that
+ * term.
  */
 final class RecoveryFence {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryFence.class);
@@ -31,24 +37,35 @@ final class RecoveryFence {
   /** How long the only voter listens for brokers that joined after its disk was last current. */
   private static final long DISCOVERY_MILLIS = 700;
 
-  /** Exceeds the terms that a silent learner can have spent on elections that no voter saw. */
-  private static final int SKIPPED_TERM_COUNT = 100;
+  /**
+   * A voter grants a pre-vote only for the term after its synced one. So a silent member has not
+   * campaigned beyond the term after the highest reported one.
+   */
+  static final int SKIPPED_TERM_COUNT = 2;
 
   /** The term and, for an empty log, the configuration with which the member starts. */
   record Admission(int term, Members members) {}
+
+  /** {@code position} is the lowest that the voter has reported in {@code diskState}. */
+  private record VoterState(LogPosition position, PeerReport.DiskState diskState) {}
 
   private final String address;
   private final List<String> bootstrapAddresses;
   private final PeerTable peers;
   private final boolean trustsDisk;
 
-  /** The lowest position that each other voter has reported since the admission. */
-  private final Map<String, LogPosition> positions = new HashMap<>();
+  /** The other voters that have reported since they reached {@code requiredTerm}. */
+  private final Map<String, VoterState> voterStates = new HashMap<>();
 
-  /** The voters whose position counts only once they have reached {@code admissionTerm}. */
-  private final Set<String> laggingVoters = new HashSet<>();
+  /** The voters at the admission, which may include this member. */
+  private final Set<String> voters = new TreeSet<>();
 
-  private int admissionTerm;
+  /** The voters that a candidate's log must have reached, unless {@code skipsVoters}. */
+  private final Set<String> requiredVoters = new HashSet<>();
+
+  private int requiredTerm;
+  private boolean maySkipVoters;
+  private boolean skipsVoters;
   private PeerReport.DiskState diskState;
   private boolean isAdmitted;
   private String loggedReason = "";
@@ -98,7 +115,8 @@ final class RecoveryFence {
         Stream.concat(Stream.of(own), peers.listReports().stream())
             .flatMap(report -> report.knownMembers().stream())
             .max(Comparator.comparing(Members::index));
-    Set<String> voters = new TreeSet<>(best.committedMembers().voters());
+    voters.clear();
+    voters.addAll(best.committedMembers().voters());
     voters.addAll(best.effectiveMembers().voters());
     Set<String> requiredAddresses = new TreeSet<>(voters);
     requiredAddresses.addAll(listOtherRequiredAddresses(best, knownMembers));
@@ -111,10 +129,14 @@ final class RecoveryFence {
     silentAddresses.removeAll(reports.keySet());
     // Beside three voters, a learner's promotion commits on two of them, so one would report it.
     boolean skipsLearner =
-        voters.contains(address)
-            && best.effectiveMembers().voters().size() >= Members.MAX_VOTER_COUNT
+        (voters.contains(address) || RecoveryQuorum.appliesTo(best))
+            && best.effectiveMembers().voters().size() >= Members.MIN_REDUNDANT_VOTER_COUNT
             && peers.getActiveMillis() >= REPORT_TIMEOUT_MILLIS
             && silentAddresses.retainAll(requiredAddresses);
+    maySkipVoters = RecoveryQuorum.appliesTo(best) && voters.containsAll(requiredAddresses);
+    if (!silentAddresses.isEmpty() && canSkipSilentVoters()) {
+      return admitMember(own, best, skipSilentVoters(own.term()));
+    }
     String reason =
         silentAddresses.isEmpty()
             ? describeLostMajority(best, reports, knownMembers.isPresent())
@@ -138,22 +160,69 @@ final class RecoveryFence {
     if (reason != null && !overridesWait(reason)) {
       return null;
     }
-    voters.forEach(
-        voter ->
-            peers.findReport(voter).ifPresent(report -> positions.put(voter, report.position())));
-    admissionTerm = reports.values().stream().mapToInt(PeerReport::term).max().orElseThrow();
-    if (skipsLearner) {
-      // It may lead with a promotion that only this disk held, until the voters leave its term.
-      admissionTerm += SKIPPED_TERM_COUNT;
-      laggingVoters.addAll(positions.keySet());
-    }
+    maySkipVoters &= reason == null;
+    voters.stream()
+        .filter(voter -> peers.findReport(voter).isPresent())
+        .forEach(requiredVoters::add);
+    int term = reports.values().stream().mapToInt(PeerReport::term).max().orElseThrow();
+    // A learner may lead with a promotion that only this disk held.
+    return admitMember(own, best, restartReports(term, skipsLearner));
+  }
+
+  private Admission admitMember(PeerReport own, PeerReport best, int term) {
     if (diskState == PeerReport.DiskState.DAMAGED) {
       LOGGER.warn(
           "The Raft journal is old or corrupt; continuing from {} with the other voters' entries",
           own.position());
     }
     isAdmitted = true;
-    return new Admission(admissionTerm, best.committedMembers());
+    return new Admission(term, best.committedMembers());
+  }
+
+  /**
+   * Stops waiting for voters that have become silent since the admission. Returns the term up to
+   * which the member must then give up its vote.
+   */
+  OptionalInt trySkipSilentVoters(int ownTerm) {
+    return !isCurrent()
+            && !skipsVoters
+            && !requiredVoters.stream().allMatch(this::isLive)
+            && canSkipSilentVoters()
+        ? OptionalInt.of(skipSilentVoters(ownTerm))
+        : OptionalInt.empty();
+  }
+
+  private boolean isLive(String voter) {
+    return peers.hasReportedWithin(voter, REPORT_TIMEOUT_MILLIS);
+  }
+
+  private boolean canSkipSilentVoters() {
+    if (!maySkipVoters || peers.getActiveMillis() < REPORT_TIMEOUT_MILLIS) {
+      return false;
+    }
+    Map<String, PeerReport.DiskState> diskStates = new HashMap<>(Map.of(address, diskState));
+    voters.stream()
+        .filter(this::isLive)
+        .forEach(voter -> diskStates.put(voter, peers.findReport(voter).orElseThrow().diskState()));
+    return RecoveryQuorum.isSufficient(voters, diskStates);
+  }
+
+  private int skipSilentVoters(int ownTerm) {
+    skipsVoters = true;
+    int peerTerm = peers.listReports().stream().mapToInt(PeerReport::term).max().orElse(ownTerm);
+    return restartReports(Math.max(ownTerm, peerTerm), true);
+  }
+
+  /**
+   * Returns the member's term. A member that is no voter skips none: a quorum in which it has voted
+   * without a trace would be one of six, and hold a majority of the other five.
+   */
+  private int restartReports(int highestTerm, boolean skipsMember) {
+    requiredTerm = skipsMember && voters.contains(address) ? highestTerm + SKIPPED_TERM_COUNT : 0;
+    voterStates.clear();
+    voters.forEach(
+        voter -> peers.findReport(voter).ifPresent(report -> recordReport(voter, report)));
+    return Math.max(highestTerm, requiredTerm);
   }
 
   /** Returns the brokers outside {@code best}'s configuration that may hold a longer log. */
@@ -191,7 +260,11 @@ final class RecoveryFence {
     if (isFounded || best.hasCommitted() || !damagedVoters.isEmpty()) {
       lostVoters.addAll(listVoters(voters, reports, PeerReport.DiskState.EMPTY));
     }
-    if (lostVoters.size() <= Math.min(1, voters.size() / 2)) {
+    int maxLostCount =
+        RecoveryQuorum.appliesTo(best)
+            ? RecoveryQuorum.MAX_FAULTY_COUNT
+            : Math.min(1, voters.size() / 2);
+    if (lostVoters.size() <= maxLostCount) {
       return null;
     }
     String reason =
@@ -213,19 +286,33 @@ final class RecoveryFence {
   }
 
   /** A peer's log shrinks when it drops uncommitted entries, which no candidate may ever reach. */
-  void recordPosition(String peerAddress, int term, LogPosition position) {
-    if (term >= admissionTerm && laggingVoters.remove(peerAddress)) {
-      positions.put(peerAddress, position);
+  void recordReport(String peerAddress, PeerReport report) {
+    VoterState previous = voterStates.get(peerAddress);
+    boolean isCounted =
+        previous == null
+            ? report.durableTerm() >= requiredTerm
+            : report.position().isBefore(previous.position)
+                || (skipsVoters && report.diskState() != previous.diskState);
+    if (isCounted && !isCurrent() && voters.contains(peerAddress)) {
+      voterStates.put(peerAddress, new VoterState(report.position(), report.diskState()));
     }
-    positions.computeIfPresent(
-        peerAddress, (_, lowest) -> position.isBefore(lowest) ? position : lowest);
   }
 
   /** Returns whether the member may vote for a log that ends at {@code position}, also its own. */
   boolean permitsCandidate(LogPosition position) {
-    return isAdmitted
-        && laggingVoters.isEmpty()
-        && positions.values().stream().noneMatch(position::isBefore);
+    if (!isAdmitted || isCurrent()) {
+      return isAdmitted;
+    }
+    Map<String, PeerReport.DiskState> reachedStates = new HashMap<>(Map.of(address, diskState));
+    voterStates.forEach(
+        (voter, state) -> {
+          if (!position.isBefore(state.position)) {
+            reachedStates.put(voter, state.diskState);
+          }
+        });
+    return skipsVoters
+        ? RecoveryQuorum.isSufficient(voters, reachedStates)
+        : reachedStates.keySet().containsAll(requiredVoters);
   }
 
   /** Lifts the fence once the member's own log has caught up, and returns whether it just did. */
@@ -234,7 +321,7 @@ final class RecoveryFence {
       return false;
     }
     diskState = PeerReport.DiskState.CURRENT;
-    positions.clear();
+
     return true;
   }
 }

@@ -80,7 +80,14 @@ public final class BlockClient implements Agent {
   public LogCursor openCursor(
       LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
     InputPosition position = attempt == 0 ? start : new InputPosition(0, start.timeMillis());
-    return cursors.openCursor(partition, position, readClass == ReadClass.REPLAY, attempt);
+    return cursors.openCursor(
+        partition, position, Long.MAX_VALUE, readClass == ReadClass.REPLAY, attempt);
+  }
+
+  /** Opens a replay cursor on the records that have exactly {@code timestampMillis}. */
+  public LogCursor openTimestampCursor(LogPartition partition, long timestampMillis, int attempt) {
+    return cursors.openCursor(
+        partition, new InputPosition(0, timestampMillis), timestampMillis, true, attempt);
   }
 
   /** Reports the range of all possible offsets. {@link LogCursor#hasReachedEnd} finds the end. */
@@ -98,7 +105,7 @@ public final class BlockClient implements Agent {
     usage.getUsableBytes(callback);
   }
 
-  /** Reports the room for appends that leave out the fullest store, if two racks remain. */
+  /** Reports the room for appends that leave out the fullest store, if a quorum remains. */
   public void getQuorumUsableBytes(Callback<Long> callback) {
     usage.getQuorumUsableBytes(callback);
   }

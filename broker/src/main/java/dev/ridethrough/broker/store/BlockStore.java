@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.broker.ordered.StoreSummary;
 import dev.ridethrough.broker.store.StoreMessage.Append;
 import dev.ridethrough.broker.store.StoreMessage.AppendReply;
 import dev.ridethrough.broker.store.StoreMessage.Fetch;
@@ -74,7 +75,7 @@ public final class BlockStore implements Agent {
   private final PeerInventories inventories;
   private final ReplicaRepair repair;
   private final CatchUpMonitor catchUp;
-  private final SecondCopyMonitor secondCopies;
+  private final RedundancyMonitor redundancy;
   private final StoreCoordinator coordinator;
   private final SequencedSet<PartitionKey> untrimmedPartitions = new LinkedHashSet<>();
   private long nextTrimMillis = Long.MIN_VALUE;
@@ -111,7 +112,7 @@ public final class BlockStore implements Agent {
         new PeerInventories(config.brokerId(), metadata, index, writer, outbox, coordinator);
     catchUp =
         new CatchUpMonitor(config.brokerId(), metadata, inventories, writer, index, coordinator);
-    secondCopies = new SecondCopyMonitor(config.brokerId(), metadata, index);
+    redundancy = new RedundancyMonitor(config.brokerId(), metadata, index);
     repair = new ReplicaRepair(environment, metadata, index, writer, replayQueue, outbox);
     index.setListener(subscriptions);
     for (Channel channel :
@@ -130,9 +131,9 @@ public final class BlockStore implements Agent {
         index.getCorruptEntryCount());
   }
 
-  /** Returns true until another store is known to have synced what this one acknowledged alone. */
-  public boolean mayHoldOnlyCopy() {
-    return secondCopies.mayHoldOnlyCopy();
+  public StoreSummary getSummary() {
+    return new StoreSummary(
+        redundancy.getConfirmedFaultTolerance(), catchUp.isCaughtUp(clock.getMonotonicMillis()));
   }
 
   @Override
@@ -149,7 +150,7 @@ public final class BlockStore implements Agent {
     if (segments.isLoaded()) {
       trimPartitions(nowMillis);
       inventories.doWork(nowMillis);
-      secondCopies.doWork();
+      redundancy.doWork();
       repair.doWork(inventories, nowMillis);
       scrubber.doWork(nowMillis);
       cleaner.doWork(nowMillis);
@@ -195,7 +196,7 @@ public final class BlockStore implements Agent {
       case Unsubscribe request -> subscriptions.removeSubscription(request.cursorId());
       case Inventory received -> {
         Inventory inventory = verifyStoreId(address, received);
-        secondCopies.handleInventory(inventory);
+        redundancy.handleInventory(inventory);
         if (inventories.addInventory(address, inventory, nowMillis)) {
           repair.requestRepair();
         }
@@ -248,18 +249,21 @@ public final class BlockStore implements Agent {
   }
 
   /**
-   * A store without metadata cannot tell whether it is still the partition's only one. Beside other
-   * voters it must not be, even if they are not registered, as when they have its ID.
+   * A store without metadata cannot tell how many copies the partition needs. Beside other voters
+   * it must not be the only store, even if they are not registered, as when they have its ID.
    */
   private boolean isMisdirected(Append append, PartitionKey partition) {
-    if (append.isSingleCopy() && (metadata.getVersion() == 0 || coordinator.getVoterCount() > 1)) {
+    if (metadata.getVersion() == 0
+        || (append.otherCopyCount() == 0 && coordinator.getVoterCount() > 1)) {
       return true;
     }
     if (append.metadataVersion() >= metadata.getVersion()) {
       return false;
     }
     List<String> storeIds = metadata.getStoreSet(partition).currentStores();
-    return !storeIds.contains(config.brokerId()) || (append.isSingleCopy() && storeIds.size() > 1);
+    return !storeIds.contains(config.brokerId())
+        || append.otherCopyCount()
+            < Math.min(metadata.getFaultTolerance().target(), storeIds.size() - 1);
   }
 
   /**

@@ -129,7 +129,9 @@ final class CatchUpMonitor {
       }
       StoreSet stores = metadata.getStoreSet(partition);
       boolean hasPeer =
-          comparedIds.size() >= Math.min(2, stores.currentStores().size())
+          comparedIds.size()
+                  >= Math.min(
+                      metadata.getFaultTolerance().target() + 1, stores.currentStores().size())
               || creationMillisByPartition.containsKey(partition);
       if (!hasPeer
           || (!isCaughtUp

@@ -52,9 +52,15 @@ final class CursorTable {
     stepMillis = environment.clock().getMonotonicMillis();
   }
 
-  LogCursor openCursor(LogPartition partition, InputPosition start, boolean isReplay, int attempt) {
+  LogCursor openCursor(
+      LogPartition partition,
+      InputPosition start,
+      long maxTimeMillis,
+      boolean isReplay,
+      int attempt) {
     long cursorId = environment.random().nextLong();
-    StoreCursor cursor = new StoreCursor(this, cursorId, partition, start, isReplay, attempt);
+    StoreCursor cursor =
+        new StoreCursor(this, cursorId, partition, start, maxTimeMillis, isReplay, attempt);
     cursors.put(cursorId, cursor);
     updateWindow();
     cursor.updateStores(metadata);

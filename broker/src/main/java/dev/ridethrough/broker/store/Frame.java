@@ -1,7 +1,7 @@
 package dev.ridethrough.broker.store;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
-import java.util.Collection;
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +12,7 @@ final class Frame {
   final MessageParts message;
   final List<Broker> stores;
   final List<PendingRecord> records;
+  final int faultTolerance;
   final long creationMillis;
   final long deadlineMillis;
 
@@ -22,16 +23,18 @@ final class Frame {
       MessageParts message,
       List<Broker> stores,
       List<PendingRecord> records,
+      int faultTolerance,
       long creationMillis) {
     this.id = id;
     this.message = message;
     this.stores = stores;
     this.records = records;
+    this.faultTolerance = faultTolerance;
     this.creationMillis = creationMillis;
     deadlineMillis = records.getFirst().deadlineMillis();
   }
 
-  /** Returns whether it is now synced on two stores in two racks, as far as there are two. */
+  /** Returns whether it is now synced on a write quorum. */
   boolean addSyncedStore(String address) {
     for (Broker store : stores) {
       if (store.address().equals(address)) {
@@ -39,16 +42,6 @@ final class Frame {
         break;
       }
     }
-    return isQuorum(syncedStores, stores);
-  }
-
-  static boolean isQuorum(Collection<Broker> syncedStores, List<Broker> stores) {
-    return syncedStores.size() >= Math.clamp(stores.size(), 1, 2)
-        && (spansRacks(syncedStores) || !spansRacks(stores));
-  }
-
-  private static boolean spansRacks(Collection<Broker> brokers) {
-    String rack = brokers.iterator().next().rack();
-    return brokers.stream().anyMatch(broker -> !broker.rack().equals(rack));
+    return FaultTolerance.isWriteQuorum(syncedStores, stores, faultTolerance);
   }
 }

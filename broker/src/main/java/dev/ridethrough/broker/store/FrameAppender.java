@@ -18,7 +18,9 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Packs a step's records into frames, and completes each append at two synced copies. */
+/**
+ * Packs a step's records into frames, and completes each append at a write quorum of synced copies.
+ */
 final class FrameAppender {
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final int FRAME_BYTES = 2 << 20;
@@ -191,9 +193,13 @@ final class FrameAppender {
   private void addFrame(List<String> storeIds, FrameDraft draft, long nowMillis) {
     long frameId = nextFrameId++;
     long offset = offsetClock.readOffset();
+    int faultTolerance = metadata.getFaultTolerance().target();
     MessageParts message =
         MessageCodec.startAppend(
-            frameId, metadata.getVersion(), storeIds.size() == 1, draft.byteCount);
+            frameId,
+            metadata.getVersion(),
+            Math.min(faultTolerance, storeIds.size() - 1),
+            draft.byteCount);
     for (EntryDraft entry : draft.entries) {
       long sequence = entryCounts.merge(entry.key.partition(), 1L, Long::sum) - 1;
       Entry.writeEntry(
@@ -209,7 +215,13 @@ final class FrameAppender {
     }
     reservation.forceResize(reservation.getSizeBytes() + message.getByteCount());
     Frame frame =
-        new Frame(frameId, message, metadata.findBrokers(storeIds), draft.records, nowMillis);
+        new Frame(
+            frameId,
+            message,
+            metadata.findBrokers(storeIds),
+            draft.records,
+            faultTolerance,
+            nowMillis);
     pendingFrames.put(frameId, frame);
     frame.stores.forEach(store -> getSender(store.address()).addFrame(frame));
   }

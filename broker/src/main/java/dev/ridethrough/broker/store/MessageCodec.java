@@ -47,10 +47,10 @@ final class MessageCodec {
 
   /** Returns an {@link Append} whose remaining {@code entryBytes} the caller adds as entries. */
   static MessageParts startAppend(
-      long frameId, long metadataVersion, boolean isSingleCopy, int entryBytes) {
+      long frameId, long metadataVersion, int otherCopyCount, int entryBytes) {
     MessageCodec codec = new MessageCodec();
     codec.entryBytes = entryBytes;
-    codec.addMessage(new Append(frameId, metadataVersion, isSingleCopy, List.of()));
+    codec.addMessage(new Append(frameId, metadataVersion, otherCopyCount, List.of()));
     return codec.encodeMessages();
   }
 
@@ -84,7 +84,7 @@ final class MessageCodec {
     switch (message) {
       case Append append -> {
         fields.writeByte(APPEND).writeLong(append.frameId()).writeVarLong(append.metadataVersion());
-        fields.writeBoolean(append.isSingleCopy());
+        fields.writeByte(append.otherCopyCount());
         addEntries(append.entries());
       }
       case AppendReply reply ->
@@ -97,7 +97,7 @@ final class MessageCodec {
         fields.writeByte(SUBSCRIBE).writeLong(request.cursorId()).writeVarLong(request.epoch());
         request.partition().writeTo(fields);
         fields.writeLong(request.start().offset()).writeLong(request.start().timeMillis());
-        fields.writeBoolean(request.isReplay());
+        fields.writeLong(request.maxTimeMillis()).writeBoolean(request.isReplay());
         fields.writeVarLong(request.receivedBytes()).writeVarLong(request.limitBytes());
         fields.writeBoolean(request.lingers());
         request.receivedIds().writeTo(fields);
@@ -165,7 +165,7 @@ final class MessageCodec {
     int type = reader.readByte();
     return switch (type) {
       case APPEND ->
-          new Append(reader.readLong(), reader.readVarLong(), reader.readBoolean(), entries.get());
+          new Append(reader.readLong(), reader.readVarLong(), reader.readByte(), entries.get());
       case APPEND_REPLY ->
           new AppendReply(reader.readLong(), reader.readBoolean(), reader.readLong());
       case SUBSCRIBE ->
@@ -174,6 +174,7 @@ final class MessageCodec {
               reader.readVarInt(),
               PartitionKey.readFrom(reader),
               new InputPosition(reader.readLong(), reader.readLong()),
+              reader.readLong(),
               reader.readBoolean(),
               reader.readVarLong(),
               reader.readVarLong(),

@@ -4,7 +4,7 @@ import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
-import dev.ridethrough.broker.raft.Members;
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.core.log.LogPartition;
 import java.util.Collection;
 import java.util.HashMap;
@@ -97,18 +97,18 @@ final class MetadataView {
     return metadata.brokers();
   }
 
-  /**
-   * Returns whether every acknowledged entry is known to have a second copy. A third voter shows
-   * that; see {@link SecondCopyMonitor}.
-   */
-  boolean hasRedundantInput() {
-    return !metadata.mayLackSecondCopies()
-        && metadata.brokers().stream().filter(Broker::isVoter).count() >= Members.MAX_VOTER_COUNT;
+  FaultTolerance getFaultTolerance() {
+    return metadata.faultTolerance();
+  }
+
+  /** See {@link BrokerMetadata#countRedundantStores}. */
+  int countRedundantStores() {
+    return metadata.countRedundantStores();
   }
 
   /** Returns the brokers that may hold the only copy of an acknowledged entry. */
   List<String> listIrreplaceableBrokerIds() {
-    return hasRedundantInput()
+    return countRedundantStores() > 0
         ? List.of()
         : metadata.brokers().stream()
             .filter(broker -> broker.isVoter() || metadata.mayLackSecondCopies())
@@ -117,6 +117,6 @@ final class MetadataView {
   }
 
   List<Broker> findBrokers(List<String> ids) {
-    return ids.stream().flatMap(id -> metadata.findBroker(id).stream()).toList();
+    return metadata.findBrokers(ids);
   }
 }

@@ -142,18 +142,20 @@ final class PartitionIndex {
     return entries;
   }
 
-  /** Returns the entries that a cursor from {@code start} reads. */
-  EntryIds selectIds(InputPosition start) {
+  /** Returns the entries that a cursor from {@code start} up to {@code maxTimeMillis} reads. */
+  EntryIds selectIds(InputPosition start, long maxTimeMillis) {
     EntryIds selected = new EntryIds();
     pages.forEach(
         (key, page) -> {
-          if (page.maxTimestampMillis < start.timeMillis()) {
+          if (page.maxTimestampMillis < start.timeMillis()
+              || page.minTimestampMillis > maxTimeMillis) {
             return;
           }
           int firstSlot = 0;
           for (int slot = 0; slot <= PAGE_SIZE; slot++) {
             if (slot == PAGE_SIZE
                 || page.segments[slot] == null
+                || page.timestamps[slot] > maxTimeMillis
                 || !StoredEntry.isSelected(
                     start, page.timestamps[slot], page.offsets[slot], page.getDelayMillis(slot))) {
               selected.addRange(key.writerId(), key.getSequence(firstSlot), key.getSequence(slot));

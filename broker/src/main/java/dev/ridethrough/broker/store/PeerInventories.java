@@ -198,9 +198,8 @@ final class PeerInventories {
   }
 
   /**
-   * Returns whether every current store has synced all that any store held at the change. One
-   * earlier store may stay silent if the partition has three stores and the cluster three voters,
-   * as each entry then has a second copy.
+   * Returns whether every current store has synced all that any store held at the change. As many
+   * earlier stores may stay silent as each entry has further copies.
    */
   private boolean isHandoverComplete(PartitionKey partition, EntryIds ownIds, long nowMillis) {
     StoreSet stores = metadata.getStoreSet(partition);
@@ -221,11 +220,10 @@ final class PeerInventories {
                     broker.state() != BrokerState.REMOVED && !idsByStore.containsKey(broker.id()))
             .count();
     boolean toleratesSilence =
-        stores.currentStores().size() >= 3
-            && metadata.hasRedundantInput()
-            && nowMillis - handover.startMillis >= EXPIRY_MILLIS;
+        stores.currentStores().size() >= 3 && nowMillis - handover.startMillis >= EXPIRY_MILLIS;
+
     if (!idsByStore.keySet().containsAll(stores.currentStores())
-        || silentCount > (toleratesSilence ? 1 : 0)) {
+        || silentCount > (toleratesSilence ? metadata.countRedundantStores() : 0)) {
       return false;
     }
     EntryIds existingIds = new EntryIds();

@@ -171,7 +171,9 @@ final class ReplicaRepair {
       Gap gap = gaps.get(gapIndex);
       PartitionIndex partition = index.getPartition(gap.partition());
       EntryIds ids =
-          gap.ids().retainAll(partition.selectIds(new InputPosition(0, gap.trimTimeMillis())));
+          gap.ids()
+              .retainAll(
+                  partition.selectIds(new InputPosition(0, gap.trimTimeMillis()), Long.MAX_VALUE));
       for (StoredEntry location : partition.takeEntries(ids, remainingBytes, _ -> true)) {
         locations.add(location);
         remainingBytes -= location.header().byteCount();

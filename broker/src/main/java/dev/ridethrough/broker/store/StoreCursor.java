@@ -51,6 +51,7 @@ final class StoreCursor implements LogCursor {
   private final long cursorId;
   private final LogPartition partition;
   private final InputPosition start;
+  private final long maxTimeMillis;
   private final boolean isReplay;
   private final int attempt;
 
@@ -71,6 +72,7 @@ final class StoreCursor implements LogCursor {
 
   private @Nullable PartitionKey key;
   private @Nullable CursorReplica source;
+  private int faultTolerance;
   private int latestEpoch;
   private long receivedBytes;
   private long limitBytes;
@@ -94,12 +96,14 @@ final class StoreCursor implements LogCursor {
       long cursorId,
       LogPartition partition,
       InputPosition start,
+      long maxTimeMillis,
       boolean isReplay,
       int attempt) {
     this.table = table;
     this.cursorId = cursorId;
     this.partition = partition;
     this.start = start;
+    this.maxTimeMillis = maxTimeMillis;
     this.isReplay = isReplay;
     this.attempt = attempt;
     entryMillis = table.getActiveMillis();
@@ -163,6 +167,7 @@ final class StoreCursor implements LogCursor {
     if (key == null) {
       return;
     }
+    faultTolerance = metadata.getFaultTolerance().confirmed();
     Map<String, CursorReplica> previous = new LinkedHashMap<>();
     replicas.forEach(replica -> previous.put(replica.store.address(), replica));
     replicas.clear();
@@ -349,6 +354,7 @@ final class StoreCursor implements LogCursor {
             replica.epoch,
             Objects.requireNonNull(key),
             start,
+            maxTimeMillis,
             isReplay,
             isSource ? receivedBytes : 0,
             isSource ? limitBytes : 0,
@@ -370,10 +376,10 @@ final class StoreCursor implements LogCursor {
         Math.max(4 * getLingerMillis(), table.getActiveMillis() - entryMillis));
   }
 
-  /** Each durable entry is on two stores, so the offers of all stores but one include it. */
+  /** The offers of all stores but {@code faultTolerance} include each durable entry. */
   private boolean hasReadQuorum(long offerCount) {
     return records.isEmpty()
-        && offerCount >= Math.max(1, replicas.size() - 1)
+        && offerCount >= Math.max(1, replicas.size() - faultTolerance)
         && findMissingIds().retainAll(initialIds).isEmpty();
   }
 

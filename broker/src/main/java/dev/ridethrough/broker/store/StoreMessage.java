@@ -8,9 +8,9 @@ sealed interface StoreMessage {
   /**
    * One frame of a client.
    *
-   * @param isSingleCopy whether the client knows of one store only, so that its reply suffices
+   * @param otherCopyCount the number of other stores whose reply the client awaits too
    */
-  record Append(long frameId, long metadataVersion, boolean isSingleCopy, List<Entry> entries)
+  record Append(long frameId, long metadataVersion, int otherCopyCount, List<Entry> entries)
       implements StoreMessage {}
 
   /** Tells that a frame is synced, or refused for now, and the store's {@link OffsetClock}. */
@@ -20,6 +20,7 @@ sealed interface StoreMessage {
    * Opens or renews a subscription. A store answers with an {@link Offer}.
    *
    * @param epoch grows when the store must forget what it has pushed
+   * @param maxTimeMillis the highest timestamp of the entries to read
    * @param receivedBytes the end of the latest push of this epoch
    * @param limitBytes the store pushes until it has sent this much in the epoch; 0 for offers only
    * @param lingers whether the store batches its pushes and offers
@@ -29,6 +30,7 @@ sealed interface StoreMessage {
       int epoch,
       PartitionKey partition,
       InputPosition start,
+      long maxTimeMillis,
       boolean isReplay,
       long receivedBytes,
       long limitBytes,

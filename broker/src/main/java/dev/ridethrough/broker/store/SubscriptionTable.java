@@ -98,7 +98,9 @@ final class SubscriptionTable implements EntryIndex.Listener {
     if (subscription == null || request.epoch() > subscription.request.epoch()) {
       EntryIds offeredIds =
           subscription == null
-              ? index.getPartition(request.partition()).selectIds(request.start())
+              ? index
+                  .getPartition(request.partition())
+                  .selectIds(request.start(), request.maxTimeMillis())
               : subscription.offeredIds;
       removeSubscription(request.cursorId());
       subscription = new Subscription(address, request, offeredIds);
@@ -153,7 +155,8 @@ final class SubscriptionTable implements EntryIndex.Listener {
         subscription.offeredIds.removeEntry(header);
         subscription.pendingIds.removeEntry(header);
         dueOffers.add(subscription);
-      } else if (entry.isSelected(subscription.request.start())) {
+      } else if (entry.isSelected(subscription.request.start())
+          && header.timestampMillis() <= subscription.request.maxTimeMillis()) {
         subscription.offeredIds.addEntry(header);
         if (subscription.limitBytes == 0) {
           scheduleOffer(subscription);

@@ -3,6 +3,7 @@ package dev.ridethrough.broker.store;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.broker.store.StoreMessage.UsageReply;
 import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
 import dev.ridethrough.core.node.Callback;
@@ -55,9 +56,10 @@ final class UsagePoller {
               .ifPresent(others::remove);
           List<Broker> brokers = metadata.listBrokers();
           boolean isQuorum =
-              Frame.isQuorum(
+              FaultTolerance.isWriteQuorum(
                   brokers.stream().filter(broker -> others.containsKey(broker.address())).toList(),
-                  brokers);
+                  brokers,
+                  metadata.getFaultTolerance().target());
           callback.handleSuccess(findMinUsableBytes(isQuorum ? others : replies));
         });
   }

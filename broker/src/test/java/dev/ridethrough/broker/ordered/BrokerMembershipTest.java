@@ -152,7 +152,7 @@ class BrokerMembershipTest {
             stores ->
                 assertThat(stores.currentStores())
                     .contains("broker4")
-                    .extracting(OrderedCluster::getRack)
+                    .extracting(cluster::getRack)
                     .containsExactlyInAnyOrder("rack0", "rack1", "rack2"));
     checkRecords(500);
   }

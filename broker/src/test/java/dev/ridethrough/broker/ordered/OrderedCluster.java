@@ -65,12 +65,24 @@ final class OrderedCluster {
   final List<Machine> machines = new ArrayList<>();
   private List<String> bootstrapAddresses;
   private final Map<Connection, Long> stallEndMicros = new HashMap<>();
+
+  /** The option of the processes that start from now on. */
+  int faultTolerance;
+
+  private final int rackCount;
+
   long rackDelayMillis;
 
   /** The rack that loses 20% of its packets, each of which stalls its connection as in TCP. */
   String lossyRack = "";
 
   OrderedCluster(long seed, int brokerCount) {
+    this(seed, brokerCount, 3, 1);
+  }
+
+  OrderedCluster(long seed, int brokerCount, int rackCount, int faultTolerance) {
+    this.rackCount = rackCount;
+    this.faultTolerance = faultTolerance;
     simulation = new SimulatedCluster(seed);
     scheduler = simulation.getScheduler();
     setBootstrapCount(brokerCount);
@@ -110,9 +122,9 @@ final class OrderedCluster {
     bootstrapAddresses = machines.stream().map(other -> other.hostName + ".invalid:1").toList();
   }
 
-  static String getRack(String name) {
+  String getRack(String name) {
     int dotIndex = name.indexOf('.');
-    return "rack" + (name.charAt((dotIndex < 0 ? name.length() : dotIndex) - 1) - '0') % 3;
+    return "rack" + (name.charAt((dotIndex < 0 ? name.length() : dotIndex) - 1) - '0') % rackCount;
   }
 
   Machine addBroker() {
@@ -145,12 +157,16 @@ final class OrderedCluster {
                         environment.identity().address(),
                         getRack(machine.id),
                         machine.bootstrapAddresses.orElse(bootstrapAddresses),
-                        machine.trustsDisk),
+                        machine.trustsDisk,
+                        faultTolerance),
                     continueClock(machine, (SimulatedClock) environment.clock()),
                     environment.random(),
                     addLinkDelays(environment),
                     new OrderedServer.Storage(
-                        queues.get(), queues.get(), machine.memory, () -> false)));
+                        queues.get(),
+                        queues.get(),
+                        machine.memory,
+                        () -> new StoreSummary(FaultTolerance.MAX_RACK_COUNT, true))));
     owner.add(machine.process);
   }
 

@@ -7,7 +7,9 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.simulator.LinkConditions;
 import dev.ridethrough.simulator.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -17,7 +19,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random faults under load. Any broker may crash, lose power, fill its disk or be cut off at any
- * time. In each round one broker's disk is also damaged, and must be repaired before the next.
+ * time. In each round as many disks as the fault tolerance are also damaged, and must be repaired
+ * before the next.
  */
 class OrderedFaultTest {
   private static final int ROUND_COUNT = 3;
@@ -26,11 +29,14 @@ class OrderedFaultTest {
 
   private final TopicHistory ledger = new TopicHistory("ledger");
   private final TopicHistory results = new TopicHistory("results");
-  private final List<SimulatedDisk> oldDisks = new ArrayList<>();
+  private final Map<OrderedCluster.Machine, List<SimulatedDisk>> oldDisksByMachine =
+      new HashMap<>();
+  private final List<OrderedCluster.Machine> victims = new ArrayList<>();
   private OrderedCluster cluster;
   private SplittableRandom random;
   private OrderedClient administrator;
   private OrderedCluster.Machine victim;
+  private OrderedCluster.Machine stoppedMachine;
 
   /** {@code -Dordered.seeds=N} runs more seeds, from {@code -Dordered.firstSeed} on. */
   static LongStream listSeeds() {
@@ -43,6 +49,24 @@ class OrderedFaultTest {
   void keepsEveryAcknowledgedRecordInOrder(long seed) {
     boolean changesMembers = seed % 2 == 1;
     cluster = new OrderedCluster(seed, changesMembers ? 5 : 3);
+    runRounds(changesMembers);
+    if (!changesMembers) {
+      cluster.readFromEachVoter(ledger);
+      cluster.readFromEachVoter(results);
+    }
+  }
+
+  /** In a round with one damaged disk, another broker stays down until the log has resumed. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryAcknowledgedRecordInOrderOnFiveVoters(long seed) {
+    boolean changesMembers = seed % 2 == 1;
+    int brokerCount = changesMembers ? 7 : 5;
+    cluster = new OrderedCluster(seed, brokerCount, brokerCount, 2);
+    runRounds(changesMembers);
+  }
+
+  private void runRounds(boolean changesMembers) {
     random = cluster.scheduler.getRandom();
     List<CheckingClient> ledgerClients = cluster.startClients(ledger);
     List<CheckingClient> resultClients = cluster.startClients(results);
@@ -51,27 +75,52 @@ class OrderedFaultTest {
     administrator = clients.getFirst().client;
     for (int round = 0; round < ROUND_COUNT; round++) {
       victim = drawMachine();
-      oldDisks.clear();
+      victims.clear();
+      victims.add(victim);
+      oldDisksByMachine.clear();
+      boolean stopsBroker = cluster.faultTolerance == 2 && random.nextBoolean();
+      if (cluster.faultTolerance == 2 && !stopsBroker) {
+        victims.add(drawMachine());
+      }
       ledgerClients.forEach(client -> client.startAppends(10, 600));
       resultClients.forEach(client -> client.startAppends(400, 80_000));
       for (int faultIndex = 0; faultIndex < FAULTS_PER_ROUND; faultIndex++) {
+        if (stopsBroker && faultIndex == FAULTS_PER_ROUND / 2) {
+          stoppedMachine = drawMachine();
+          cluster.cutPower(stoppedMachine);
+        }
         injectFault(changesMembers);
         cluster.scheduler.runFor(random.nextInt(random.nextBoolean() ? 30 : 2_500));
       }
       cluster.scheduler.runFor(4_000);
+      if (stoppedMachine != null) {
+        waitForAppends();
+        OrderedCluster.Machine machine = stoppedMachine;
+        stoppedMachine = null;
+        cluster.startBroker(machine);
+      }
       cluster.waitUntilHealthy();
-      long endOffset = ledger.getEndOffset();
-      cluster.waitUntil("new appends", () -> ledger.getEndOffset() > endOffset + 100);
+      waitForAppends();
       clients.forEach(CheckingClient::stopAppends);
       cluster.scheduler.runFor(REPAIR_MILLIS);
       assertThat(clients).allMatch(CheckingClient::isIdle);
       cluster.readHistory(ledger);
       cluster.readHistory(results);
     }
-    if (!changesMembers) {
-      cluster.readFromEachVoter(ledger);
-      cluster.readFromEachVoter(results);
-    }
+  }
+
+  private void waitForAppends() {
+    long endOffset = ledger.getEndOffset();
+    cluster.waitUntil("new appends", () -> ledger.getEndOffset() > endOffset + 100);
+  }
+
+  private void scheduleRestart(OrderedCluster.Machine machine) {
+    scheduleUndo(
+        () -> {
+          if (machine != stoppedMachine) {
+            cluster.startBroker(machine);
+          }
+        });
   }
 
   private OrderedCluster.Machine drawMachine() {
@@ -90,7 +139,7 @@ class OrderedFaultTest {
     switch (random.nextInt(changesMembers ? 18 : 14)) {
       case 0 -> {
         machine.process.killProcess();
-        scheduleUndo(() -> cluster.startBroker(machine));
+        scheduleRestart(machine);
       }
       case 1 -> cyclePower(machine);
       case 2 -> cluster.machines.forEach(this::cyclePower);
@@ -122,7 +171,7 @@ class OrderedFaultTest {
 
   private void cyclePower(OrderedCluster.Machine machine) {
     cluster.cutPower(machine);
-    scheduleUndo(() -> cluster.startBroker(machine));
+    scheduleRestart(machine);
   }
 
   private void trimTopic(TopicHistory history) {
@@ -146,6 +195,9 @@ class OrderedFaultTest {
   }
 
   private void damageDisk() {
+    victim = victims.size() == 1 ? victim : victims.get(random.nextInt(victims.size()));
+    List<SimulatedDisk> oldDisks =
+        oldDisksByMachine.computeIfAbsent(victim, _ -> new ArrayList<>());
     SimulatedDisk disk = victim.disk;
     oldDisks.add(disk.copyDisk());
     switch (random.nextInt(6)) {

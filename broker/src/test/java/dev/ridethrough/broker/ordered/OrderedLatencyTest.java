@@ -71,8 +71,7 @@ class OrderedLatencyTest {
   private static void injectFault(OrderedCluster cluster, Fault fault) {
     OrderedCluster.Machine leader = cluster.getLeader();
     OrderedCluster.Machine follower = cluster.listFollowers().getFirst();
-    List<String> racks =
-        List.of(OrderedCluster.getRack(leader.id), OrderedCluster.getRack(follower.id));
+    List<String> racks = List.of(cluster.getRack(leader.id), cluster.getRack(follower.id));
     SimulatedNetwork network = cluster.simulation.getNetwork();
     switch (fault) {
       case LEADER_KILLED -> leader.process.killProcess();

@@ -16,7 +16,11 @@ abstract class OrderedScenario {
   SimulatedProcess<CheckingClient> writer;
 
   void startCluster(long seed, int brokerCount) {
-    cluster = new OrderedCluster(seed, brokerCount);
+    startCluster(new OrderedCluster(seed, brokerCount));
+  }
+
+  void startCluster(OrderedCluster newCluster) {
+    cluster = newCluster;
     startWriter();
     createTopic(history.topic);
     appendRecord();

@@ -7,6 +7,7 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.broker.ordered.HistoryPosition;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.node.Callback;
@@ -160,7 +161,8 @@ final class StoreCluster {
   void publishMetadata(List<Broker> brokers, List<Topic> topics) {
     metadataByTime.put(
         scheduler.getElapsedMillis(),
-        new BrokerMetadata(getMetadata().version() + 1, brokers, topics, false));
+        new BrokerMetadata(
+            getMetadata().version() + 1, brokers, topics, false, getMetadata().faultTolerance()));
   }
 
   /** Returns an action that discards the Raft commits from now on, as a restore does. */
@@ -269,6 +271,7 @@ final class StoreCluster {
             .map(id -> new Broker(id, id + ".invalid:1", id, BrokerState.ACTIVE, true))
             .toList(),
         List.of(new Topic(TOPIC, 1, partitions, 0), new Topic(OTHER_TOPIC, 2, partitions, 0)),
-        false);
+        false,
+        FaultTolerance.DEFAULT);
   }
 }

@@ -64,6 +64,10 @@ public record ClusterDescriptor(
     return new ClusterDescriptor(bootstrapServers, newNodes, racks, idPrefix, basePort, settings);
   }
 
+  ClusterDescriptor withRacks(List<String> newRacks) {
+    return new ClusterDescriptor(bootstrapServers, nodes, newRacks, idPrefix, basePort, settings);
+  }
+
   ClusterDescriptor withSettings(LaunchSettings newSettings) {
     return new ClusterDescriptor(bootstrapServers, nodes, racks, idPrefix, basePort, newSettings);
   }

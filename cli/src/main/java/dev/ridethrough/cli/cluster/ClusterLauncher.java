@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.migration.Migration;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.node.NodeDrain;
@@ -60,6 +61,7 @@ public final class ClusterLauncher {
         });
     startDeadNodes(nodes);
     restartFirstBrokerForGrowth(nodes);
+    restartBrokerForRaise(nodes);
   }
 
   private void startDeadNodes(List<NodeEntry> nodes) throws InterruptedException {
@@ -87,6 +89,20 @@ public final class ClusterLauncher {
           startDeadNodes(List.of(node));
         }
       }
+    }
+  }
+
+  /** One broker's option raises the fault tolerance of the whole cluster. */
+  private void restartBrokerForRaise(List<NodeEntry> nodes) throws InterruptedException {
+    int faultTolerance = directory.readDescriptor().settings().getFaultTolerance();
+    List<NodeEntry> brokers =
+        refreshNodes(nodes).stream().filter(node -> node.role() == NodeRole.BROKER).toList();
+    if (faultTolerance > FaultTolerance.DEFAULT_RACK_COUNT
+        && !brokers.isEmpty()
+        && directory.readDescriptor().listNodes(NodeRole.BROKER).stream()
+            .noneMatch(broker -> NodeProcesses.runsWithFaultTolerance(broker, faultTolerance))) {
+      killNodes(List.of(brokers.getLast()));
+      startDeadNodes(List.of(brokers.getLast()));
     }
   }
 
@@ -146,17 +162,19 @@ public final class ClusterLauncher {
                 broker ->
                     NodeProcesses.findProcess(broker).map(NodeProcesses::isPaused).orElse(true))
             .count();
+    int faultTolerance = cluster.settings().getFaultTolerance();
     if (downCount == 0
-        || (downCount == 1
+        || (downCount <= faultTolerance
             && cluster.listBootstrapServers().size() > 2
             && node.role() != NodeRole.BROKER)) {
       awaitReady(List.of(node));
       return true;
     }
-    // A broker without proof of its disk needs all other voters.
+    // Of three voters, one without proof of its disk needs both others.
     try (ReadinessProbe probe = new ReadinessProbe(cluster)) {
       boolean isReady =
-          downCount == 1 && Polling.waitUntil(DEGRADED_READY_TIMEOUT, () -> probe.isReady(node));
+          downCount <= faultTolerance
+              && Polling.waitUntil(DEGRADED_READY_TIMEOUT, () -> probe.isReady(node));
       requireRunning(cluster.requireNode(node.id()));
       return isReady;
     }

@@ -4,6 +4,8 @@ import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,10 +29,15 @@ public final class ClusterLayout {
       int rackCount, int brokerCount, int basePort, LaunchSettings settings) {
     requireAtLeast("racks", rackCount, 1);
     requireAtLeast("base-port", basePort, 1);
-    List<String> racks = IntStream.range(0, rackCount).mapToObj(index -> "rack-" + index).toList();
-    return new ClusterLayout(new ClusterDescriptor("", List.of(), racks, "", basePort, settings))
+
+    return new ClusterLayout(
+            new ClusterDescriptor("", List.of(), listRacks(rackCount), "", basePort, settings))
         .growRole(NodeRole.BROKER, brokerCount)
         .buildDescriptor();
+  }
+
+  static List<String> listRacks(int rackCount) {
+    return IntStream.range(0, rackCount).mapToObj(index -> "rack-" + index).toList();
   }
 
   /** Adds nodes until the role has {@code nodeCount}, each on the lowest ports that are unused. */
@@ -73,7 +80,17 @@ public final class ClusterLayout {
             .orElse(0);
     String id = descriptor.idPrefix() + role.getCommandName() + "-" + index;
     String url = descriptor.settings().formatUrl(port);
-    String rack = descriptor.racks().get(index % descriptor.racks().size());
+    // The next rack in turn, unless another has fewer nodes of the role, as after more were added.
+    List<String> racks = new ArrayList<>(descriptor.racks());
+    Collections.rotate(racks, -index);
+    String rack =
+        Collections.min(
+            racks,
+            Comparator.comparingLong(
+                name ->
+                    nodes.stream()
+                        .filter(node -> node.role() == role && node.rack().equals(name))
+                        .count()));
     return new NodeEntry(id, role, rack, null, url, id);
   }
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.migration.Migration;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
@@ -19,13 +20,17 @@ import picocli.CommandLine.Option;
     name = "start",
     description = {
       "Starts a cluster on loopback, or resumes the one in DIR, and waits until it is ready.",
-      "A new cluster has 3 racks, 3 brokers, 2 gateways and 3 workers by default."
+      "A new cluster has 3 racks, 3 brokers, 2 gateways and 3 workers by default, or 5, 5, 3 and 5"
+          + " with --fault-tolerance 2."
     })
 final class ClusterStartCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption;
   @Mixin private LaunchOptions launchOptions;
 
-  @Option(names = "--racks", paramLabel = "N", description = "Racks to deal each role to.")
+  @Option(
+      names = "--racks",
+      paramLabel = "N",
+      description = "Racks to deal each role to; may grow later.")
   private @Nullable Integer rackCount;
 
   @Option(names = "--brokers", paramLabel = "N", description = "Brokers to run; may grow later.")
@@ -76,10 +81,12 @@ final class ClusterStartCommand implements Callable<Integer> {
   }
 
   ClusterDescriptor createCluster() {
+    int faultTolerance = launchOptions.getFaultTolerance();
+    int replicaCount = FaultTolerance.countReplicas(faultTolerance);
     ClusterDescriptor brokers =
         ClusterLayout.createLocalCluster(
-            Objects.requireNonNullElse(rackCount, 3),
-            Objects.requireNonNullElse(brokerCount, 3),
+            Objects.requireNonNullElse(rackCount, replicaCount),
+            Objects.requireNonNullElse(brokerCount, replicaCount),
             launchOptions.getBasePort(),
             launchOptions.createSettings(
                 LaunchSettings.LOOPBACK_HOST, LaunchSettings.LOOPBACK_HOST));
@@ -94,10 +101,38 @@ final class ClusterStartCommand implements Callable<Integer> {
           "bootstrap-servers=%s names other brokers, which requires --brokers 0; omit it to run the brokers here"
               .formatted(Endpoint.joinEndpoints(bootstrapServers)));
     }
-    return launchOptions.addNodes(brokers, 2, 3);
+    return checkRacks(launchOptions.addNodes(brokers, faultTolerance + 1, replicaCount));
   }
 
-  ClusterDescriptor resumeCluster(ClusterDescriptor cluster) {
+  /** Refuses a fault tolerance that the brokers cannot reach, and warns of other roles. */
+  private static ClusterDescriptor checkRacks(ClusterDescriptor cluster) {
+    int faultTolerance = cluster.settings().getFaultTolerance();
+    if (faultTolerance == FaultTolerance.DEFAULT_RACK_COUNT) {
+      return cluster;
+    }
+    for (NodeRole role : NodeRole.values()) {
+      long rackCount = cluster.listNodes(role).stream().map(NodeEntry::rack).distinct().count();
+      int requiredCount =
+          role == NodeRole.BROKER
+              ? FaultTolerance.countReplicas(faultTolerance)
+              : faultTolerance + 1;
+      String message =
+          "fault-tolerance=%d needs %ss in %d racks, but they are in %d; raise --racks or --%2$ss"
+              .formatted(faultTolerance, role.getCommandName(), requiredCount, rackCount);
+      if (rackCount < requiredCount && role == NodeRole.BROKER) {
+        throw new ConfigurationException(message);
+      } else if (rackCount < requiredCount) {
+        System.err.println("warning: " + message);
+      }
+    }
+    return cluster;
+  }
+
+  ClusterDescriptor resumeCluster(ClusterDescriptor stored) {
+    ClusterDescriptor cluster =
+        rackCount != null && rackCount > stored.racks().size() && stored.idPrefix().isEmpty()
+            ? stored.withRacks(ClusterLayout.listRacks(rackCount))
+            : stored;
     LaunchOptions.warnIfIgnored("racks", rackCount, cluster.racks().size());
     ClusterLayout layout = new ClusterLayout(cluster);
     if (brokerCount != null && !cluster.listNodes(NodeRole.BROKER).isEmpty()) {
@@ -112,7 +147,9 @@ final class ClusterStartCommand implements Callable<Integer> {
           "bootstrap-servers", Endpoint.joinEndpoints(bootstrapServers), grown.bootstrapServers());
     }
     LaunchOptions.warnIfIgnored("brokers", brokerCount, grown.listNodes(NodeRole.BROKER).size());
-    return launchOptions.updateCluster(grown);
+    ClusterDescriptor updated = launchOptions.updateCluster(grown);
+    // A directory of `cluster join` has only some of the nodes.
+    return updated.idPrefix().isEmpty() ? checkRacks(updated) : updated;
   }
 
   /** The migration would count each new broker as a lost disk. */

@@ -1,7 +1,9 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.cli.config.ExternalKafkaOption;
 import dev.ridethrough.cli.config.SecurityOptions;
+import dev.ridethrough.cli.node.FaultToleranceOption;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.node.KafkaLogCheck;
@@ -43,6 +45,12 @@ final class LaunchOptions {
   @Mixin private ExternalKafkaOption externalKafka;
 
   @Mixin private SecurityOptions security;
+  @Mixin private FaultToleranceOption faultTolerance;
+
+  /** Returns the given fault tolerance, or else the default. */
+  int getFaultTolerance() {
+    return faultTolerance.findRackCount().orElse(FaultTolerance.DEFAULT_RACK_COUNT);
+  }
 
   int getBasePort() {
     return Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT);
@@ -57,7 +65,8 @@ final class LaunchOptions {
         credentials == null ? null : credentials.getDirectory().toString(),
         null,
         externalKafka.formatFiles(),
-        mergeJavaOptions(Map.of()));
+        mergeJavaOptions(Map.of()),
+        faultTolerance.findRackCount().orElse(null));
   }
 
   /** Adds the gateways and workers to a new cluster. */
@@ -93,6 +102,8 @@ final class LaunchOptions {
               + " brokers%n",
           stored.kafkaConfigFile());
     }
+    int raisedTolerance = Math.max(stored.getFaultTolerance(), given.getFaultTolerance());
+    warnIfIgnored("fault-tolerance", given.faultTolerance(), raisedTolerance);
     return grown.withSettings(
         new LaunchSettings(
             stored.host(),
@@ -102,7 +113,10 @@ final class LaunchOptions {
             externalKafka.isGiven()
                 ? given.externalKafkaConfigFiles()
                 : stored.externalKafkaConfigFiles(),
-            mergeJavaOptions(stored.javaOptions())));
+            mergeJavaOptions(stored.javaOptions()),
+            raisedTolerance > stored.getFaultTolerance()
+                ? given.faultTolerance()
+                : stored.faultTolerance()));
   }
 
   /** Throws before cluster.json is rewritten, so the earlier release can still open it. */

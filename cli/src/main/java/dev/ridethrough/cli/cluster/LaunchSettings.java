@@ -1,11 +1,13 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.security.Credentials;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param kafkaConfigFile stored only by an earlier release whose log was in Kafka
  * @param externalKafkaConfigFiles the comma-separated files for the gateways
  * @param javaOptions the user's JVM options, by the role's command name
+ * @param faultTolerance the brokers' option, or null for the default
  */
 public record LaunchSettings(
     String host,
@@ -24,17 +27,22 @@ public record LaunchSettings(
     @Nullable String credentialsDir,
     @Nullable String kafkaConfigFile,
     @Nullable String externalKafkaConfigFiles,
-    Map<String, String> javaOptions) {
+    Map<String, String> javaOptions,
+    @Nullable Integer faultTolerance) {
   static final String LOOPBACK_HOST = "127.0.0.1";
 
   public static final LaunchSettings LOOPBACK = createLoopback(Map.of());
 
   public static LaunchSettings createLoopback(Map<String, String> javaOptions) {
-    return new LaunchSettings(LOOPBACK_HOST, LOOPBACK_HOST, null, null, null, javaOptions);
+    return new LaunchSettings(LOOPBACK_HOST, LOOPBACK_HOST, null, null, null, javaOptions, null);
   }
 
   String getJavaOptions(NodeRole role) {
     return javaOptions.getOrDefault(role.getCommandName(), "");
+  }
+
+  int getFaultTolerance() {
+    return Objects.requireNonNullElse(faultTolerance, FaultTolerance.DEFAULT_RACK_COUNT);
   }
 
   String formatUrl(int port) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ridethrough.broker.disk.PrivateDirectories;
 import dev.ridethrough.cli.cluster.ClusterLauncher.Lifetime;
 import dev.ridethrough.cli.config.LoggingConfigurator;
+import dev.ridethrough.cli.node.FaultToleranceOption;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.File;
 import java.io.IOException;
@@ -203,6 +204,13 @@ final class NodeProcesses {
             argument -> argument.startsWith("--bootstrap-servers=") && !argument.contains(","));
   }
 
+  static boolean runsWithFaultTolerance(NodeEntry node, int faultTolerance) {
+    return findProcess(node).stream()
+        .anyMatch(
+            process ->
+                listArguments(process).contains(FaultToleranceOption.NAME + "=" + faultTolerance));
+  }
+
   /** Returns whether a signal has stopped the process. Only Linux tells. */
   static boolean isPaused(ProcessHandle process) {
     return readProcessFile(process, "status").contains("State:\tT");
@@ -243,6 +251,7 @@ final class NodeProcesses {
       addOption(command, "--transport-port", node.getTransportPort());
     } else {
       addOption(command, "--witness-file", directory.getWitnessFile(node));
+      addOption(command, FaultToleranceOption.NAME, settings.faultTolerance());
     }
     return command;
   }

@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.node;
 
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.migration.Migration;
 import dev.ridethrough.runtime.broker.BrokerFiles;
 import dev.ridethrough.runtime.broker.BrokerServer;
@@ -25,6 +26,7 @@ public final class BrokerCommand implements Callable<Integer> {
       "Lets a broker vote without proof that its disk is current. An old disk then loses records.";
 
   @Mixin private NodeOptions options;
+  @Mixin private FaultToleranceOption faultTolerance;
 
   @Option(
       names = "--witness-file",
@@ -51,7 +53,9 @@ public final class BrokerCommand implements Callable<Integer> {
     Path witness = Objects.requireNonNullElse(witnessFile, dataDirectory.resolve("witness.json"));
     BrokerServer server =
         new BrokerServer(
-            config, new BrokerFiles(dataDirectory, witness.toAbsolutePath(), trustsDisk));
+            config,
+            new BrokerFiles(dataDirectory, witness.toAbsolutePath(), trustsDisk),
+            faultTolerance.findRackCount().orElse(FaultTolerance.DEFAULT_RACK_COUNT));
     server.startServer(Migration.attachToServer(config, dataDirectory, server));
     return Foreground.waitForSignal();
   }

@@ -37,7 +37,8 @@ class ClusterDirectoryFormatTest {
                 "http://127.0.0.1:8113",
                 root.resolve("worker-0").toString()));
     LaunchSettings settings =
-        new LaunchSettings("127.0.0.1", "127.0.0.1", null, null, null, Map.of("worker", "-Xmx2g"));
+        new LaunchSettings(
+            "127.0.0.1", "127.0.0.1", null, null, null, Map.of("worker", "-Xmx2g"), null);
     assertThat(ClusterDirectory.openDirectory(directory).readDescriptor())
         .isEqualTo(
             new ClusterDescriptor(
@@ -49,7 +50,8 @@ class ClusterDirectoryFormatTest {
     Path credentials = directory.resolve("moved");
     CredentialsGenerator.createCredentials(credentials, List.of());
     LaunchSettings settings =
-        new LaunchSettings("127.0.0.1", "127.0.0.1", credentials.toString(), null, null, Map.of());
+        new LaunchSettings(
+            "127.0.0.1", "127.0.0.1", credentials.toString(), null, null, Map.of(), null);
     try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Files.writeString(
           directory.resolve("cluster.json"),

@@ -90,6 +90,31 @@ class ClusterGuardsTest {
   }
 
   @Test
+  void givesAFaultToleranceOfTwoFiveRacksByDefault() {
+    ClusterDescriptor cluster = prepareStart("--fault-tolerance=2");
+    assertThat(cluster.listNodes(NodeRole.BROKER))
+        .extracting(NodeEntry::rack)
+        .hasSize(5)
+        .doesNotHaveDuplicates();
+    assertThat(cluster.listNodes(NodeRole.GATEWAY)).hasSize(3);
+    assertThat(prepareStart("--fault-tolerance=1").settings().getFaultTolerance()).isEqualTo(2);
+  }
+
+  @Test
+  void raisesTheFaultToleranceOnlyWithBrokersInFiveRacks() {
+    prepareStart("--brokers=5");
+    assertThatThrownBy(() -> prepareStart("--fault-tolerance=3")).hasMessageContaining("1 or 2");
+    assertThatThrownBy(() -> prepareStart("--fault-tolerance=2", "--racks=5"))
+        .hasMessageContaining("needs brokers in 5 racks, but they are in 3");
+    assertThat(prepareStart().settings().getFaultTolerance()).isEqualTo(1);
+    assertThat(
+            prepareStart("--fault-tolerance=2", "--racks=5", "--brokers=7")
+                .settings()
+                .getFaultTolerance())
+        .isEqualTo(2);
+  }
+
+  @Test
   void refusesBootstrapServersForANewClusterWithBrokers() {
     assertThatThrownBy(() -> prepareStart(KAFKA_SERVERS_OPTION))
         .hasMessageContaining("--brokers 0");

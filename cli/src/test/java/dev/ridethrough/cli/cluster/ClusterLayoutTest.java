@@ -120,7 +120,8 @@ class ClusterLayoutTest {
 
   @Test
   void keepsOptimizingCompilerForTlsOnCrowdedMachine() {
-    LaunchSettings tls = new LaunchSettings("host", "host", "credentials", null, null, Map.of());
+    LaunchSettings tls =
+        new LaunchSettings("host", "host", "credentials", null, null, Map.of(), null);
     ClusterDescriptor crowded = createCluster(3, 200).withSettings(tls);
 
     assertThat(new MachineSize(32, 128 << 10).chooseJavaOptions(NodeRole.WORKER, crowded))

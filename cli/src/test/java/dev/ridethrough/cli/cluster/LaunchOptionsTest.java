@@ -68,6 +68,6 @@ class LaunchOptionsTest {
         3,
         brokerCount,
         8100,
-        new LaunchSettings(host, host, null, kafkaConfigFile, null, Map.of()));
+        new LaunchSettings(host, host, null, kafkaConfigFile, null, Map.of(), null));
   }
 }

@@ -19,7 +19,7 @@ class ReadinessProbeTest {
   @Test
   void probesAllNodesConcurrently() throws Exception {
     HttpServer server = startServer(3);
-    LaunchSettings settings = new LaunchSettings(HOST, HOST, null, null, null, Map.of());
+    LaunchSettings settings = new LaunchSettings(HOST, HOST, null, null, null, Map.of(), null);
     String url = settings.formatUrl(server.getAddress().getPort());
     List<NodeEntry> nodes =
         Stream.of("first", "unready", "last")

@@ -7,13 +7,13 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
+import dev.ridethrough.runtime.api.view.BrokerListView;
 import dev.ridethrough.runtime.api.view.BrokerView;
 import dev.ridethrough.runtime.api.view.ClusterView;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import dev.ridethrough.runtime.security.AccessRight;
-import java.util.List;
 
 /** Lists the nodes, and drains and removes brokers. See {@link GatewayApi}. */
 public final class ClusterApi {
@@ -37,7 +37,7 @@ public final class ClusterApi {
   }
 
   /** Needs no barrier, so it names the failed brokers while the log has no quorum. */
-  public List<BrokerView> listBrokers(Principal principal) {
+  public BrokerListView listBrokers(Principal principal) {
     principal.checkRight(AccessRight.READ);
     return caller.readState(this::describeBrokers);
   }
@@ -50,6 +50,23 @@ public final class ClusterApi {
       throw new ServingException(
           ErrorCode.CONFLICT, "broker=%s is not drained".formatted(brokerId));
     }
+    submitState(brokerId, state);
+  }
+
+  /**
+   * Removes a broker that is down without a drain, although it may hold the only copy of records.
+   */
+  public void removeLostBroker(Principal principal, String brokerId) {
+    principal.checkRight(AccessRight.ADMIN);
+    if (findBroker(brokerId).live()) {
+      throw new ServingException(
+          ErrorCode.CONFLICT,
+          "broker=%s is running; drain it instead, which loses nothing".formatted(brokerId));
+    }
+    submitState(brokerId, BrokerState.REMOVED);
+  }
+
+  private void submitState(String brokerId, BrokerState state) {
     OrderedClient client = runtime.getBrokerLog().getOrderedClient();
     caller.<Long>callAgent(
         callback -> {
@@ -72,14 +89,14 @@ public final class ClusterApi {
   }
 
   /** Call it on the event loop. */
-  private List<BrokerView> describeBrokers() {
-    return BrokerView.listBrokers(runtime.getBrokerLog().getOrderedClient(), config);
+  private BrokerListView describeBrokers() {
+    return BrokerListView.describeBrokers(runtime.getBrokerLog().getOrderedClient(), config);
   }
 
   /** The listing of topics refreshes the metadata. */
   private BrokerView findBroker(String brokerId) {
     return caller
-        .callAndRead(runtime.getEnvironment().log()::listTopics, _ -> describeBrokers())
+        .callAndRead(runtime.getEnvironment().log()::listTopics, _ -> describeBrokers().brokers())
         .stream()
         .filter(broker -> broker.id().equals(brokerId))
         .findFirst()

@@ -6,6 +6,7 @@ import dev.ridethrough.broker.disk.PrivateDirectories;
 import dev.ridethrough.broker.disk.ThreadDiskQueue;
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedServer;
+import dev.ridethrough.broker.ordered.StoreSummary;
 import dev.ridethrough.broker.store.BlockStore;
 import dev.ridethrough.core.node.Disk;
 import dev.ridethrough.core.node.MemoryPool;
@@ -41,6 +42,7 @@ public final class BrokerServer {
 
   private final NodeConfig config;
   private final BrokerFiles files;
+  private final int faultTolerance;
   private final EventLoop raftLoop = new EventLoop("raft");
   private final EventLoop storeLoop = new EventLoop("store");
   private final NettyTransport transport;
@@ -49,10 +51,11 @@ public final class BrokerServer {
   private final FileChannel lockFile;
 
   private volatile BrokerMetadata metadata = BrokerMetadata.EMPTY;
-  private volatile boolean mayHoldOnlyCopy = true;
+  private volatile StoreSummary storeSummary = StoreSummary.STARTING;
 
   /** Locks the data directory, and binds the transport's port. */
-  public BrokerServer(NodeConfig config, BrokerFiles files) throws IOException {
+  public BrokerServer(NodeConfig config, BrokerFiles files, int faultTolerance) throws IOException {
+    this.faultTolerance = faultTolerance;
     this.config = config;
     this.files = files;
     lockFile =
@@ -91,7 +94,7 @@ public final class BrokerServer {
     storeLoop.startAgent(
         () -> {
           metadata = store.getMetadata();
-          mayHoldOnlyCopy = store.mayHoldOnlyCopy();
+          storeSummary = store.getSummary();
           return store.doWork();
         });
 
@@ -119,7 +122,8 @@ public final class BrokerServer {
             transport.getAddress(),
             config.rack(),
             BrokerPorts.listTransportAddresses(config.bootstrapServers()),
-            files.trustsDisk()),
+            files.trustsDisk(),
+            faultTolerance),
         new SystemClock(),
         createRandom(),
         raftTransport,
@@ -127,7 +131,7 @@ public final class BrokerServer {
             new ThreadDiskQueue("raft-journal", disk, raftLoop),
             new ThreadDiskQueue("raft-blobs", disk, raftLoop),
             witness == null ? null : new FileDisk(witness),
-            () -> mayHoldOnlyCopy));
+            () -> storeSummary));
   }
 
   private StoreServer createStore(Transport storeTransport, OrderedServer orderedServer)

@@ -27,6 +27,14 @@ record BrokerStatus(
         METRICS.createGauge(
             "raft_commit_index", "The latest entry known to be committed", raft.commitIndex()),
         METRICS.createGauge("ready", "1 if this broker has caught up", isReady() ? 1 : 0),
+        METRICS.createGauge(
+            "fault_tolerance",
+            "Racks that the log survives while all brokers are ready",
+            metadata.faultTolerance().target()),
+        METRICS.createGauge(
+            "tolerated_rack_losses",
+            "Further racks that the log can lose at present",
+            raft.toleratedRackLossCount()),
         METRICS.createGauge("topics", "Topics of the cluster", metadata.topics().size()),
         METRICS.createGauge("input_bytes", "Input on this broker's disk", store.storedBytes()),
         METRICS.createGauge(

@@ -39,9 +39,18 @@ final class MeteredBrokerLog extends BrokerLog {
   @Override
   public LogCursor openInputCursor(
       LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
+    return meterCursor(super.openInputCursor(partition, start, readClass, attempt), readClass);
+  }
+
+  @Override
+  public LogCursor openTimestampCursor(LogPartition partition, long timestampMillis, int attempt) {
+    return meterCursor(
+        super.openTimestampCursor(partition, timestampMillis, attempt), ReadClass.REPLAY);
+  }
+
+  private static LogCursor meterCursor(LogCursor cursor, ReadClass readClass) {
     return new MeteredCursor(
-        super.openInputCursor(partition, start, readClass, attempt),
-        FETCHED_BYTES.labelValues(readClass.name().toLowerCase(Locale.ROOT)));
+        cursor, FETCHED_BYTES.labelValues(readClass.name().toLowerCase(Locale.ROOT)));
   }
 
   private record MeteredCursor(LogCursor cursor, CounterDataPoint fetchedBytes)

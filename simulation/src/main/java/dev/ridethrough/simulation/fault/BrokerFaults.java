@@ -1,6 +1,7 @@
 package dev.ridethrough.simulation.fault;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -21,7 +22,8 @@ import java.util.stream.IntStream;
 
 /**
  * Faults of the production brokers. Any broker may fail, but only one in each seed loses synced
- * data, which is as much as two copies can bear.
+ * data, which is as much as two copies can bear. At a fault tolerance of 2, a second loses its
+ * disks.
  */
 final class BrokerFaults {
   private enum Kind {
@@ -34,6 +36,8 @@ final class BrokerFaults {
     FULL_DISK,
     CLOCK_JUMP,
     DRAIN,
+    RAISED_FAULT_TOLERANCE,
+    SECOND_EMPTY_DISK,
     IO_ERRORS,
     BIT_FLIPS,
     LOST_WRITES,
@@ -63,6 +67,15 @@ final class BrokerFaults {
     if (!brokers.isReplicated()) {
       kinds.removeAll(DAMAGING_KINDS);
     }
+    if (!brokers.spansFiveRacks() || brokers.toleratesTwoRacks()) {
+      kinds.remove(Kind.RAISED_FAULT_TOLERANCE);
+    } else {
+      // A raise needs five active racks, and the request that undoes a drain may be lost.
+      kinds.remove(random.nextBoolean() ? Kind.DRAIN : Kind.RAISED_FAULT_TOLERANCE);
+    }
+    if (!brokers.toleratesTwoRacks()) {
+      kinds.remove(Kind.SECOND_EMPTY_DISK);
+    }
   }
 
   /**
@@ -72,7 +85,10 @@ final class BrokerFaults {
   Runnable startFault(long durationMillis, boolean sparesOthers) {
     Kind kind = Draws.drawFromList(random, kinds);
     List<BrokerMachine> victims;
-    if (sparesOthers || DAMAGING_KINDS.contains(kind)) {
+    if (kind == Kind.SECOND_EMPTY_DISK && !sparesOthers) {
+      List<BrokerMachine> machines = brokers.listMachines();
+      victims = List.of(machines.get((machines.indexOf(damagedBroker) + 1) % machines.size()));
+    } else if (sparesOthers || DAMAGING_KINDS.contains(kind)) {
       victims = List.of(damagedBroker);
     } else {
       victims = random.nextInt(6) == 0 ? brokers.listMachines() : List.of(drawBroker());
@@ -85,8 +101,17 @@ final class BrokerFaults {
 
   /** Extends a KILL, POWER_LOSS or PAUSE to the brokers of {@code racks}. */
   Runnable crashRacks(FaultKind kind, Set<String> racks, long durationMillis) {
+    return strikeRacks(Kind.valueOf(kind.name()), racks, durationMillis);
+  }
+
+  /** Cuts the power of the brokers of {@code racks}, which return on empty disks. */
+  Runnable destroyRacks(Set<String> racks, long durationMillis) {
+    return strikeRacks(Kind.EMPTY_DISK, racks, durationMillis);
+  }
+
+  private Runnable strikeRacks(Kind kind, Set<String> racks, long durationMillis) {
     return startFault(
-        Kind.valueOf(kind.name()),
+        kind,
         brokers.listMachines().stream()
             .filter(machine -> racks.contains(machine.getRack()))
             .toList(),
@@ -148,7 +173,12 @@ final class BrokerFaults {
               disks,
               disk -> disk.setLostWriteProbability(0.2),
               disk -> disk.setLostWriteProbability(0));
-      case EMPTY_DISK -> replaceDisks(victim, Disks.createEmpty(cluster.getScheduler()));
+      case RAISED_FAULT_TOLERANCE -> {
+        victim.restartWithFaultTolerance(FaultTolerance.MAX_RACK_COUNT);
+        yield () -> {};
+      }
+      case EMPTY_DISK, SECOND_EMPTY_DISK ->
+          replaceDisks(victim, Disks.createEmpty(cluster.getScheduler()));
       case OLD_DISK -> replaceDisks(victim, Draws.drawFromList(random, oldDisks).copyDisks());
       case EMPTY_BLOCK_DIRECTORY ->
           replaceDisks(

@@ -1,6 +1,7 @@
 package dev.ridethrough.simulation.fault;
 
 import dev.ridethrough.broker.BrokerLog;
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedDisk;
 import java.util.List;
@@ -8,17 +9,26 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The production brokers of one simulation, in up to three racks. There are none on the model of
- * the log.
- */
+/** The production brokers of one simulation. There are none on the model of the log. */
 public final class BrokerFleet {
   private static final int RACK_COUNT = 3;
 
+  /** The racks of a fleet whose fault tolerance is 2, or can be raised to it. */
+  public static final int TWO_FAULT_RACK_COUNT =
+      FaultTolerance.countReplicas(FaultTolerance.MAX_RACK_COUNT);
+
   private final List<BrokerMachine> machines;
+  private final int rackCount;
+  private final int faultTolerance;
+
+  public BrokerFleet(SimulatedCluster cluster, int brokerCount) {
+    this(cluster, brokerCount, RACK_COUNT, FaultTolerance.DEFAULT_RACK_COUNT);
+  }
 
   /** Starts the brokers, and connects all later processes of {@code cluster} to them. */
-  public BrokerFleet(SimulatedCluster cluster, int brokerCount) {
+  public BrokerFleet(SimulatedCluster cluster, int brokerCount, int rackCount, int faultTolerance) {
+    this.rackCount = rackCount;
+    this.faultTolerance = faultTolerance;
     List<String> ids =
         IntStream.range(0, brokerCount).mapToObj(index -> "broker-" + index).toList();
     List<String> addresses = ids.stream().map(SimulatedCluster::formatAddress).toList();
@@ -27,7 +37,12 @@ public final class BrokerFleet {
             .mapToObj(
                 index ->
                     new BrokerMachine(
-                        cluster, ids.get(index), "rack-" + index % RACK_COUNT, addresses))
+                        cluster,
+                        ids.get(index),
+                        ids.get(index),
+                        "rack-" + index % rackCount,
+                        addresses,
+                        faultTolerance))
             .toList();
     if (!addresses.isEmpty()) {
       connectClients(cluster, addresses);
@@ -37,6 +52,16 @@ public final class BrokerFleet {
   /** Returns whether the log survives the loss of a rack. */
   public boolean isReplicated() {
     return machines.size() >= RACK_COUNT;
+  }
+
+  /** Returns whether the brokers were started with a fault tolerance of 2. */
+  public boolean toleratesTwoRacks() {
+    return faultTolerance == FaultTolerance.MAX_RACK_COUNT;
+  }
+
+  /** Returns whether the fault tolerance is 2, or can be raised to it. */
+  public boolean spansFiveRacks() {
+    return rackCount >= TWO_FAULT_RACK_COUNT;
   }
 
   /** Describes a broker that is not ready or lacks a copy, or returns null. */

@@ -1,6 +1,7 @@
 package dev.ridethrough.simulation.fault;
 
 import dev.ridethrough.broker.StoreServer;
+import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.broker.ordered.OrderedServer;
 import dev.ridethrough.broker.store.BlockStore;
@@ -50,12 +51,13 @@ final class BrokerMachine {
   private final String brokerId;
   private final String rack;
   private List<String> bootstrapAddresses;
+  private int faultTolerance;
   private Disks disks;
   private SimulatedDisk volatileMemory;
   private SimulatedProcess<Servers> process;
 
   BrokerMachine(SimulatedCluster cluster, String id, String rack, List<String> bootstrapAddresses) {
-    this(cluster, id, id, rack, bootstrapAddresses);
+    this(cluster, id, id, rack, bootstrapAddresses, FaultTolerance.DEFAULT_RACK_COUNT);
   }
 
   /** {@code id} determines the address, and {@code brokerId} is the ID that the broker reports. */
@@ -64,7 +66,9 @@ final class BrokerMachine {
       String id,
       String brokerId,
       String rack,
-      List<String> bootstrapAddresses) {
+      List<String> bootstrapAddresses,
+      int faultTolerance) {
+    this.faultTolerance = faultTolerance;
     this.cluster = cluster;
     this.brokerId = brokerId;
     this.id = id;
@@ -93,6 +97,10 @@ final class BrokerMachine {
 
   boolean isLeader() {
     return process.isAlive() && process.getAgent().ordered().getStatus().isLeader();
+  }
+
+  boolean isVoter() {
+    return process.getAgent().ordered().getStatus().isVoter();
   }
 
   /** Returns null if the broker is ready and lacks no copy, and otherwise its state. */
@@ -125,6 +133,12 @@ final class BrokerMachine {
     restartIfDead();
   }
 
+  void restartWithFaultTolerance(int rackCount) {
+    process.killProcess();
+    faultTolerance = rackCount;
+    restartIfDead();
+  }
+
   void restartIfDead() {
     if (!process.isAlive()) {
       process = cluster.startBrokerProcess(id, rack, this::createServers);
@@ -141,7 +155,12 @@ final class BrokerMachine {
     OrderedServer ordered =
         new OrderedServer(
             new OrderedServer.Config(
-                brokerId, node.identity().address(), rack, bootstrapAddresses, false),
+                brokerId,
+                node.identity().address(),
+                rack,
+                bootstrapAddresses,
+                false,
+                faultTolerance),
             node.clock(),
             node.random(),
             owner,
@@ -149,7 +168,7 @@ final class BrokerMachine {
                 disks.ordered().createQueue(owner),
                 disks.ordered().createQueue(owner),
                 volatileMemory,
-                () -> process.getAgent().store().mayHoldOnlyCopy()));
+                () -> process.getAgent().store().getSummary()));
     return new Servers(
         ordered,
         new StoreServer(

@@ -83,7 +83,10 @@ public final class FaultInjector {
 
   public void startFaults() {
     broker.setReplayBlocked(profile.holdsReplay());
-    if (profile.scope() == Scope.ONE_RACK || profile.scope() == Scope.ONE_LINK) {
+    if (profile.scope() == Scope.TWO_RACKS) {
+      scheduler.scheduleMillis(
+          WARMUP_MILLIS + random.nextLong(2 * profile.meanGapMillis()), this::loseTwoRacks);
+    } else if (profile.scope() == Scope.ONE_RACK || profile.scope() == Scope.ONE_LINK) {
       long delayMillis = WARMUP_MILLIS + random.nextLong(2 * profile.meanGapMillis());
       scheduler.scheduleMillis(delayMillis, this::injectFault);
     } else {
@@ -131,6 +134,47 @@ public final class FaultInjector {
               .collect(Collectors.toSet());
       scheduleRepair(brokerFaults.crashRacks(kind, racks, durationMillis), durationMillis);
     }
+  }
+
+  private void loseTwoRacks() {
+    List<BrokerMachine> candidates = new ArrayList<>(brokers.listMachines());
+    BrokerMachine first =
+        random.nextBoolean()
+            ? candidates.stream().filter(BrokerMachine::isLeader).findFirst().orElseThrow()
+            : Draws.drawFromList(random, candidates);
+    candidates.removeIf(
+        other ->
+            other.getRack().equals(first.getRack())
+                || (!brokers.toleratesTwoRacks()
+                    && hasVoter(first.getRack())
+                    && hasVoter(other.getRack())));
+    String secondRack = Draws.drawFromList(random, candidates).getRack();
+    loseRack(first.getRack());
+    scheduler.scheduleMillis(
+        random.nextBoolean() ? 0 : random.nextLong(5_000), () -> loseRack(secondRack));
+  }
+
+  private boolean hasVoter(String rack) {
+    return brokers.listMachines().stream()
+        .anyMatch(machine -> machine.getRack().equals(rack) && machine.isVoter());
+  }
+
+  private void loseRack(String rack) {
+    FaultKind kind = Draws.drawFromList(random, profile.kinds());
+    long durationMillis = profile.drawFaultMillis(random);
+    List<Machine<?>> victims =
+        fleet.listWorkers().stream()
+            .filter(machine -> machine.getProcess().getIdentity().rack().equals(rack))
+            .toList();
+    report.addCount(RunReport.Counter.FAULT, 1);
+    report.traceEvent(() -> "%s for %d ms, victims=%s".formatted(kind, durationMillis, victims));
+    scheduleRepair(startFault(kind, victims, durationMillis), durationMillis);
+    BrokerFaults faults = Objects.requireNonNull(brokerFaults);
+    scheduleRepair(
+        kind == FaultKind.POWER_LOSS && brokers.toleratesTwoRacks()
+            ? faults.destroyRacks(Set.of(rack), durationMillis)
+            : faults.crashRacks(kind, Set.of(rack), durationMillis),
+        durationMillis);
   }
 
   /** Returns whether a crash also strikes the brokers in its victims' racks. */

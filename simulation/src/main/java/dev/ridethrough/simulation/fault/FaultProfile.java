@@ -31,6 +31,11 @@ public record FaultProfile(
     /** One rack of workers fails once, with any production brokers in it, and returns. */
     ONE_RACK,
     /**
+     * Two of five racks fail once, together or in turn, with their workers and brokers. At a fault
+     * tolerance of 2 they are any two, and may lose their disks. Otherwise one voter at most fails.
+     */
+    TWO_RACKS,
+    /**
      * One worker loses its link to another, to its input or to the results, until the faults end.
      */
     ONE_LINK,
@@ -94,8 +99,13 @@ public record FaultProfile(
         Scope.EVERYTHING, drawKinds(random), holdsReplay, gapMillis, faultMillis, durationMillis);
   }
 
+  /** Returns the loss of two racks, which last long enough for a stall to exceed the limit. */
+  public static FaultProfile createTwoRackProfile() {
+    return new FaultProfile(Scope.TWO_RACKS, CRASH_KINDS, false, 2_000, 24_000, 56_000);
+  }
+
   long drawFaultMillis(RandomGenerator random) {
-    if (scope == Scope.ONE_LINK) {
+    if (scope == Scope.ONE_LINK || scope == Scope.TWO_RACKS) {
       return maxFaultMillis;
     }
     return random.nextBoolean()
@@ -108,7 +118,8 @@ public record FaultProfile(
     return switch (scope) {
       case PLANNED_CHANGES, ONE_BROKER -> DelayLimit.USABLE;
       case ONE_RACK -> throttlesReplay ? DelayLimit.RECOVERY : DelayLimit.USABLE;
-      case ONE_LINK -> throttlesReplay ? DelayLimit.RECOVERY : DelayLimit.USABLE_IN_RECOVERY;
+      case ONE_LINK, TWO_RACKS ->
+          throttlesReplay ? DelayLimit.RECOVERY : DelayLimit.USABLE_IN_RECOVERY;
       case WORKERS -> DelayLimit.RECOVERY;
       case EVERYTHING -> DelayLimit.NONE;
     };

@@ -42,7 +42,7 @@ final class DuplicateBrokerIdTest {
     for (int index = 0; index < brokerIds.length; index++) {
       brokers.add(
           new BrokerMachine(
-              cluster, "host-" + index, brokerIds[index], "rack-" + index % 3, addresses));
+              cluster, "host-" + index, brokerIds[index], "rack-" + index % 3, addresses, 1));
     }
     scheduler.runFor(10_000);
   }

@@ -8,7 +8,7 @@ import java.util.Objects;
 
 /** Reads the state of the brokers. Failures are UncheckedIOExceptions. */
 public record BrokerProbe(LocalCluster cluster) {
-  private static final int REPLICA_COUNT = 3;
+
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
 
   /** Returns all brokers, the log's leader first. */
@@ -31,7 +31,7 @@ public record BrokerProbe(LocalCluster cluster) {
                 .findFirst());
   }
 
-  /** Returns whether all voters and replicas are current, so that one broker may be lost. */
+  /** Returns whether all voters and replicas are current, so that the next fault is tolerated. */
   public boolean isFullyReplicated() {
     return sumMetric("ready") == listBrokers().size()
         && sumMetric("raft_voter") == countReplicas()
@@ -43,12 +43,21 @@ public record BrokerProbe(LocalCluster cluster) {
     return Math.round(sumMetric("input_bytes") / countReplicas());
   }
 
+  /** Returns the racks that the log can lose at present, according to the first broker. */
+  public int fetchToleratedRackLosses() {
+    return (int) fetchMetric(listBrokers().getFirst(), "tolerated_rack_losses");
+  }
+
+  private int fetchFaultTolerance() {
+    return (int) fetchMetric(listBrokers().getFirst(), "fault_tolerance");
+  }
+
   private List<Node> listBrokers() {
     return cluster.listNodes(Role.BROKER);
   }
 
   private int countReplicas() {
-    return Math.min(REPLICA_COUNT, listBrokers().size());
+    return Math.min(2 * fetchFaultTolerance() + 1, listBrokers().size());
   }
 
   private double sumMetric(String suffix) {

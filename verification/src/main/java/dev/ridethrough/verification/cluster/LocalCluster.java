@@ -130,6 +130,24 @@ public final class LocalCluster implements AutoCloseable {
         () -> running.stream().noneMatch(Node::isAlive));
   }
 
+  /** Kills {@code nodes}, and deletes their directories. */
+  public void destroyNodes(List<Node> nodes) {
+    killNodes(nodes);
+    nodes.forEach(node -> Directories.deleteTree(node.dataDirectory()));
+  }
+
+  /**
+   * Kills all nodes, and deletes the brokers' proof that their disks are current, as a reboot does.
+   */
+  public void cutPower() {
+    killNodes(listNodes().stream().filter(node -> node.role() != Role.KAFKA).toList());
+    try (Stream<Path> files = Files.list(dataDirectory.resolve("witness"))) {
+      files.toList().forEach(Directories::deleteTree);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
   /** Sends SIGSTOP to all {@code nodes} together. */
   public void pauseNodes(List<Node> nodes) {
     sendSignal("-STOP", nodes);

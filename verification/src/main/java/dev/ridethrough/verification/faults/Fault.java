@@ -13,6 +13,10 @@ record Fault(FaultKind kind, Target target) {
         .toList();
   }
 
+  int getRequiredFaultTolerance() {
+    return target == Target.TWO_RACKS || kind == FaultKind.PARTIAL_REBOOT ? 2 : 1;
+  }
+
   /** Returns whether the fault stops a majority of the brokers. */
   boolean stopsIngest() {
     return target == Target.CLUSTER && kind != FaultKind.ROLLING_RESTART;

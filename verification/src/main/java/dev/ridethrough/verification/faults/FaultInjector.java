@@ -16,10 +16,13 @@ import dev.ridethrough.verification.run.Progress;
 import dev.ridethrough.verification.run.Testbed;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Injects a fault, or two that overlap, repairs them, and waits for the cluster to recover. */
 final class FaultInjector {
@@ -33,10 +36,17 @@ final class FaultInjector {
   private final CheckedRun run;
   private final ProcessFaults processFaults;
   private final Random random;
+  private final int faultTolerance;
   private int overlapCount;
   private boolean prefersSameRack = true;
 
-  FaultInjector(Testbed testbed, CheckedRun run, ProcessFaults processFaults, Random random) {
+  FaultInjector(
+      Testbed testbed,
+      CheckedRun run,
+      ProcessFaults processFaults,
+      Random random,
+      int faultTolerance) {
+    this.faultTolerance = faultTolerance;
     this.testbed = testbed;
     this.run = run;
     this.processFaults = processFaults;
@@ -53,10 +63,14 @@ final class FaultInjector {
     List<Node> victims = selectVictims(fault.target());
     Optional<Node> secondVictim =
         overlaps && fault.kind().permitsOverlap() ? selectSecondVictim(victims) : Optional.empty();
-    boolean exceedsOneRack =
+    boolean exceedsTolerance =
         secondVictim.isPresent()
             && (fault.kind() == FaultKind.BROKEN_LINK
-                || !secondVictim.get().rack().equals(victims.getFirst().rack()));
+                || Stream.concat(victims.stream(), secondVictim.stream())
+                        .map(Node::rack)
+                        .distinct()
+                        .count()
+                    > faultTolerance);
     Progress.printLine(
         "fault=%s nodes=%s duration=%s"
             .formatted(fault.getName(), victims.stream().map(Node::id).toList(), duration));
@@ -81,7 +95,7 @@ final class FaultInjector {
                 startMillis,
                 repairedAtMillis,
                 System.currentTimeMillis(),
-                fault.stopsIngest() || exceedsOneRack));
+                fault.stopsIngest() || exceedsTolerance));
       }
     }
   }
@@ -165,8 +179,11 @@ final class FaultInjector {
               () -> processFaults.clearFaults(true));
       case FULL_DISK -> fillDisk(victims, duration);
       case WRONG_CLOCK -> shiftClock(victims.getFirst(), duration);
-      case EMPTY_DISK -> replaceDisk(victims.getFirst(), duration);
+      case EMPTY_DISK ->
+          holdFault(
+              () -> cluster.destroyNodes(victims), duration, () -> cluster.startNodes(victims));
       case OLD_DISK -> restoreOldDisk(victims.getFirst(), duration);
+      case PARTIAL_REBOOT -> rebootWithOldDisk(victims, duration);
       case BIT_FLIP -> corruptFiles(victims.getFirst(), duration);
       case CRASH_DURING_RECOVERY -> crashDuringRecovery(victims, duration);
       case ROLLING_RESTART -> victims.forEach(this::restartGracefully);
@@ -238,23 +255,32 @@ final class FaultInjector {
         () -> processFaults.clearFaults(true));
   }
 
-  private void replaceDisk(Node victim, Duration duration) {
-    cluster.killNode(victim.id());
-    holdFault(
-        () -> Directories.deleteTree(victim.dataDirectory()),
-        duration,
-        () -> cluster.startNode(victim.id()));
+  /** The stopped broker returns only after the others have resumed ingest. */
+  private void rebootWithOldDisk(List<Node> nodes, Duration age) {
+    List<Node> brokers = new ArrayList<>(cluster.listNodes(Role.BROKER));
+    Collections.shuffle(brokers, random);
+    Progress.printLine(
+        "old_disk=%s stopped=%s".formatted(brokers.getFirst().id(), brokers.getLast().id()));
+    revertDisk(brokers.getFirst(), age, cluster::cutPower);
+    cluster.startNodes(
+        nodes.stream().filter(node -> !node.id().equals(brokers.getLast().id())).toList());
+    Waits.waitUntil("ingest without one broker", Testbed.RECOVERY_TIMEOUT, run::isIngestCurrent);
+    cluster.startNode(brokers.getLast().id());
+  }
+
+  private void restoreOldDisk(Node victim, Duration age) {
+    revertDisk(victim, age, () -> cluster.killNode(victim.id()));
+    cluster.startNode(victim.id());
   }
 
   /** The copy is as a snapshot of the running node's disk would be. */
-  private void restoreOldDisk(Node victim, Duration age) {
+  private void revertDisk(Node victim, Duration age, Runnable termination) {
     Path snapshot = cluster.getDataDirectory().resolve("old-disk");
     cluster.pauseNode(victim.id());
     Commands.runChecked("cp", "-a", victim.dataDirectory().toString(), snapshot.toString());
-    holdFault(() -> cluster.resumeNode(victim.id()), age, () -> cluster.killNode(victim.id()));
+    holdFault(() -> cluster.resumeNode(victim.id()), age, termination);
     Directories.deleteTree(victim.dataDirectory());
     Commands.runChecked("mv", snapshot.toString(), victim.dataDirectory().toString());
-    cluster.startNode(victim.id());
   }
 
   /**
@@ -304,6 +330,15 @@ final class FaultInjector {
       case RACK_WORKERS ->
           cluster.listRackWorkers(pickElement(cluster.listNodes(Role.WORKER)).rack());
       case RACK -> cluster.listRackNodes(pickElement(cluster.listNodes(Role.GATEWAY)).rack());
+      case TWO_RACKS -> {
+        List<Node> brokers = new ArrayList<>(new BrokerProbe(cluster).listBrokersLeaderFirst());
+        // Half of the losses include the leader.
+        Node first = brokers.remove(random.nextBoolean() ? 0 : random.nextInt(brokers.size()));
+        brokers.removeIf(broker -> broker.rack().equals(first.rack()));
+        yield Stream.of(first, pickElement(brokers))
+            .flatMap(broker -> cluster.listRackNodes(broker.rack()).stream())
+            .toList();
+      }
       case CLUSTER ->
           cluster.listNodes().stream().filter(node -> node.role() != Role.KAFKA).toList();
     };

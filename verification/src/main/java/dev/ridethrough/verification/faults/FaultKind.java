@@ -1,6 +1,7 @@
 package dev.ridethrough.verification.faults;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The faults of a run, each with the targets that it applies to. */
 enum FaultKind {
@@ -14,10 +15,12 @@ enum FaultKind {
   SLOW_DISK(Target.BROKERS),
   FULL_DISK(Target.ROLES),
   WRONG_CLOCK(Target.ROLES),
-  EMPTY_DISK(Target.ROLES),
+  EMPTY_DISK(Stream.concat(Target.ROLES.stream(), Stream.of(Target.TWO_RACKS)).toList()),
   OLD_DISK(Target.ROLES),
   BIT_FLIP(Target.BROKERS),
   CRASH_DURING_RECOVERY(List.of(Target.RACK_WORKERS)),
+  /** All machines reboot. One broker stays down, and another returns on an old disk. */
+  PARTIAL_REBOOT(List.of(Target.CLUSTER)),
   ROLLING_RESTART(List.of(Target.CLUSTER)),
   STALLED_SUBSCRIBERS(List.of(Target.GATEWAY)),
   OVERSIZED_JOB(List.of(Target.GATEWAY));
@@ -30,6 +33,7 @@ enum FaultKind {
     CONTROLLER,
     RACK_WORKERS,
     RACK,
+    TWO_RACKS,
     CLUSTER;
 
     private static final List<Target> ROLES = List.of(WORKER, GATEWAY, BROKER, CONTROLLER);
@@ -57,7 +61,10 @@ enum FaultKind {
 
   /** The other kinds choose further victims themselves, or must keep the normal delay. */
   boolean permitsOverlap() {
-    return !isClientFault() && this != BIT_FLIP && this != CRASH_DURING_RECOVERY;
+    return !isClientFault()
+        && this != BIT_FLIP
+        && this != PARTIAL_REBOOT
+        && this != CRASH_DURING_RECOVERY;
   }
 
   boolean needsNetworkNamespace() {

@@ -122,8 +122,10 @@ public final class FaultsCommand implements Callable<Integer> {
     if (controlFile.isEmpty()) {
       return Sandbox.runCommand(spec.root().commandLine().getParseResult().originalArgs());
     }
+    options.applyFaultTolerance();
     List<Fault> selected =
         Fault.listAllFaults().stream()
+            .filter(fault -> fault.getRequiredFaultTolerance() <= options.faultTolerance)
             .filter(fault -> selection.matcher(fault.getName()).find())
             .toList();
     List<Fault> faults = selected.stream().filter(FaultsCommand::isSupported).toList();
@@ -138,7 +140,7 @@ public final class FaultsCommand implements Callable<Integer> {
     if (faults.isEmpty()) {
       throw new ParameterException(
           spec.commandLine(),
-          "--faults=%s selects no supported fault among %s"
+          "--faults=%s selects no supported fault among %s; those of two racks and partial-reboot need --fault-tolerance=2"
               .formatted(selection, Fault.listAllFaults().stream().map(Fault::getName).toList()));
     }
     Map<String, @Nullable Object> report = runFaults(faults, new ProcessFaults(controlFile.get()));
@@ -171,7 +173,8 @@ public final class FaultsCommand implements Callable<Integer> {
                     updater.sendRandomUpdates(
                         new Random(options.workload.seed), areUpdatesDone::get),
                 Thread::startVirtualThread);
-        FaultInjector injector = new FaultInjector(testbed, run, processFaults, random);
+        FaultInjector injector =
+            new FaultInjector(testbed, run, processFaults, random, options.faultTolerance);
         try {
           injectFaults(injector, faults, random);
           if (!allowsExactOnly) {

@@ -7,6 +7,7 @@ import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.job.JobOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -34,6 +35,13 @@ public final class TestbedOptions {
 
   @Option(names = "--brokers", description = "Number of brokers.")
   public int brokerCount = 3;
+
+  @Option(
+      names = "--fault-tolerance",
+      description =
+          "Racks that may be lost. 2 raises the racks, brokers, gateways and workers to at least"
+              + " 5.")
+  public int faultTolerance = 1;
 
   @Option(
       names = "--source",
@@ -76,7 +84,25 @@ public final class TestbedOptions {
     return source == Source.KAFKA;
   }
 
+  /** Raises the counts of the nodes and racks to what {@code faultTolerance} needs. */
+  public void applyFaultTolerance() {
+    if (faultTolerance > 1) {
+      int minCount = 2 * faultTolerance + 1;
+      rackCount = Math.max(rackCount, minCount);
+      brokerCount = Math.max(brokerCount, minCount);
+      gatewayCount = Math.max(gatewayCount, minCount);
+      workerCount = Math.max(workerCount, minCount);
+    }
+  }
+
   ClusterOptions createClusterOptions() {
+    List<String> arguments = new ArrayList<>();
+    if (faultTolerance != 1) {
+      arguments.add("--fault-tolerance=" + faultTolerance);
+    }
+    if (workerJavaOptions != null) {
+      arguments.add("--worker-java-options=" + workerJavaOptions);
+    }
     return new ClusterOptions(
         workerCount,
         rackCount,
@@ -84,9 +110,7 @@ public final class TestbedOptions {
         brokerCount,
         basePort,
         parentDirectory,
-        workerJavaOptions == null
-            ? List.of()
-            : List.of("--worker-java-options=" + workerJavaOptions),
+        arguments,
         usesKafkaSource() ? KafkaUse.ENDPOINTS : KafkaUse.NONE);
   }
 }

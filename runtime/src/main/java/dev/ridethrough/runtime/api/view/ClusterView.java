@@ -15,6 +15,7 @@ import java.util.Map;
  *
  * @param gateway the ID of the gateway that answered
  * @param time that gateway's clock, against which a client can judge the age of a result
+ * @param toleratedRackLosses that of the brokers, as far as a gateway and a worker remain too
  */
 public record ClusterView(
     String gateway,
@@ -22,7 +23,9 @@ public record ClusterView(
     List<Node> nodes,
     List<BrokerView> brokers,
     List<String> jobs,
-    long falseSuspicionCount) {
+    long falseSuspicionCount,
+    int faultTolerance,
+    int toleratedRackLosses) {
 
   /** A worker or gateway, with the number of partitions that it runs and that it backs up. */
   record Node(
@@ -37,7 +40,7 @@ public record ClusterView(
 
   /** Call it on the event loop. */
   public static ClusterView fromState(
-      String gatewayId, ClusterState state, List<BrokerView> brokers) {
+      String gatewayId, ClusterState state, BrokerListView brokers) {
     Map<NodeIdentity, Integer> primaryCounts = new HashMap<>();
     Map<NodeIdentity, Integer> standbyCounts = new HashMap<>();
     for (JobState job : state.listUserJobs()) {
@@ -62,7 +65,27 @@ public record ClusterView(
                         standbyCounts.getOrDefault(node.identity(), 0)))
             .toList();
     List<String> jobNames = state.listUserJobs().stream().map(job -> job.getPlan().name()).toList();
+    int rackCount =
+        Math.min(
+            countRacks(nodes, NodeIdentity.Role.GATEWAY),
+            countRacks(nodes, NodeIdentity.Role.WORKER));
     return new ClusterView(
-        gatewayId, Instant.now(), nodes, brokers, jobNames, state.getFalseSuspicionCount());
+        gatewayId,
+        Instant.now(),
+        nodes,
+        brokers.brokers(),
+        jobNames,
+        state.getFalseSuspicionCount(),
+        brokers.faultTolerance(),
+        Math.clamp(rackCount - 1, 0, brokers.toleratedRackLosses()));
+  }
+
+  private static int countRacks(List<Node> nodes, NodeIdentity.Role role) {
+    return (int)
+        nodes.stream()
+            .filter(node -> node.role() == role && node.status() == NodeState.Status.ACTIVE)
+            .map(Node::rack)
+            .distinct()
+            .count();
   }
 }

@@ -13,7 +13,6 @@ import dev.ridethrough.runtime.http.Router;
 import dev.ridethrough.runtime.http.ServerRequest;
 import dev.ridethrough.runtime.http.ServerResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.Map;
 
 /** The nodes and brokers, under {@code /v1}. */
 public record ClusterRoutes(ClusterApi api) {
@@ -24,7 +23,7 @@ public record ClusterRoutes(ClusterApi api) {
         .addRoute(GET, "/v1/brokers/", this::sendBrokers)
         .addRoute(POST, "/v1/brokers/{broker}/drain", createStateHandler(BrokerState.DRAINING))
         .addRoute(DELETE, "/v1/brokers/{broker}/drain", createStateHandler(BrokerState.ACTIVE))
-        .addRoute(DELETE, "/v1/brokers/{broker}", createStateHandler(BrokerState.REMOVED));
+        .addRoute(DELETE, "/v1/brokers/{broker}", this::removeBroker);
   }
 
   private void sendCluster(ServerRequest request, ServerResponse response) {
@@ -33,8 +32,17 @@ public record ClusterRoutes(ClusterApi api) {
   }
 
   private void sendBrokers(ServerRequest request, ServerResponse response) {
-    JsonResponses.sendJson(
-        response, HttpResponseStatus.OK, Map.of("brokers", api.listBrokers(getPrincipal(request))));
+    JsonResponses.sendJson(response, HttpResponseStatus.OK, api.listBrokers(getPrincipal(request)));
+  }
+
+  private void removeBroker(ServerRequest request, ServerResponse response) {
+    String brokerId = request.getPathParameter("broker");
+    if ("true".equals(request.parseParameters().findText("accept_data_loss"))) {
+      api.removeLostBroker(getPrincipal(request), brokerId);
+    } else {
+      api.setBrokerState(getPrincipal(request), brokerId, BrokerState.REMOVED);
+    }
+    response.sendNoContent();
   }
 
   private Handler createStateHandler(BrokerState state) {

@@ -1,0 +1,75 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
+import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Tells an operator what the drain of the broker {@code brokerId} is waiting for. */
+public record DrainProgress(BrokerMetadata metadata, List<String> liveIds, String brokerId) {
+  /** Returns the number of input partitions of which the broker may hold records. */
+  public int countPartitions() {
+    return (int)
+        metadata.topics().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .filter(stores -> stores.hasStore(brokerId))
+            .count();
+  }
+
+  /** Describes the failed brokers without which the drain cannot finish, if there are any. */
+  public Optional<String> findObstacle() {
+    Broker broker = metadata.findBroker(brokerId).orElse(null);
+    if (broker == null || broker.state() != BrokerState.DRAINING || metadata.isDrained(brokerId)) {
+      return Optional.empty();
+    }
+    Set<String> requiredIds = new TreeSet<>();
+    for (StoreSet stores : metadata.listStoreSets()) {
+      if (stores.hasStore(brokerId)) {
+        List<String> silentIds =
+            listSilentIds(
+                Stream.concat(stores.earlierStores().stream(), stores.currentStores().stream())
+                    .sorted()
+                    .toList());
+        if (silentIds.size() > metadata.countRedundantStores()) {
+          return Optional.of(
+              ("the brokers %s are down, and may hold the only copies of acknowledged records;"
+                      + " start one of them, or if their disks are lost, run `ridethrough brokers"
+                      + " remove %s --accept-data-loss`")
+                  .formatted(
+                      silentIds, silentIds.contains(brokerId) ? brokerId : silentIds.getFirst()));
+        }
+        requiredIds.addAll(listSilentIds(stores.currentStores()));
+      }
+    }
+    if (broker.isVoter()) {
+      requiredIds.addAll(listSilentIds(listPossibleVoterIds()));
+    }
+    return requiredIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("the brokers %s are down, but must copy its records; start them, or add others, which"
+                    + " replace them within 2 minutes")
+                .formatted(requiredIds));
+  }
+
+  /** Returns the active voters, or all active brokers if too few of them are live. */
+  private List<String> listPossibleVoterIds() {
+    List<Broker> active =
+        metadata.brokers().stream().filter(broker -> broker.state() == BrokerState.ACTIVE).toList();
+    boolean hasSuccessor =
+        active.stream().filter(broker -> liveIds.contains(broker.id())).count()
+            >= metadata.faultTolerance().getReplicaCount();
+    return active.stream()
+        .filter(broker -> broker.isVoter() || !hasSuccessor)
+        .map(Broker::id)
+        .toList();
+  }
+
+  private List<String> listSilentIds(List<String> ids) {
+    return ids.stream().filter(id -> !liveIds.contains(id)).toList();
+  }
+}
