@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A running job on one worker. It passes changes, timers and memory requests to its {@link
- * JobComponent}s, and schedules their three tasks: live input, replay, and the decoding of standby
- * copies.
+ * JobComponent}s, and schedules their four tasks: live input, replay, the decoding of standby
+ * copies, and checkpoints.
  */
 final class JobRunner {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
@@ -52,9 +52,10 @@ final class JobRunner {
     ReplayComponent replay = new ReplayComponent(context, merges);
     live = new LiveComponent(context, merges, replay);
     ReportingComponent reports = new ReportingComponent(context, merges, worker.controlClient());
+    CheckpointComponent checkpoints = new CheckpointComponent(context, worker.checkpoints());
     hedges = new HedgeComponent(context, replay, worker.peerMonitor());
     // Partitions start from the standby copies, and reports and replay read the partitions.
-    components = List.of(merges, backups, live, reports, replay, hedges);
+    components = List.of(merges, backups, live, reports, replay, checkpoints, hedges);
     BiFunction<Supplier<WorkScheduler.Priority>, IntSupplier, WorkScheduler.Task> taskFactory =
         (priority, step) ->
             worker.scheduler().addTask(priority, () -> latch.computeValue(() -> runStep(step), 0));
@@ -62,7 +63,8 @@ final class JobRunner {
         List.of(
             taskFactory.apply(live::getPriority, live::runStep),
             taskFactory.apply(replay::getPriority, replay::runStep),
-            taskFactory.apply(() -> WorkScheduler.Priority.BACKGROUND, backups::runStep));
+            taskFactory.apply(() -> WorkScheduler.Priority.BACKGROUND, backups::runStep),
+ taskFactory.apply(() -> WorkScheduler.Priority.BACKGROUND, checkpoints::runStep));
   }
 
   void handleJobChange(JobState job) {

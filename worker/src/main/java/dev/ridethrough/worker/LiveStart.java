@@ -36,7 +36,7 @@ final class LiveStart {
       long endMillis = window.getFirstEnd(finishedEnds.findFirstAbsent(recentMillis) - 1);
       startMillis = Math.min(startMillis, job.getPlan().getPaneStart(endMillis - 1));
     }
-    return Math.max(job.findUnfinishedStartMillis(), startMillis);
+    return Math.max(Math.max(job.findUnfinishedStartMillis(), job.findInputFloorMillis()), startMillis);
   }
 
   /**

@@ -64,7 +64,8 @@ final class LossReporter {
           state
               .getBacklog()
               .findLostPanes()
-              .subtractRanges(state.getBacklog().findPanesWithoutManifest());
+              .subtractRanges(state.getBacklog().findPanesWithoutManifest())
+.addRanges(state.getBacklog().findLostCheckpointPanes());
       if (reported.hasAny()) {
         lost = reported.intersectRanges(state.getBacklog().findNeededPanes()).addRanges(lost);
       }

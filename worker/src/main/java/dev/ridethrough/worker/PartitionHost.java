@@ -62,6 +62,7 @@ final class PartitionHost {
   private final List<PartitionState> partitionsToStart = new ArrayList<>();
   private final TreeMap<Integer, PartitionRestore> restores = new TreeMap<>();
   private final Set<Integer> hedgedPartitions = new TreeSet<>();
+  private Runnable partitionListener = () -> {};
   private long placementVersion;
   private int nextEmittingPartition;
 
@@ -79,6 +80,11 @@ final class PartitionHost {
     this.live = live;
     this.replay = replay;
     skippedWindows = new SkippedWindowReplay(replay, mergeService::sendBatch);
+  }
+
+  /** {@code listener} runs after each change of {@link #listPartitions}. */
+  void setPartitionListener(Runnable listener) {
+    partitionListener = listener;
   }
 
   SkippedWindowReplay getSkippedWindows() {
@@ -287,6 +293,7 @@ final class PartitionHost {
                     || !job.isPartitionReady(s.getPartition()))
         .filter(state -> live.hasCaughtUp(state) && !state.getBacklog().findUnreadPanes().hasAny())
         .filter(state -> !state.getLiveAssembler().hasApproximatePane())
+.filter(state -> !state.getBacklog().awaitsCheckpoint())
         .filter(
             state ->
                 !job.isLive()
@@ -305,6 +312,7 @@ final class PartitionHost {
     return successorPartitions.stream()
         .map(this::getPartition)
         .filter(state -> state.getLiveAssembler().getSealedTimeMillis() >= minSealedMillis)
+.filter(state -> !state.getBacklog().awaitsCheckpoint())
         .filter(
             state -> !state.getBacklog().findUnreadPanes().intersectRanges(admittedPanes).hasAny())
         .filter(
@@ -419,6 +427,7 @@ final class PartitionHost {
     boolean primary = environment.identity().equals(job.getAssignment(partition).primary());
     state.dropFinishedWindows(finished.endsByOperator());
     partitions.put(partition, state);
+    partitionListener.run();
     live.setPaused(state, false);
     replay.requestPlanning();
     if (primary) {
@@ -466,6 +475,7 @@ final class PartitionHost {
       skippedWindows.stopPartition(partition);
       backups.removePartition(partition);
       standbyStore.reclaimKeys(state);
+      partitionListener.run();
     }
   }
 

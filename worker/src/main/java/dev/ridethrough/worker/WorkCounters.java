@@ -6,6 +6,7 @@ final class WorkCounters {
   private long replayRows;
   private long backupBytes;
   private long backupNanos;
+  private long checkpointNanos;
   private long busyNanos;
   private long hedgeCount;
 
@@ -22,6 +23,10 @@ final class WorkCounters {
     backupNanos += nanos;
   }
 
+  void addCheckpointTime(long nanos) {
+    checkpointNanos += nanos;
+  }
+
   void addHedges(int partitionCount) {
     hedgeCount += partitionCount;
   }
@@ -35,8 +40,7 @@ final class WorkCounters {
         liveRows,
         replayRows,
         backupBytes,
-        backupNanos,
-        busyNanos,
+        backupNanos, checkpointNanos, busyNanos,
         hedgeCount,
         partitionCount,
         stateBytes,

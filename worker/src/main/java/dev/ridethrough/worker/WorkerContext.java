@@ -1,5 +1,6 @@
 package dev.ridethrough.worker;
 
+import dev.ridethrough.worker.checkpoint.CheckpointContext;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -16,4 +17,4 @@ record WorkerContext(
     ControlClient controlClient,
     PeerMonitor peerMonitor,
     WorkScheduler scheduler,
-    IntSupplier backupSessionNumbers) {}
+    IntSupplier backupSessionNumbers, CheckpointContext checkpoints) {}

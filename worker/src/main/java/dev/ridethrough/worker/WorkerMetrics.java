@@ -5,6 +5,7 @@ package dev.ridethrough.worker;
  *
  * @param backupBytes bytes sent for backups, including keys and scale hints
  * @param backupNanos event-loop time spent on backups, as primary and as standby
+ * @param checkpointNanos event-loop time spent on writing, verifying and loading checkpoints
  * @param busyNanos event-loop time spent on all work
  * @param hedgeCount how often it has started a partition as a duplicate
  */
@@ -13,6 +14,7 @@ public record WorkerMetrics(
     long replayRows,
     long backupBytes,
     long backupNanos,
+    long checkpointNanos,
     long busyNanos,
     long hedgeCount,
     int partitionCount,

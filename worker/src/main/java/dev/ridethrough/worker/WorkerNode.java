@@ -1,5 +1,7 @@
 package dev.ridethrough.worker;
 
+import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
+import dev.ridethrough.worker.checkpoint.CheckpointContext;
 import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.ControlClient;
@@ -54,6 +56,10 @@ public final class WorkerNode implements Agent {
   }
 
   public WorkerNode(NodeEnvironment environment, HeapMonitor heap) {
+    this(environment, heap, CheckpointPolicy.DEFAULT);
+  }
+
+  public WorkerNode(NodeEnvironment environment, HeapMonitor heap, CheckpointPolicy checkpointPolicy) {
     this.environment = environment;
     member = new ClusterMember(environment);
     statusRelay = new StatusRelay(environment);
@@ -66,7 +72,8 @@ public final class WorkerNode implements Agent {
             member.getControlClient(),
             member.getPeerMonitor(),
             new WorkScheduler(environment.clock()),
-            () -> backupSessionCount++);
+            () -> backupSessionCount++,
+ new CheckpointContext(environment, member.getControlClient(), checkpointPolicy));
     loadReporter = new LoadReporter(environment, member.getControlClient(), speed);
     MergeRelay.setHandler(environment, this::handleMergeMessage);
     environment.transport().setHandler(Transport.Channel.BACKUP, this::handleBackupMessage);

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.codec.JsonCodec;
@@ -49,7 +50,8 @@ record ClusterSnapshot(
       @Nullable Long timeToLiveMillis,
       RevisionState.@Nullable Snapshot revisions,
       @JsonInclude(JsonInclude.Include.NON_EMPTY)
-          @Nullable List<OversizedWindows.Report> oversized) {}
+          @Nullable List<OversizedWindows.Report> oversized,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<OperatorCheckpoints> checkpoints) {}
 
   /** An {@link Assignment} by node IDs, which suffice because only members are assigned. */
   record AssignmentSnapshot(

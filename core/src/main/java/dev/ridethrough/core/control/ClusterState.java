@@ -208,6 +208,10 @@ public final class ClusterState {
           updateJob(report.jobId(), job -> job.getProgress().applyLateRecords(report));
       case ControlRecord.RevisionProgress progress ->
           updateJob(progress.jobId(), job -> job.getProgress().applyRevisionProgress(progress));
+      case ControlRecord.CheckpointWritten written ->
+          updateJob(written.jobId(), job -> job.getCheckpoints().addCandidate(written));
+      case ControlRecord.CheckpointVerified verified ->
+          updateJob(verified.jobId(), job -> job.getProgress().applyVerification(verified));
       case PartitionsReady ready ->
           updateJob(ready.jobId(), job -> placement.markReady(job, ready));
       case NodeJoined join -> addMember(join, offset, timeMillis, placement);
@@ -392,6 +396,8 @@ public final class ClusterState {
         || record instanceof ControlRecord.LateRecordsSealed
         || record instanceof ControlRecord.RevisionProgress
         || record instanceof ControlRecord.PanesLost
+        || record instanceof ControlRecord.CheckpointWritten
+        || record instanceof ControlRecord.CheckpointVerified
         || record instanceof PartitionsReady;
   }
 

@@ -1,5 +1,8 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.checkpoint.StoredObject;
+import dev.ridethrough.core.checkpoint.OperatorKey;
+import dev.ridethrough.core.checkpoint.Checkpoint;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlRecord.JobProgress.class, name = "job_progress"),
   @JsonSubTypes.Type(value = ControlRecord.LateRecordsSealed.class, name = "late_records_sealed"),
   @JsonSubTypes.Type(value = ControlRecord.RevisionProgress.class, name = "revision_progress"),
+  @JsonSubTypes.Type(value = ControlRecord.CheckpointWritten.class, name = "checkpoint_written"),
+  @JsonSubTypes.Type(value = ControlRecord.CheckpointVerified.class, name = "checkpoint_verified"),
   @JsonSubTypes.Type(value = ControlRecord.PartitionsReady.class, name = "partitions_ready"),
   @JsonSubTypes.Type(value = ControlRecord.NodeJoined.class, name = "node_joined"),
   @JsonSubTypes.Type(value = ControlRecord.NodeDraining.class, name = "node_draining"),
@@ -115,6 +120,14 @@ public sealed interface ControlRecord {
 
   /** Adds, for each query, window ends whose result of a revision round is durable. */
   record RevisionProgress(UUID jobId, long round, List<TimeRanges> finishedEnds)
+      implements ControlRecord {}
+
+  /** States that all objects of a checkpoint are durable. See {@link CheckpointState}. */
+  record CheckpointWritten(UUID jobId, OperatorKey operator, int partition, Checkpoint checkpoint)
+      implements ControlRecord {}
+
+  /** States that a worker has read back and decoded the checkpoint with {@code index}. */
+  record CheckpointVerified(UUID jobId, OperatorKey operator, int partition, StoredObject index)
       implements ControlRecord {}
 
   /**

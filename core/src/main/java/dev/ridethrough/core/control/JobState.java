@@ -115,7 +115,16 @@ public final class JobState {
     return progress.getRevisions();
   }
 
-  /** Returns the earliest start of any window that is not final. No result needs earlier input. */
+  public CheckpointState getCheckpoints() {
+    return progress.getCheckpoints();
+  }
+
+  /** Returns the earliest start of any window that is not final. */
+  public long findNonFinalStartMillis() {
+    return progress.findNonFinalStartMillis();
+  }
+
+  /** Returns the time before which no result needs input. Checkpoints move it into windows. */
   public long findInputFloorMillis() {
     return progress.findInputFloorMillis();
   }
@@ -211,7 +220,8 @@ public final class JobState {
         new TreeMap<>(getLostPanesByPartition()),
         timeToLiveMillis,
         getPlan().source().allowsLateness() ? getRevisions().createSnapshot() : null,
-        getOversizedWindows().listReports());
+        getOversizedWindows().listReports(),
+        getCheckpoints().listOperators());
   }
 
   void restoreSnapshot(JobSnapshot snapshot, Membership membership) {

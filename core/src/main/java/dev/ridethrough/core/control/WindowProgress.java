@@ -1,6 +1,7 @@
 package dev.ridethrough.core.control;
 
 import dev.ridethrough.core.block.PaneDigest;
+import java.util.function.IntToLongFunction;
 import dev.ridethrough.core.control.ClusterSnapshot.JobSnapshot;
 import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.plan.JobPlan;
@@ -26,6 +27,7 @@ public final class WindowProgress {
   private final JobState job;
   private final RevisionState revisions;
   private final OversizedWindows oversizedWindows;
+  private final CheckpointState checkpoints;
   private final OffsetHints startOffsets = new OffsetHints();
   private final Map<Integer, TimeRanges> lostPanesByPartition = new TreeMap<>();
   private TimeRanges lostPanes = TimeRanges.EMPTY;
@@ -43,6 +45,7 @@ public final class WindowProgress {
     this.job = job;
     revisions = new RevisionState(job);
     oversizedWindows = new OversizedWindows(job);
+    checkpoints = new CheckpointState(job);
     finishedEnds = Collections.nCopies(job.getPlan().queries().size(), TimeRanges.EMPTY);
   }
 
@@ -67,6 +70,10 @@ public final class WindowProgress {
 
   RevisionState getRevisions() {
     return revisions;
+  }
+
+  CheckpointState getCheckpoints() {
+    return checkpoints;
   }
 
   OversizedWindows getOversizedWindows() {
@@ -99,13 +106,17 @@ public final class WindowProgress {
 
   long findInputFloorMillis() {
     if (inputFloorMillis.isEmpty()) {
-      inputFloorMillis = OptionalLong.of(findFirstAbsentStart(revisions::findFinalEnds));
+      inputFloorMillis = OptionalLong.of(findFirstAbsentStart(revisions::findFinalEnds, checkpoints::findReleasedMillis));
     }
     return inputFloorMillis.getAsLong();
   }
 
+  long findNonFinalStartMillis() {
+    return findFirstAbsentStart(revisions::findFinalEnds, _ -> 0);
+  }
+
   long findUnfinishedStartMillis() {
-    return findFirstAbsentStart(finishedEnds::get);
+    return findFirstAbsentStart(finishedEnds::get, _ -> 0);
   }
 
   TimeRanges findUnfinishedPanes(long timeMillis) {
@@ -159,6 +170,11 @@ public final class WindowProgress {
     inputFloorMillis = OptionalLong.empty();
   }
 
+  void applyVerification(ControlRecord.CheckpointVerified verified) {
+    checkpoints.verifyCandidate(verified);
+    inputFloorMillis = OptionalLong.empty();
+  }
+
   void restoreSnapshot(JobSnapshot snapshot) {
     finishedEnds = snapshot.finishedEnds();
     closedTimeMillis = snapshot.closedTimeMillis();
@@ -170,17 +186,19 @@ public final class WindowProgress {
         .forEach(startOffsets::addHint);
     Objects.requireNonNullElse(snapshot.oversized(), List.<OversizedWindows.Report>of())
         .forEach(oversizedWindows::addReport);
+    checkpoints.restoreSnapshot(Objects.requireNonNullElse(snapshot.checkpoints(), List.of()));
     lostPanesByPartition.clear();
     setLostPanes(Objects.requireNonNullElse(snapshot.lostPanes(), Map.of()));
     inputFloorMillis = OptionalLong.empty();
   }
 
-  private long findFirstAbsentStart(IntFunction<TimeRanges> endsByQuery) {
+  private long findFirstAbsentStart(IntFunction<TimeRanges> endsByQuery, IntToLongFunction minStartByQuery) {
     // Even if all queries start later, the next update may add one that starts at the closed time.
     long floorMillis = job.getPlan().getVersion() == 0 ? Long.MAX_VALUE : closedTimeMillis;
     for (int index = 0; index < finishedEnds.size(); index++) {
       long endMillis = WindowEnds.findFirstAbsentEnd(getWindow(index), endsByQuery.apply(index));
-      floorMillis = Math.min(floorMillis, getWindow(index).getFirstPaneStart(endMillis));
+      long startMillis = getWindow(index).getFirstPaneStart(endMillis);
+      floorMillis = Math.min(floorMillis, Math.max(startMillis, minStartByQuery.applyAsLong(index)));
     }
     return floorMillis;
   }

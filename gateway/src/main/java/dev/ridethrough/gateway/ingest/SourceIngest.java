@@ -119,7 +119,7 @@ public final class SourceIngest {
         source.hasEnded(),
         state.findEndpointError(EndpointRole.SOURCE) != null,
         state.getClosingMillis(),
-        job.findInputFloorMillis(),
+        job.findNonFinalStartMillis(),
         ingest.getLedger().estimateClockMillis());
   }
 

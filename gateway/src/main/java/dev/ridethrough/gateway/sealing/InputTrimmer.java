@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.sealing;
 
+import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
@@ -9,8 +10,8 @@ import dev.ridethrough.gateway.ledger.CommandSubmitter;
 import dev.ridethrough.gateway.ledger.ManifestTable;
 
 /**
- * Releases, in the ledger, the panes before a job's oldest window without a durable final result,
- * and trims the input as far as the ledger then permits. A live job is released gradually, because
+ * Releases, in the ledger, the panes before a job's oldest window without a durable final result
+ * or checkpoint, and trims the input as far as the ledger then permits. A live job is released gradually, because
  * brokers that delete a whole window at once stall for seconds.
  */
 final class InputTrimmer {
@@ -22,11 +23,14 @@ final class InputTrimmer {
   /** A stale broker may trim too little without an error, and a full log advances no floor. */
   private static final long REPEAT_INTERVAL_MILLIS = 30_000;
 
+  private static final long MAX_LAG_MILLIS = 600_000;
+
   private final NodeEnvironment environment;
   private final JobState job;
   private final CommandSubmitter commandSubmitter;
   private long targetMillis;
   private long trimmedMillis;
+  private long trimmedCheckpointMillis;
   private long nextRepeatMillis = Long.MAX_VALUE;
   private long nextReleaseMillis = Long.MIN_VALUE;
 
@@ -47,6 +51,7 @@ final class InputTrimmer {
             new LedgerCommand.ReleasePanes(releaseMillis), _ -> {}, _ -> {});
       }
       targetMillis = chooseTarget(Math.max(targetMillis, manifests.getReleasedMillis()));
+      trimCheckpoints();
     }
     if (manifests.getReleasedMillis() > trimmedMillis || nowMillis >= nextRepeatMillis) {
       trimmedMillis = manifests.getReleasedMillis();
@@ -62,10 +67,32 @@ final class InputTrimmer {
     }
   }
 
-  /** Stays at most the longest window behind the floor, as a job's earlier past may span years. */
+  private void trimCheckpoints() {
+    if (job.getCheckpoints().listOperators().isEmpty()) {
+      return;
+    }
+
+    long timeMillis = job.getCheckpoints().findTrimTimeMillis();
+    if (timeMillis > trimmedCheckpointMillis) {
+      trimmedCheckpointMillis = timeMillis;
+      for (int index = 0; index < job.getPlan().layout().logPartitionCount(); index++) {
+        environment
+            .log()
+            .trimInput(
+                Topics.getCheckpoints(job.getId(), index),
+                new InputPosition(0, timeMillis),
+                Callback.of(_ -> {}, _ -> trimmedCheckpointMillis = 0));
+      }
+    }
+  }
+
+  /**
+   * Stays at most the longest window behind the floor, as a job's earlier past may span years. It
+   * also stays within {@link #MAX_LAG_MILLIS}, as checkpoints release a backfilled day at once.
+   */
   private long chooseTarget(long previousMillis) {
     long floorMillis = job.findInputFloorMillis();
-    long oldestMillis = floorMillis - job.getPlan().getLongestWindowMillis();
+    long oldestMillis = floorMillis - Math.min(MAX_LAG_MILLIS, job.getPlan().getLongestWindowMillis());
     return job.isLive()
         ? Math.min(floorMillis, Math.max(previousMillis, oldestMillis) + STEP_MILLIS)
         : floorMillis;

@@ -30,6 +30,10 @@ final class WorkerCollector implements MultiCollector {
             "Event-loop time spent on backups, as primary and as standby",
             Unit.nanosToSeconds(metrics.backupNanos())),
         METRICS.createCounter(
+            "checkpoint_cpu_seconds",
+            "Event-loop time spent on writing, verifying and loading checkpoints",
+            Unit.nanosToSeconds(metrics.checkpointNanos())),
+        METRICS.createCounter(
             "busy_seconds",
             "Event-loop time spent on all work",
             Unit.nanosToSeconds(metrics.busyNanos())),

@@ -1,5 +1,9 @@
 package dev.ridethrough.simulation.fault;
 
+import java.util.random.RandomGenerator;
+import dev.ridethrough.simulation.workload.Draws;
+import dev.ridethrough.worker.memory.HeapMonitor;
+import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.gateway.GatewayNode;
@@ -12,6 +16,7 @@ import java.util.List;
 public final class Fleet {
   private final SimulatedCluster cluster;
   private final int rackCount;
+  private final CheckpointPolicy checkpointPolicy;
   private final List<Machine<?>> machines = new ArrayList<>();
   private final List<Machine<?>> workers = new ArrayList<>();
   private final List<Machine<GatewayNode>> gateways = new ArrayList<>();
@@ -19,6 +24,7 @@ public final class Fleet {
   public Fleet(SimulatedCluster cluster, int rackCount, int gatewayCount, int workerCount) {
     this.cluster = cluster;
     this.rackCount = rackCount;
+    checkpointPolicy = drawCheckpointPolicy(cluster.getScheduler().getRandom());
     for (int index = 0; index < gatewayCount; index++) {
       gateways.add(
           new Machine<>(
@@ -60,9 +66,22 @@ public final class Fleet {
             Role.WORKER,
             "worker-" + index,
             getRack(index),
-            WorkerNode::new,
+            environment -> new WorkerNode(environment, HeapMonitor.DISABLED, checkpointPolicy),
             WorkerNode::getMember));
     machines.add(workers.getLast());
+  }
+
+  /** In half of the seeds, even windows of seconds with a few rows get checkpoints. */
+  private static CheckpointPolicy drawCheckpointPolicy(RandomGenerator random) {
+    return random.nextBoolean()
+        ? CheckpointPolicy.DEFAULT
+        : new CheckpointPolicy(
+            0,
+            Draws.drawElement(random, 0, Integer.MAX_VALUE),
+            Draws.drawElement(random, 0, 1),
+            Draws.drawElement(random, 0, 0, 1_000, 3_000),
+            0,
+            Draws.drawElement(random, 1, 4_096, 1 << 20));
   }
 
   private String getRack(int index) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.simulation.fault;
 
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Log.OffsetRange;
 import dev.ridethrough.simulation.workload.Draws;
@@ -11,7 +12,7 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /**
- * Gives permanent defects to the input records of one replica. Each record keeps an intact copy,
+ * Gives permanent defects to the input and checkpoints of one replica. Each record keeps an intact copy,
  * but after several such faults no single replica may be intact.
  */
 final class ReplicaDamage {
@@ -47,7 +48,7 @@ final class ReplicaDamage {
 
   private void damageRecord(LogPartition partition, long offset) {
     StoredPartition stored = getPartition(partition);
-    if (SimulatedBroker.isInputPartition(partition)
+    if (Topics.isBlockTopic(partition.topic())
         && random.nextDouble() < defectProbability
         && stored.countIntactCopies(offset) > 1) {
       stored.setDefect(replicaIndex, offset, Draws.drawFromList(random, defects));

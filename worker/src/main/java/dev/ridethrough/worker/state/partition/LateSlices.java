@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.partition;
 
+import org.jspecify.annotations.Nullable;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRange;
@@ -33,6 +34,10 @@ final class LateSlices {
   private TimeRanges readPositions = TimeRanges.EMPTY;
   private TimeRanges neededPanes = TimeRanges.of(0, Long.MAX_VALUE);
   private LatePosition mergedPosition = LatePosition.ZERO;
+
+  /** The position of the last row in {@link #mergedRows}, or null if it has never had one. */
+  private @Nullable LatePosition lastMergedPosition;
+
 
   /** The rows of the steps before {@link #stepPosition}, until all of its millisecond is read. */
   private final List<LateSegment> stepRows = new ArrayList<>();
@@ -146,13 +151,7 @@ final class LateSlices {
    * Releases the rows outside {@code panes}. No later result has a position below {@code position}.
    */
   void retainRows(TimeRanges panes, LatePosition position) {
-    for (TimeRange range : neededPanes.subtractRanges(panes).ranges()) {
-      mergedRows.removeSlices(range);
-      Map<Long, NavigableMap<LatePosition, Segment>> removed =
-          recentRowsBySlice.subMap(range.startMillis(), range.endMillis());
-      removed.values().forEach(byPosition -> byPosition.values().forEach(Segment::release));
-      removed.clear();
-    }
+    neededPanes.subtractRanges(panes).ranges().forEach(this::removeRows);
     neededPanes = panes;
     if (mergedPosition.isBefore(position)) {
       mergedPosition = position;
@@ -164,6 +163,79 @@ final class LateSlices {
   /** Merges the steps on both sides of {@code finalEnds}. */
   void mergeSlices(TimeRanges finalEnds) {
     mergedRows.mergeSlices(finalEnds);
+  }
+
+  boolean hasReadPositions(TimeRanges positions) {
+    return readPositions.containsAll(positions);
+  }
+
+  /** Returns whether it has all needed rows that arrived before {@code timeMillis}. */
+  boolean hasReadNeededPositions(long timeMillis) {
+    return !neededPanes.hasAny()
+        || hasReadPositions(
+            TimeRanges.of(
+                window.getFirstEnd(neededPanes.ranges().getFirst().startMillis()), timeMillis));
+  }
+
+  boolean hasReadAnyBefore(long timeMillis) {
+    return readPositions.containsAny(TimeRanges.of(0, timeMillis));
+  }
+
+  /** Returns a time after the positions of all merged rows. */
+  long getMergedEndMillis() {
+    return lastMergedPosition == null ? 0 : lastMergedPosition.timeMillis() + 1;
+  }
+
+  /**
+   * Returns the rows of {@code panes} that arrived before {@code endMillis}, which is not before
+   * {@link #getMergedEndMillis}, and the open windows' copies before {@code sealedTimeMillis}.
+   */
+  CheckpointCapture.LateRows selectRows(TimeRanges panes, long sealedTimeMillis, long endMillis) {
+    Map<Long, List<Segment>> segmentsBySlice = new TreeMap<>();
+    mergedRows
+        .getSlices()
+        .forEach((start, slice) -> segmentsBySlice.put(start, new ArrayList<>(slice.listValueSegments())));
+    LatePosition lastPosition = lastMergedPosition;
+    for (var slice : recentRowsBySlice.entrySet()) {
+      for (var recent : slice.getValue().headMap(LatePosition.fromTime(endMillis)).entrySet()) {
+        segmentsBySlice.computeIfAbsent(slice.getKey(), _ -> new ArrayList<>()).add(recent.getValue());
+        lastPosition = selectLater(lastPosition, recent.getKey());
+      }
+    }
+
+    List<StoredRows> rows = new ArrayList<>();
+    segmentsBySlice.forEach((start, segments) -> rows.add(new StoredRows(start, null, segments)));
+    openWindowRows
+        .streamRows(TimeRanges.of(0, sealedTimeMillis))
+        .map(late -> new StoredRows(late.paneStartMillis(), late.position(), List.of(late.segment())))
+        .forEach(rows::add);
+    rows.removeIf(each -> !panes.containsTime(each.startMillis()));
+    return new CheckpointCapture.LateRows(endMillis, lastPosition, rows);
+  }
+
+  /** Copies a checkpoint's rows, of whose positions it has read none. Every result counts them. */
+  void restoreRows(CheckpointCapture.LateRows lateRows) {
+    for (StoredRows rows : lateRows.rows()) {
+      if (rows.position() == null && neededPanes.containsTime(rows.startMillis())) {
+        mergedRows
+            .openSlice(rows.startMillis())
+            .addExactPane(rows.startMillis(), rows.segments().getFirst());
+      }
+    }
+    if (lateRows.lastPosition() != null) {
+      lastMergedPosition = selectLater(lastMergedPosition, lateRows.lastPosition());
+    }
+    addRows(TimeRanges.of(0, lateRows.endMillis()), List.of());
+  }
+
+  /** Forgets all rows and positions. The copies of the open windows substitute for them. */
+  void clearRows() {
+    removeRows(new TimeRange(0, Long.MAX_VALUE));
+    releaseStepRows();
+    stepPosition = LatePosition.ZERO;
+    readPositions = TimeRanges.EMPTY;
+    lastMergedPosition = null;
+    firstChangeMillis = 0;
   }
 
   long getRetainedBytes() {
@@ -197,6 +269,18 @@ final class LateSlices {
         && neededPanes.containsTime(late.paneStartMillis());
   }
 
+  private void removeRows(TimeRange range) {
+    mergedRows.removeSlices(range);
+    Map<Long, NavigableMap<LatePosition, Segment>> removed =
+        recentRowsBySlice.subMap(range.startMillis(), range.endMillis());
+    removed.values().forEach(byPosition -> byPosition.values().forEach(Segment::release));
+    removed.clear();
+  }
+
+  private static LatePosition selectLater(@Nullable LatePosition left, LatePosition right) {
+    return left == null ? right : left.selectLater(right);
+  }
+
   private void releaseStepRows() {
     stepRows.forEach(late -> late.segment().release());
     stepRows.clear();
@@ -205,6 +289,7 @@ final class LateSlices {
   private void addSegment(long startMillis, LatePosition position, Segment segment) {
     if (position.isBefore(mergedPosition)) {
       mergedRows.openSlice(startMillis).addExactPane(startMillis, segment);
+      lastMergedPosition = selectLater(lastMergedPosition, position);
     } else {
       recentRowsBySlice
           .computeIfAbsent(startMillis, _ -> new TreeMap<>())

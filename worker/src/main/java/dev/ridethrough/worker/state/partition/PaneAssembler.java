@@ -199,6 +199,7 @@ public final class PaneAssembler {
     } else {
       pane.addBlock(block, owner.getPartition(), owner.listAggregatedTimes());
     }
+    owner.addInputBytes((long) block.getByteCount() * rowCount / block.getRowCount());
     rowsSinceMemoryCheck += rowCount;
     if (rowsSinceMemoryCheck >= MEMORY_CHECK_INTERVAL_ROWS) {
       rowsSinceMemoryCheck = 0;
@@ -309,6 +310,11 @@ public final class PaneAssembler {
             TimeRanges.of(manifest.paneStartMillis(), revisedPosition.timeMillis()), segments);
     owner.getRevisions().replaceStepRows(revisedPosition, segments);
     return true;
+  }
+
+  /** Makes it pass on the open pane's late rows again, with the next revision manifest. */
+  void forgetRevisionManifests() {
+    revisedPosition = LatePosition.ZERO;
   }
 
   /** Discards the open panes. The assembler must not be fed again. */

@@ -1,5 +1,8 @@
 package dev.ridethrough.worker.state.partition;
 
+import org.jspecify.annotations.Nullable;
+import dev.ridethrough.core.plan.WindowSpec;
+import java.util.Map;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.time.LatePosition;
@@ -137,6 +140,34 @@ public final class PartitionRevisions {
     operators.add(operator);
   }
 
+  /** Returns, for a checkpoint, the first seal from each of the window's ends on. */
+  public NavigableMap<Long, Long> selectSeals(WindowSpec window, long timeMillis) {
+    NavigableMap<Long, Long> seals = new TreeMap<>();
+    closedAtBySealTime
+        .headMap(timeMillis, true)
+        .forEach(
+            (sealMillis, closedAtMillis) -> {
+              if (seals.ceilingKey(window.getSliceStart(sealMillis)) == null) {
+                seals.put(sealMillis, closedAtMillis);
+              }
+            });
+    return seals;
+  }
+
+  void addSeals(Map<Long, Long> seals) {
+    seals.forEach(closedAtBySealTime::putIfAbsent);
+  }
+
+  /** Returns null without allowed lateness. */
+  @Nullable RevisionOperator findOperator(int operatorIndex) {
+    return operators.isEmpty() ? null : operators.get(operatorIndex);
+  }
+
+  /** Must follow a change of an operator's input from a checkpoint. */
+  void resumeEmission() {
+    mayEmit = true;
+  }
+
   void addSealedPanes(Seal seal, TimeRanges range, List<Pane> panes) {
     if (!operators.isEmpty()) {
       closedAtBySealTime.putIfAbsent(seal.timeMillis(), seal.closedAtMillis());
@@ -169,6 +200,22 @@ public final class PartitionRevisions {
     return collectTimes(operator -> operator.findUnreadTimes(selection));
   }
 
+  /** Like {@link #findUnreadTimes}, but for the times that the operator's checkpoint has. */
+  TimeRanges findUnloadedTimes(RevisionOperator operator) {
+    return selectCheckpointTimes(operator, operator.findUnreadTimes(selection));
+  }
+
+  /** Like {@link #findNeededTimes}, but for the times that checkpoints have. */
+  TimeRanges findNeededCheckpointTimes() {
+    return TimeRanges.computeUnion(
+        operators.stream().map(each -> selectCheckpointTimes(each, each.findNeededTimes())));
+  }
+
+  private static TimeRanges selectCheckpointTimes(RevisionOperator operator, TimeRanges taskTimes) {
+    TimeRanges times = taskTimes.addRanges(operator.findCheckpointTimes());
+    return times.subtractRanges(operator.selectInputTimes(times));
+  }
+
   /** Like {@link #findUnreadTimes}, but also for the revisions that flow control defers. */
   TimeRanges findNeededTimes() {
     return collectTimes(RevisionOperator::findNeededTimes);
@@ -177,7 +224,8 @@ public final class PartitionRevisions {
   private TimeRanges collectTimes(Function<RevisionOperator, TimeRanges> selector) {
     TimeRanges times = TimeRanges.EMPTY;
     for (RevisionOperator operator : operators) {
-      TimeRanges selected = selector.apply(operator);
+      TimeRanges selected =
+ operator.selectInputTimes(selector.apply(operator).addRanges(operator.findCheckpointTimes()));
       times = selected.equals(times) ? times : times.addRanges(selected);
     }
     for (SealedPanes queued : queue) {

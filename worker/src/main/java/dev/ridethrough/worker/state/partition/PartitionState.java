@@ -47,6 +47,7 @@ public final class PartitionState {
 
   private long previousLiveSealMillis;
   private long sealedLiveRowCount;
+  private long inputBytes;
   private int dictionaryVersion;
 
   /** Creates an empty partition whose live assembler starts at {@code liveStartMillis}. */
@@ -149,6 +150,11 @@ public final class PartitionState {
     return inputRate;
   }
 
+  /** Returns this partition's share of the blocks that any assembler has aggregated. */
+  public long getInputBytes() {
+    return inputBytes;
+  }
+
   public long countLiveRows() {
     return sealedLiveRowCount + live.countOpenRows();
   }
@@ -246,6 +252,16 @@ public final class PartitionState {
 
   List<TimeRanges> listAggregatedTimes() {
     return compactor.listAggregatedTimes();
+  }
+
+  void addInputBytes(long byteCount) {
+    inputBytes += byteCount;
+  }
+
+  /** Must follow a change of an operator's panes from a checkpoint. */
+  void resumeEmission() {
+    emitter.updatePendingWindows();
+    revisions.resumeEmission();
   }
 
   void invalidateBackups() {

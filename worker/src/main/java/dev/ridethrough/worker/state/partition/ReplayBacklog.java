@@ -44,8 +44,21 @@ public final class ReplayBacklog {
 
   /** Returns the needed panes of which a scan has found a record on no replica. */
   public TimeRanges findLostPanes() {
-    lostPanes = lostPanes.hasAny() ? lostPanes.intersectRanges(findNeededPanes()) : lostPanes;
+    lostPanes = lostPanes.hasAny() ? lostPanes.intersectRanges(findNeededInput()) : lostPanes;
     return lostPanes;
+  }
+
+  /** Returns the needed panes whose checkpoints are on no replica. */
+  public TimeRanges findLostCheckpointPanes() {
+    TimeRanges panes = collectPanes(WindowOperator::getLostCheckpointPanes);
+    return panes.hasAny() ? panes.intersectRanges(findUnloadedPanes()) : panes;
+  }
+
+  /** Returns whether a window's exact partial waits for a checkpoint that is not lost. */
+  public boolean awaitsCheckpoint() {
+    return collectPanes(
+            operator -> operator.findUnloadedPanes().subtractRanges(operator.getLostCheckpointPanes()))
+        .hasAny();
   }
 
   /**
@@ -61,14 +74,14 @@ public final class ReplayBacklog {
   public void retryPanesWithoutManifest() {
     TimeRanges panes = findPanesWithoutManifest();
     if (panes.hasAny()) {
-      retriedPanes = retriedPanes.intersectRanges(findNeededPanes()).addRanges(panes);
+      retriedPanes = retriedPanes.intersectRanges(findNeededInput()).addRanges(panes);
       lostPanes = lostPanes.subtractRanges(panes);
     }
   }
 
   /** Returns the panes behind the live assembler that exact partials still depend on. */
   public TimeRanges findNeededPanes() {
-    return findUnfinishedPanes().addRanges(findSealedPanes(revisions.findNeededTimes()));
+    return findNeededInput().addRanges(findUnloadedPanes());
   }
 
   /** Returns the part of the backlog without which a current window has no result at all. */
@@ -88,7 +101,17 @@ public final class ReplayBacklog {
   }
 
   TimeRanges findUnfinishedPanes() {
-    return collectPanes(operator -> operator.findUnreadPanes(sealedTimeMillis.getAsLong()));
+    return collectPanes(
+        operator -> operator.selectInputPanes(operator.findUnreadPanes(sealedTimeMillis.getAsLong())));
+  }
+
+  private TimeRanges findNeededInput() {
+    return findUnfinishedPanes().addRanges(findSealedPanes(revisions.findNeededTimes()));
+  }
+
+  private TimeRanges findUnloadedPanes() {
+    return collectPanes(WindowOperator::findUnloadedPanes)
+        .addRanges(revisions.findNeededCheckpointTimes());
   }
 
   private TimeRanges findSealedPanes(TimeRanges times) {

@@ -63,6 +63,11 @@ final class RevisionOperator {
   private OperatorRevisions revisions =
       new OperatorRevisions(List.of(), LatePosition.ZERO, TimeRanges.EMPTY, TimeRanges.EMPTY);
   private TimeRanges cachedPanes = TimeRanges.EMPTY;
+
+  // The closed slices and the late rows that the next checkpoint waits for.
+  private TimeRanges unsavedPanes = TimeRanges.EMPTY;
+  private TimeRanges unsavedPositions = TimeRanges.EMPTY;
+
   private long latenessMillis;
 
   /** Null after a change of the tasks. */
@@ -134,7 +139,7 @@ final class RevisionOperator {
   /** Copies the exact ones of the sealed panes {@code range}. {@code panes} are those with rows. */
   void cachePanes(TimeRanges range, List<Pane> panes) {
     TimeRanges newPanes =
-        range.subtractRanges(cachedPanes).intersectRanges(revisions.neededPanes());
+        selectInputTimes(range).subtractRanges(cachedPanes).intersectRanges(revisions.neededPanes());
     for (Pane pane : panes) {
       long startMillis = pane.getStartMillis();
       if (!pane.getSegment(plan.aggregationIndex()).isExact()) {
@@ -149,8 +154,39 @@ final class RevisionOperator {
         }
       }
     }
-    cachedPanes = cachedPanes.addRanges(newPanes);
-    recordChangedPanes(newPanes);
+    addCachedPanes(newPanes);
+  }
+
+  /** Marks {@code panes} as cached, after their rows have been added to {@link #getCache}. */
+  void addCachedPanes(TimeRanges panes) {
+    cachedPanes = cachedPanes.addRanges(panes);
+    recordChangedPanes(panes);
+  }
+
+  SliceTree getCache() {
+    return cache;
+  }
+
+  TimeRanges getCachedPanes() {
+    return cachedPanes;
+  }
+
+  /** Returns those of {@code times} that no checkpoint replaces. */
+  TimeRanges selectInputTimes(TimeRanges times) {
+    return onTimeOperator.selectInputPanes(times);
+  }
+
+  void setCheckpointInput(TimeRanges panes, TimeRanges positions) {
+    unsavedPanes = panes;
+    unsavedPositions = positions;
+  }
+
+  /** Returns the panes, and the positions in panes, that the next checkpoint lacks. */
+  TimeRanges findCheckpointTimes() {
+    return unsavedPanes
+        .intersectRanges(revisions.neededPanes())
+        .subtractRanges(cachedPanes)
+        .addRanges(unsavedPositions.subtractRanges(lateSlices.findReadTimes(LatePosition.MAX)));
   }
 
   /** Returns the panes, and the positions in panes, that any window still lacks. */
@@ -192,7 +228,7 @@ final class RevisionOperator {
     return taskInput;
   }
 
-  private void removePanes(TimeRanges panes) {
+  void removePanes(TimeRanges panes) {
     if (!panes.hasAny()) {
       return;
     }
@@ -234,7 +270,7 @@ final class RevisionOperator {
   TimeRanges findUncachedPanes() {
     return TimeRanges.computeUnion(
             tasksByRound.values().stream().map(task -> WindowEnds.getPanes(window, task.ends())))
-        .subtractRanges(cachedPanes);
+.addRanges(unsavedPanes).subtractRanges(cachedPanes);
   }
 
   /** Does one {@link StepBudget} of work and emits at most one batch, or returns false. */
@@ -269,11 +305,15 @@ final class RevisionOperator {
 
   /**
    * Drops one cached slice, and returns false if it cannot. It drops first the oldest slice that no
-   * task needs, then the newest, and never one of the next window to emit.
+   * task needs, then the newest, and never the next one to emit or to store.
    */
   boolean evictSlice() {
-    TimeRanges taskPanes = TimeRanges.EMPTY;
+    TimeRanges taskPanes = unsavedPanes;
     TimeRanges nextPanes = findNextPanes(Task::ends).addRanges(findNextPanes(Task::unblockedEnds));
+    if (unsavedPanes.hasAny()) {
+      long startMillis = unsavedPanes.ranges().getFirst().startMillis();
+      nextPanes = nextPanes.addRanges(TimeRanges.of(startMillis, startMillis + 1));
+    }
     for (Task task : tasksByRound.values()) {
       taskPanes = taskPanes.addRanges(WindowEnds.getPanes(window, task.ends()));
     }

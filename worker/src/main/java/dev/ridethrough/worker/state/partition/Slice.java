@@ -53,6 +53,24 @@ final class Slice {
         .addSegment(segment);
   }
 
+  /**
+   * Adds the exact rows of {@code panes}, none of which it has exactly. Returns false, and adds
+   * nothing, if an approximate part can neither be replaced by them nor be repaired with them.
+   */
+  boolean addExactPanes(TimeRanges panes, Segment segment) {
+    List<ApproximatePart> overlapping =
+        parts.stream().filter(part -> part.panes().containsAny(panes)).toList();
+    if (overlapping.stream().allMatch(part -> panes.containsAll(part.panes()))) {
+      // Their repairs stay empty, and so remove them once the panes count as exact.
+      exact.addSegment(segment);
+    } else if (overlapping.getFirst().panes().containsAll(panes)) {
+      overlapping.getFirst().repair().addSegment(segment);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
   /** Takes over the rows and parts of {@code other}, which covers other panes. */
   void moveSlice(Slice other) {
     exact.moveSegment(other.exact);

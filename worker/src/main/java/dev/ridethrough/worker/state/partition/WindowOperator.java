@@ -71,6 +71,11 @@ public final class WindowOperator {
 
   private TimeRanges finishedEnds = TimeRanges.EMPTY;
 
+  /** The panes before this time come from a checkpoint, and not from the input. */
+  private long checkpointMillis;
+
+  private TimeRanges lostCheckpointPanes = TimeRanges.EMPTY;
+
   WindowOperator(
       OperatorPlan plan, AggregationState aggregation, int partition, PaneLayout paneLayout) {
     this.plan = plan;
@@ -158,6 +163,70 @@ public final class WindowOperator {
         .filter(this::isRestorable);
   }
 
+  /** Returns the time from which replay would read the input, or 0 without a checkpoint. */
+  public long getCheckpointMillis() {
+    return checkpointMillis;
+  }
+
+  void setCheckpointMillis(long timeMillis) {
+    checkpointMillis = timeMillis;
+  }
+
+  TimeRanges getLostCheckpointPanes() {
+    return lostCheckpointPanes;
+  }
+
+  void setLostCheckpointPanes(TimeRanges panes) {
+    lostCheckpointPanes = panes;
+  }
+
+  /** Returns those of {@code panes} that no checkpoint replaces. */
+  TimeRanges selectInputPanes(TimeRanges panes) {
+    return checkpointMillis == 0 ? panes : panes.subtractRanges(TimeRanges.of(0, checkpointMillis));
+  }
+
+  /** Returns the panes of the checkpoint that exact partials still depend on. */
+  TimeRanges findUnloadedPanes() {
+    return checkpointMillis == 0 ? TimeRanges.EMPTY : findUnreadPanes(checkpointMillis);
+  }
+
+  /** Returns the exact panes that its slices keep for the windows that end after a time. */
+  TimeRanges findHeldPanes(long timeMillis) {
+    return findNeededPanes(window.getFirstEnd(timeMillis), timeMillis).intersectRanges(exactPanes);
+  }
+
+  boolean hasPanesFrom(long timeMillis) {
+    return knownPanes.containsAny(TimeRanges.of(timeMillis, Long.MAX_VALUE));
+  }
+
+  /** Copies a checkpoint's rows of one slice. {@link #addCheckpointPanes} must follow. */
+  void addCheckpointSlice(TimeRanges panes, Segment segment) {
+    long startMillis = panes.ranges().getFirst().startMillis();
+    if (!isNeeded(startMillis) || exactPanes.containsAll(panes)) {
+      return;
+    }
+
+    if (exactPanes.containsAny(panes)
+        || !tree.openSlice(startMillis).addExactPanes(panes, segment)) {
+      TimeRange slice = new TimeRange(startMillis, layout.findEnd(startMillis));
+      tree.removeSlices(slice);
+      exactPanes = exactPanes.subtractRanges(new TimeRanges(List.of(slice)));
+      knownPanes = knownPanes.subtractRanges(new TimeRanges(List.of(slice)));
+      tree.openSlice(startMillis).addExactPanes(panes, segment);
+    }
+  }
+
+  /** Marks {@code panes} as exact, after their slices with rows have been added. */
+  void addCheckpointPanes(TimeRanges panes) {
+    lateSlices
+        .getOpenWindowRows()
+        .streamRows(panes)
+        .map(late -> late.position().timeMillis())
+        .filter(this::isNeeded)
+        .forEach(tree::openSlice);
+    addExactPanes(panes);
+  }
+
   /** Returns the panes before {@code timeMillis} that exact partials still depend on. */
   TimeRanges findUnreadPanes(long timeMillis) {
     return findNeededPanes(window.getFirstEnd(0), timeMillis).subtractRanges(exactPanes);
@@ -169,7 +238,7 @@ public final class WindowOperator {
    */
   TimeRanges findMissingPanes(long timeMillis) {
     long firstEndMillis = window.getFirstEnd(Math.max(0, timeMillis - 1));
-    return findNeededPanes(firstEndMillis, timeMillis).subtractRanges(knownPanes);
+    return selectInputPanes(findNeededPanes(firstEndMillis, timeMillis).subtractRanges(knownPanes));
   }
 
   /**
@@ -220,7 +289,7 @@ public final class WindowOperator {
     if (window.isHopping()) {
       addLateRows(range, panes);
     }
-    TimeRanges newPanes = range.subtractRanges(exactPanes);
+    TimeRanges newPanes = selectInputPanes(range).subtractRanges(exactPanes);
     for (Pane pane : panes) {
       long startMillis = pane.getStartMillis();
       Segment segment = pane.getSegment(plan.aggregationIndex());
@@ -252,6 +321,10 @@ public final class WindowOperator {
     if (early != null && range.containsTime(early.pane.getStartMillis())) {
       early = null;
     }
+    addExactPanes(newPanes);
+  }
+
+  private void addExactPanes(TimeRanges newPanes) {
     exactPanes = exactPanes.addRanges(newPanes);
     for (TimeRange repaired : newPanes.intersectRanges(knownPanes).ranges()) {
       List.copyOf(selectCoveringSlices(repaired).keySet())
@@ -342,6 +415,10 @@ public final class WindowOperator {
 
   PaneLayout getPaneLayout() {
     return paneLayout;
+  }
+
+  SliceTree getTree() {
+    return tree;
   }
 
   LateSlices getLateSlices() {

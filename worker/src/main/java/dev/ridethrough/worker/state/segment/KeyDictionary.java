@@ -102,6 +102,11 @@ public final class KeyDictionary {
     orderNewGroups();
   }
 
+  /** Reads keys that {@link #writeKeys} wrote, inserts the absent ones, and returns all IDs. */
+  int[] resolveKeys(ByteReader reader) {
+    return getKeyTable().resolveKeys(readKeyRows(reader));
+  }
+
   /**
    * Removes the keys from {@code keyCount} on. Groups that only those had remain, without members.
    */

@@ -91,7 +91,7 @@ public record Snapshot(
   }
 
   /** Returns a temporary segment, unless a single part can be read as it is. */
-  private static Segment addSegments(SegmentOwner state, List<Segment> parts) {
+  static Segment addSegments(SegmentOwner state, List<Segment> parts) {
     parts.forEach(part -> part.checkOwner(state));
     List<Segment> nonEmptyParts = parts.stream().filter(part -> !part.isEmpty()).toList();
     if (nonEmptyParts.size() == 1) {

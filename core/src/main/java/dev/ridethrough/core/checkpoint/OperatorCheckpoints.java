@@ -1,0 +1,81 @@
+package dev.ridethrough.core.checkpoint;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The checkpoints of one operator in all partitions. Immutable.
+ *
+ * @param verifiedCount the number of checkpoints that have ever been verified
+ * @param writtenBytes the sum of their {@link Checkpoint.Cost#writtenBytes}
+ * @param inputBytes the sum of their {@link Checkpoint.Cost#inputBytes}
+ */
+public record OperatorCheckpoints(
+    OperatorKey key,
+    Map<Integer, CheckpointChain> chainsByPartition,
+    long verifiedCount,
+    long writtenBytes,
+    long inputBytes) {
+
+  public static OperatorCheckpoints createEmpty(OperatorKey key) {
+    return new OperatorCheckpoints(key, Map.of(), 0, 0, 0);
+  }
+
+  public CheckpointChain getChain(int partition) {
+    return chainsByPartition.getOrDefault(partition, CheckpointChain.EMPTY);
+  }
+
+  /** Returns the time before which none of {@code partitionCount} partitions needs input. */
+  public long findReleasedMillis(int partitionCount) {
+    return chainsByPartition.size() < partitionCount
+        ? 0
+        : chainsByPartition.values().stream()
+            .mapToLong(CheckpointChain::findReleasedMillis)
+            .min()
+            .orElseThrow();
+  }
+
+  /** Returns the checkpoints that hold any pane from {@code startMillis} on. */
+  public Stream<Checkpoint> streamCheckpointsAfter(long startMillis) {
+    return chainsByPartition.values().stream()
+        .flatMap(chain -> chain.streamCheckpointsAfter(startMillis));
+  }
+
+  public OperatorCheckpoints withCandidate(int partition, Checkpoint candidate) {
+    CheckpointChain chain = getChain(partition);
+    return new OperatorCheckpoints(
+        key,
+        replaceChain(
+            partition,
+            new CheckpointChain(
+                chain.previous(), chain.latest(), candidate, chain.operatorInputBytes())),
+        verifiedCount,
+        writtenBytes,
+        inputBytes);
+  }
+
+  /** Makes the partition's candidate its latest checkpoint, if it has {@code index}. */
+  public OperatorCheckpoints withVerifiedCandidate(int partition, StoredObject index) {
+    CheckpointChain chain = getChain(partition);
+    Checkpoint candidate = chain.candidate();
+    if (candidate == null || !candidate.index().equals(index)) {
+      return this;
+    }
+
+    long totalInputBytes = inputBytes + candidate.cost().inputBytes();
+    return new OperatorCheckpoints(
+        key,
+        replaceChain(
+            partition, new CheckpointChain(chain.latest(), candidate, null, totalInputBytes)),
+        verifiedCount + 1,
+        writtenBytes + candidate.cost().writtenBytes(),
+        totalInputBytes);
+  }
+
+  private Map<Integer, CheckpointChain> replaceChain(int partition, CheckpointChain chain) {
+    Map<Integer, CheckpointChain> chains = new TreeMap<>(chainsByPartition);
+    chains.put(partition, chain);
+    return chains;
+  }
+}

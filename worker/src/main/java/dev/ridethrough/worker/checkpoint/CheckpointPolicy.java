@@ -1,0 +1,51 @@
+package dev.ridethrough.worker.checkpoint;
+
+/**
+ * When an operator is checkpointed. All sizes are one partition's. Users cannot change it; tests
+ * scale it down to their short windows.
+ *
+ * @param minSpanMillis an operator that needs its input for at most this long gets no checkpoints,
+ *     unless that input would exceed {@code max_log_size}
+ * @param minJobInputBytes the log of all partitions that is worth a checkpoint, however small
+ * @param inputRatio a checkpoint is due after this many times its size of input
+ * @param maxIntervalMillis after this long, which bounds replay, {@code minInputRatio} suffices
+ * @param minInputRatio also applies once the input nears {@code max_log_size}
+ * @param partBytes the heap of the closed slices that one object holds
+ */
+public record CheckpointPolicy(
+    long minSpanMillis,
+    long minJobInputBytes,
+    int inputRatio,
+    long maxIntervalMillis,
+    int minInputRatio,
+    long partBytes) {
+
+  public static final CheckpointPolicy DEFAULT =
+      new CheckpointPolicy(600_000, 256 << 20, 64, 300_000, 4, 1 << 20);
+
+  /** The log holds two intervals, and up to as many again for partitions with little input. */
+  private static final int MIN_INTERVALS_PER_LOG = 16;
+
+  /**
+   * What one operator in one partition has seen since its last checkpoint.
+   *
+   * @param inputBytes the partition's share of the log, or the mean share if that is larger
+   * @param stateBytes the expected size of what a checkpoint would write again
+   * @param maxLogBytes the partition's share of {@code max_log_size}
+   * @param holdsLog false if other operators need much older input, so that none would be trimmed
+   */
+  record Inputs(
+      long inputBytes, long stateBytes, long elapsedMillis, long maxLogBytes, int partitionCount, boolean holdsLog) {}
+
+  /** {@code staggerFactor} lengthens the interval, so that partitions are not due together. */
+  boolean isDue(Inputs inputs, double staggerFactor) {
+    double inputBytes = inputs.inputBytes() / staggerFactor;
+    boolean isUrgent =
+        inputs.elapsedMillis() / staggerFactor >= maxIntervalMillis
+            || inputBytes * MIN_INTERVALS_PER_LOG >= inputs.maxLogBytes();
+    return isUrgent
+        ? inputBytes >= (double) minInputRatio * inputs.stateBytes()
+        : inputs.holdsLog() && inputBytes * inputs.partitionCount() >= minJobInputBytes
+            && inputBytes >= (double) inputRatio * inputs.stateBytes();
+  }
+}

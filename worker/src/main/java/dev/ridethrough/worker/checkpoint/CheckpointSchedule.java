@@ -1,0 +1,105 @@
+package dev.ridethrough.worker.checkpoint;
+
+import dev.ridethrough.core.checkpoint.Checkpoint;
+import dev.ridethrough.core.checkpoint.CheckpointChain;
+import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.worker.state.partition.PartitionState;
+
+/** Measures the inputs of the {@link CheckpointPolicy} for one operator in one partition. */
+final class CheckpointSchedule {
+  /** The size of a key with its measures, until a checkpoint has measured it. */
+  private static final long ESTIMATED_KEY_BYTES = 8;
+
+  private static final double MAX_STAGGER_FACTOR = 1.25;
+
+  private final NodeEnvironment environment;
+  private final CheckpointPolicy policy;
+  private final CheckpointTarget target;
+  private final PartitionState state;
+
+  // The sealed time, the partition's input bytes and the monotonic time at the interval's start.
+  private long startSealedMillis;
+  private long startInputBytes;
+  private long startMillis;
+  private double staggerFactor;
+
+  CheckpointSchedule(
+      NodeEnvironment environment,
+      CheckpointPolicy policy,
+      CheckpointTarget target,
+      PartitionState state) {
+    this.environment = environment;
+    this.policy = policy;
+    this.target = target;
+    this.state = state;
+    startInterval();
+  }
+
+  /** Must be called at each checkpoint. */
+  void startInterval() {
+    startSealedMillis = state.getLiveAssembler().getSealedTimeMillis();
+    startInputBytes = state.getInputBytes();
+    startMillis = environment.clock().getMonotonicMillis();
+    staggerFactor = 0;
+  }
+
+  long countInputBytes() {
+    return state.getInputBytes() - startInputBytes;
+  }
+
+  /** Returns whether the operator needs checkpoints at all. */
+  boolean isEnabled() {
+    long neededStartMillis = target.findNeededStartMillis();
+    if (neededStartMillis > startSealedMillis) {
+      // The input so far is released without a checkpoint.
+      startInterval();
+    }
+
+    long sealedMillis = state.getLiveAssembler().getSealedTimeMillis() - startSealedMillis;
+    return target.getSpanMillis() > policy.minSpanMillis()
+        || (sealedMillis > 0
+            && (double) countInputBytes() / sealedMillis * target.getSpanMillis()
+                > getMaxLogBytes())
+        || target.getCheckpoints().streamCheckpointsAfter(neededStartMillis).findAny().isPresent();
+  }
+
+  boolean isDue() {
+    if (staggerFactor == 0) {
+      staggerFactor = environment.random().nextDouble(1, MAX_STAGGER_FACTOR);
+    }
+
+    // Other partitions tell how much log waits for one with little input. The estimate is halved,
+    // because partitions that write together would otherwise make each other due again.
+    OperatorCheckpoints checkpoints = target.getCheckpoints();
+    CheckpointChain chain = checkpoints.getChain(target.partition());
+    long meanInputBytes =
+        (checkpoints.inputBytes() - chain.operatorInputBytes()) / target.getPartitionCount() / 2;
+    return policy.isDue(
+        new CheckpointPolicy.Inputs(
+            Math.max(countInputBytes(), meanInputBytes),
+            estimateStateBytes(chain),
+            environment.clock().getMonotonicMillis() - startMillis,
+            getMaxLogBytes(),
+            target.getPartitionCount(), holdsLog(chain)), staggerFactor);
+  }
+
+  /** Returns whether the input that it needs starts in the oldest quarter of the log. */
+  private boolean holdsLog(CheckpointChain chain) {
+    long floorMillis = target.job().findInputFloorMillis();
+    long neededMillis = Math.max(target.findNeededStartMillis(), chain.findReleasedMillis());
+    return neededMillis - floorMillis
+        <= (state.getLiveAssembler().getSealedTimeMillis() - floorMillis) / 4;
+  }
+
+  private long estimateStateBytes(CheckpointChain chain) {
+    Checkpoint latest = chain.latest();
+    return latest == null || latest.timeMillis() <= target.findNeededStartMillis()
+        ? ESTIMATED_KEY_BYTES * target.getAggregation(state).getAggregatedKeyCount()
+        : latest.cost().rewrittenBytes();
+  }
+
+  private long getMaxLogBytes() {
+    return target.job().getPlan().source().maxLogBytes() / target.getPartitionCount();
+  }
+}

@@ -1,0 +1,100 @@
+package dev.ridethrough.worker.state.segment;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.worker.state.array.BitVector;
+import dev.ridethrough.worker.state.array.IntMapping;
+import dev.ridethrough.worker.state.array.IntegerCodec;
+import dev.ridethrough.worker.state.measure.AggregationSchema;
+import dev.ridethrough.worker.state.measure.MeasureColumn;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The stored form of exact segments, which refers to no dictionary. It has the keys of all
+ * segments, and then for each segment its keys' indexes, unless it has all, and its measures.
+ */
+public final class SegmentCodec {
+  /** One segment. Slot {@code i} of {@code measures} belongs to key {@code keyIndexes[i]}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Entries(int[] keyIndexes, MeasureColumn[] measures) {}
+
+  private SegmentCodec() {}
+
+  /**
+   * Writes the sum of each list of disjoint segments. Each sum must have a row. Throws
+   * IllegalArgumentException for a segment that is not exact.
+   */
+  public static void writeSums(ByteWriter writer, SegmentOwner state, List<List<Segment>> sums) {
+    List<KeySlots> slotsBySum = sums.stream().map(parts -> addExactSegments(state, parts)).toList();
+    BitVector keys = new BitVector();
+    slotsBySum.forEach(slots -> slots.collectKeyIds(keys));
+    int[] keyIds = keys.listIndexes();
+    state.getDictionary().writeKeys(writer, keyIds);
+
+    writer.writeList(
+        slotsBySum,
+        slots -> {
+          int[] presentSlots = slots.getPresentSlots().listIndexes();
+          boolean hasAllKeys = slots.isDense() && presentSlots.length == keyIds.length;
+          writer.writeBoolean(hasAllKeys);
+          if (!hasAllKeys) {
+            writer.writeVarLong(presentSlots.length);
+            IntegerCodec.writeInts(writer, keys.findRanks(slots.listKeyIds()), presentSlots.length);
+          }
+          MeasureColumn.writeColumns(
+              writer,
+              MeasureColumn.selectSlots(slots.getMeasures(), presentSlots),
+              presentSlots.length);
+        });
+  }
+
+  /** Reads the sums as new segments of {@code state}, which must have no buffered rows. */
+  public static List<Segment> readSums(ByteReader reader, SegmentOwner state) {
+    int[] keyIds = state.getDictionary().resolveKeys(reader);
+    return readEntries(reader, state.getSchema(), keyIds.length).stream()
+        .map(
+            entries -> {
+              KeySlots slots = new KeySlots(state.getSchema().measureKinds());
+              slots.addEntries(
+                  IntMapping.selectValues(keyIds, entries.keyIndexes()),
+                  entries.measures(),
+                  state.getAggregatedKeyCount());
+              return new Segment(state, slots, true, false);
+            })
+        .toList();
+  }
+
+  /** Decodes as {@link #readSums} does, but indexes no key, and returns only the count of sums. */
+  public static int verifySums(ByteReader reader, AggregationSchema schema) {
+    KeyDictionary dictionary = new KeyDictionary(schema);
+    dictionary.appendKeys(reader);
+    return readEntries(reader, schema, dictionary.getKeyCount()).size();
+  }
+
+  private static List<Entries> readEntries(
+      ByteReader reader, AggregationSchema schema, int keyCount) {
+    Supplier<int[]> indexReader =
+        () ->
+            reader.readBoolean()
+                ? IntMapping.createIdentity(keyCount)
+                : IntegerCodec.readInts(
+                    reader, IntegerCodec.checkRange(reader.readVarLong(), keyCount + 1), keyCount);
+    return reader.readList(
+        () -> {
+          int[] keyIndexes = indexReader.get();
+          return new Entries(
+              keyIndexes,
+              MeasureColumn.readColumns(reader, schema.measureKinds(), keyIndexes.length));
+        });
+  }
+
+  private static KeySlots addExactSegments(SegmentOwner state, List<Segment> parts) {
+    Segment sum = Snapshot.addSegments(state, parts);
+    if (!sum.isExact() || sum.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a stored segment has exact=%s and empty=%s".formatted(sum.isExact(), sum.isEmpty()));
+    }
+    return sum.getSlots();
+  }
+}
