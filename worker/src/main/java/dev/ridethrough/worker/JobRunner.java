@@ -64,7 +64,7 @@ final class JobRunner {
             taskFactory.apply(live::getPriority, live::runStep),
             taskFactory.apply(replay::getPriority, replay::runStep),
             taskFactory.apply(() -> WorkScheduler.Priority.BACKGROUND, backups::runStep),
- taskFactory.apply(() -> WorkScheduler.Priority.BACKGROUND, checkpoints::runStep));
+            taskFactory.apply(() -> WorkScheduler.Priority.BACKGROUND, checkpoints::runStep));
   }
 
   void handleJobChange(JobState job) {

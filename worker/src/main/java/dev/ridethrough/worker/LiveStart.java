@@ -36,7 +36,8 @@ final class LiveStart {
       long endMillis = window.getFirstEnd(finishedEnds.findFirstAbsent(recentMillis) - 1);
       startMillis = Math.min(startMillis, job.getPlan().getPaneStart(endMillis - 1));
     }
-    return Math.max(Math.max(job.findUnfinishedStartMillis(), job.findInputFloorMillis()), startMillis);
+    return Math.max(
+        Math.max(job.findUnfinishedStartMillis(), job.findInputFloorMillis()), startMillis);
   }
 
   /**

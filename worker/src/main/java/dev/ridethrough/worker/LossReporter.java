@@ -65,7 +65,7 @@ final class LossReporter {
               .getBacklog()
               .findLostPanes()
               .subtractRanges(state.getBacklog().findPanesWithoutManifest())
-.addRanges(state.getBacklog().findLostCheckpointPanes());
+              .addRanges(state.getBacklog().findLostCheckpointPanes());
       if (reported.hasAny()) {
         lost = reported.intersectRanges(state.getBacklog().findNeededPanes()).addRanges(lost);
       }

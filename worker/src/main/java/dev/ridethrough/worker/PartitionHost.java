@@ -293,7 +293,7 @@ final class PartitionHost {
                     || !job.isPartitionReady(s.getPartition()))
         .filter(state -> live.hasCaughtUp(state) && !state.getBacklog().findUnreadPanes().hasAny())
         .filter(state -> !state.getLiveAssembler().hasApproximatePane())
-.filter(state -> !state.getBacklog().awaitsCheckpoint())
+        .filter(state -> !state.getBacklog().awaitsCheckpoint())
         .filter(
             state ->
                 !job.isLive()
@@ -312,7 +312,7 @@ final class PartitionHost {
     return successorPartitions.stream()
         .map(this::getPartition)
         .filter(state -> state.getLiveAssembler().getSealedTimeMillis() >= minSealedMillis)
-.filter(state -> !state.getBacklog().awaitsCheckpoint())
+        .filter(state -> !state.getBacklog().awaitsCheckpoint())
         .filter(
             state -> !state.getBacklog().findUnreadPanes().intersectRanges(admittedPanes).hasAny())
         .filter(

@@ -1,9 +1,9 @@
 package dev.ridethrough.worker;
 
-import dev.ridethrough.worker.checkpoint.CheckpointContext;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.worker.checkpoint.CheckpointContext;
 import java.util.function.IntSupplier;
 
 /**
@@ -17,4 +17,5 @@ record WorkerContext(
     ControlClient controlClient,
     PeerMonitor peerMonitor,
     WorkScheduler scheduler,
-    IntSupplier backupSessionNumbers, CheckpointContext checkpoints) {}
+    IntSupplier backupSessionNumbers,
+    CheckpointContext checkpoints) {}

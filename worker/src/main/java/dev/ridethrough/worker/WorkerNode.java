@@ -1,7 +1,5 @@
 package dev.ridethrough.worker;
 
-import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
-import dev.ridethrough.worker.checkpoint.CheckpointContext;
 import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.ControlClient;
@@ -16,6 +14,8 @@ import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.status.StatusRelay;
 import dev.ridethrough.worker.backup.BackupMessage;
 import dev.ridethrough.worker.backup.WorkerSpeed;
+import dev.ridethrough.worker.checkpoint.CheckpointContext;
+import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
 import dev.ridethrough.worker.memory.HeapMonitor;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,7 +59,8 @@ public final class WorkerNode implements Agent {
     this(environment, heap, CheckpointPolicy.DEFAULT);
   }
 
-  public WorkerNode(NodeEnvironment environment, HeapMonitor heap, CheckpointPolicy checkpointPolicy) {
+  public WorkerNode(
+      NodeEnvironment environment, HeapMonitor heap, CheckpointPolicy checkpointPolicy) {
     this.environment = environment;
     member = new ClusterMember(environment);
     statusRelay = new StatusRelay(environment);
@@ -73,7 +74,7 @@ public final class WorkerNode implements Agent {
             member.getPeerMonitor(),
             new WorkScheduler(environment.clock()),
             () -> backupSessionCount++,
- new CheckpointContext(environment, member.getControlClient(), checkpointPolicy));
+            new CheckpointContext(environment, member.getControlClient(), checkpointPolicy));
     loadReporter = new LoadReporter(environment, member.getControlClient(), speed);
     MergeRelay.setHandler(environment, this::handleMergeMessage);
     environment.transport().setHandler(Transport.Channel.BACKUP, this::handleBackupMessage);

@@ -42,7 +42,8 @@ public final class CheckpointState {
 
   /** Returns the start of the operator's oldest window that is not final. */
   public long findNeededStartMillis(OperatorKey key) {
-    return getWindow(key).getFirstPaneStart(findFirstAbsentEnd(key, job.getRevisions()::findFinalEnds));
+    return getWindow(key)
+        .getFirstPaneStart(findFirstAbsentEnd(key, job.getRevisions()::findFinalEnds));
   }
 
   /** Returns a time that precedes the timestamp of no object that any checkpoint needs. */

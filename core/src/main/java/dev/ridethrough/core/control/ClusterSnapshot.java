@@ -1,7 +1,7 @@
 package dev.ridethrough.core.control;
 
-import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.log.OffsetHints;
@@ -49,9 +49,9 @@ record ClusterSnapshot(
       @Nullable Map<Integer, TimeRanges> lostPanes,
       @Nullable Long timeToLiveMillis,
       RevisionState.@Nullable Snapshot revisions,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<OversizedWindows.Report> oversized,
       @JsonInclude(JsonInclude.Include.NON_EMPTY)
-          @Nullable List<OversizedWindows.Report> oversized,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<OperatorCheckpoints> checkpoints) {}
+          @Nullable List<OperatorCheckpoints> checkpoints) {}
 
   /** An {@link Assignment} by node IDs, which suffice because only members are assigned. */
   record AssignmentSnapshot(

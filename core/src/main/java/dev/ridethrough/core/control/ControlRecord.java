@@ -1,12 +1,12 @@
 package dev.ridethrough.core.control;
 
-import dev.ridethrough.core.checkpoint.StoredObject;
-import dev.ridethrough.core.checkpoint.OperatorKey;
-import dev.ridethrough.core.checkpoint.Checkpoint;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ridethrough.core.block.PaneDigest;
+import dev.ridethrough.core.checkpoint.Checkpoint;
+import dev.ridethrough.core.checkpoint.OperatorKey;
+import dev.ridethrough.core.checkpoint.StoredObject;
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;

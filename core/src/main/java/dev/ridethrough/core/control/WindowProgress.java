@@ -1,7 +1,6 @@
 package dev.ridethrough.core.control;
 
 import dev.ridethrough.core.block.PaneDigest;
-import java.util.function.IntToLongFunction;
 import dev.ridethrough.core.control.ClusterSnapshot.JobSnapshot;
 import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.plan.JobPlan;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +106,9 @@ public final class WindowProgress {
 
   long findInputFloorMillis() {
     if (inputFloorMillis.isEmpty()) {
-      inputFloorMillis = OptionalLong.of(findFirstAbsentStart(revisions::findFinalEnds, checkpoints::findReleasedMillis));
+      inputFloorMillis =
+          OptionalLong.of(
+              findFirstAbsentStart(revisions::findFinalEnds, checkpoints::findReleasedMillis));
     }
     return inputFloorMillis.getAsLong();
   }
@@ -192,13 +194,15 @@ public final class WindowProgress {
     inputFloorMillis = OptionalLong.empty();
   }
 
-  private long findFirstAbsentStart(IntFunction<TimeRanges> endsByQuery, IntToLongFunction minStartByQuery) {
+  private long findFirstAbsentStart(
+      IntFunction<TimeRanges> endsByQuery, IntToLongFunction minStartByQuery) {
     // Even if all queries start later, the next update may add one that starts at the closed time.
     long floorMillis = job.getPlan().getVersion() == 0 ? Long.MAX_VALUE : closedTimeMillis;
     for (int index = 0; index < finishedEnds.size(); index++) {
       long endMillis = WindowEnds.findFirstAbsentEnd(getWindow(index), endsByQuery.apply(index));
       long startMillis = getWindow(index).getFirstPaneStart(endMillis);
-      floorMillis = Math.min(floorMillis, Math.max(startMillis, minStartByQuery.applyAsLong(index)));
+      floorMillis =
+          Math.min(floorMillis, Math.max(startMillis, minStartByQuery.applyAsLong(index)));
     }
     return floorMillis;
   }

@@ -142,7 +142,7 @@ final class EntryApplier {
   }
 
   private void releasePanes(long timeMillis) {
-    state.getManifests().releasePanes(Math.min(timeMillis, state.getFinalMillis()));
+    state.getManifests().releasePanes(Math.min(timeMillis, state.getClosedMillis()));
     if (state.findLateInput() instanceof LateInputTable lateInput) {
       lateInput.releaseArrivals(state.getManifests().getReleasedMillis());
     }

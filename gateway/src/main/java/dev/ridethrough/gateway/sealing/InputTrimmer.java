@@ -1,7 +1,7 @@
 package dev.ridethrough.gateway.sealing;
 
-import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -10,9 +10,9 @@ import dev.ridethrough.gateway.ledger.CommandSubmitter;
 import dev.ridethrough.gateway.ledger.ManifestTable;
 
 /**
- * Releases, in the ledger, the panes before a job's oldest window without a durable final result
- * or checkpoint, and trims the input as far as the ledger then permits. A live job is released gradually, because
- * brokers that delete a whole window at once stall for seconds.
+ * Releases, in the ledger, the panes before a job's oldest window without a durable final result or
+ * checkpoint, and trims the input as far as the ledger then permits. A live job is released
+ * gradually, because brokers that delete a whole window at once stall for seconds.
  */
 final class InputTrimmer {
   private static final long INTERVAL_MILLIS = 1_000;
@@ -92,7 +92,8 @@ final class InputTrimmer {
    */
   private long chooseTarget(long previousMillis) {
     long floorMillis = job.findInputFloorMillis();
-    long oldestMillis = floorMillis - Math.min(MAX_LAG_MILLIS, job.getPlan().getLongestWindowMillis());
+    long oldestMillis =
+        floorMillis - Math.min(MAX_LAG_MILLIS, job.getPlan().getLongestWindowMillis());
     return job.isLive()
         ? Math.min(floorMillis, Math.max(previousMillis, oldestMillis) + STEP_MILLIS)
         : floorMillis;

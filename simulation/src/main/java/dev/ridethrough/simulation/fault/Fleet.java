@@ -1,16 +1,16 @@
 package dev.ridethrough.simulation.fault;
 
-import java.util.random.RandomGenerator;
-import dev.ridethrough.simulation.workload.Draws;
-import dev.ridethrough.worker.memory.HeapMonitor;
-import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.simulation.workload.Draws;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.worker.WorkerNode;
+import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
+import dev.ridethrough.worker.memory.HeapMonitor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** The production workers and gateways of one simulation, dealt round-robin to the racks. */
 public final class Fleet {

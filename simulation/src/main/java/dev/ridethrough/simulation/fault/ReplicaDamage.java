@@ -1,7 +1,7 @@
 package dev.ridethrough.simulation.fault;
 
-import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Log.OffsetRange;
 import dev.ridethrough.simulation.workload.Draws;
 import dev.ridethrough.simulator.RecordDefect;
@@ -12,8 +12,8 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /**
- * Gives permanent defects to the input and checkpoints of one replica. Each record keeps an intact copy,
- * but after several such faults no single replica may be intact.
+ * Gives permanent defects to the input and checkpoints of one replica. Each record keeps an intact
+ * copy, but after several such faults no single replica may be intact.
  */
 final class ReplicaDamage {
   private final SimulatedBroker broker;

@@ -35,7 +35,12 @@ public record CheckpointPolicy(
    * @param holdsLog false if other operators need much older input, so that none would be trimmed
    */
   record Inputs(
-      long inputBytes, long stateBytes, long elapsedMillis, long maxLogBytes, int partitionCount, boolean holdsLog) {}
+      long inputBytes,
+      long stateBytes,
+      long elapsedMillis,
+      long maxLogBytes,
+      int partitionCount,
+      boolean holdsLog) {}
 
   /** {@code staggerFactor} lengthens the interval, so that partitions are not due together. */
   boolean isDue(Inputs inputs, double staggerFactor) {
@@ -45,7 +50,8 @@ public record CheckpointPolicy(
             || inputBytes * MIN_INTERVALS_PER_LOG >= inputs.maxLogBytes();
     return isUrgent
         ? inputBytes >= (double) minInputRatio * inputs.stateBytes()
-        : inputs.holdsLog() && inputBytes * inputs.partitionCount() >= minJobInputBytes
+        : inputs.holdsLog()
+            && inputBytes * inputs.partitionCount() >= minJobInputBytes
             && inputBytes >= (double) inputRatio * inputs.stateBytes();
   }
 }

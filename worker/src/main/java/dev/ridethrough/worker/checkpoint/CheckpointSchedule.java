@@ -81,7 +81,9 @@ final class CheckpointSchedule {
             estimateStateBytes(chain),
             environment.clock().getMonotonicMillis() - startMillis,
             getMaxLogBytes(),
-            target.getPartitionCount(), holdsLog(chain)), staggerFactor);
+            target.getPartitionCount(),
+            holdsLog(chain)),
+        staggerFactor);
   }
 
   /** Returns whether the input that it needs starts in the oldest quarter of the log. */

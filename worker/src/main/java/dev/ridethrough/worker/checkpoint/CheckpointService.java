@@ -4,9 +4,9 @@ import dev.ridethrough.core.checkpoint.Checkpoint;
 import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import dev.ridethrough.core.checkpoint.OperatorKey;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.RetryingCall;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
-import dev.ridethrough.core.control.RetryingCall;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.partition.PartitionState;
@@ -44,7 +44,6 @@ public final class CheckpointService {
   private List<Entry> entries = List.of();
   private int nextWriterIndex;
   private boolean hasTopic;
-  
 
   public CheckpointService(CheckpointContext context, JobState job) {
     this.context = context;
@@ -182,11 +181,13 @@ public final class CheckpointService {
     for (OperatorCheckpoints operator : job.getCheckpoints().listOperators()) {
       operator
           .chainsByPartition()
-          .forEach((partition, chain) -> {
-            if (chain.candidate() != null) {
-              addVerifier(new CheckpointTarget(job, operator.key(), partition), chain.candidate());
-            }
-          });
+          .forEach(
+              (partition, chain) -> {
+                if (chain.candidate() != null) {
+                  addVerifier(
+                      new CheckpointTarget(job, operator.key(), partition), chain.candidate());
+                }
+              });
     }
   }
 
@@ -204,7 +205,6 @@ public final class CheckpointService {
       return;
     }
 
-    
     String topic = Topics.getCheckpoints(job.getId(), 0).topic();
     environment
         .log()

@@ -15,10 +15,10 @@ import dev.ridethrough.worker.state.partition.PartitionState;
 import dev.ridethrough.worker.state.partition.StoredRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Collections;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -167,7 +167,9 @@ final class CheckpointWriter {
         target.getChain().findLatestMillis(), unreported == null ? 0 : unreported.timeMillis());
   }
 
-  /** Returns the selected checkpoint's parts with any of {@code panes}, or null if not yet known. */
+  /**
+   * Returns the selected checkpoint's parts with any of {@code panes}, or null if not yet known.
+   */
   private @Nullable List<Part> findSharedParts(TimeRanges panes) {
     Checkpoint selected = loader.findSelectedCheckpoint();
     if (selected == null || !panes.containsAny(TimeRanges.of(0, selected.timeMillis()))) {
@@ -204,13 +206,13 @@ final class CheckpointWriter {
 
     long timeMillis = capture.getTimeMillis();
     boolean hasClosedWindows = target.hasRevisions() && capture.findClosedPanes().hasAny();
-    
 
     NavigableMap<Long, Long> seals =
         hasClosedWindows
             ? state.getRevisions().selectSeals(target.getWindow(), timeMillis)
             : Collections.emptyNavigableMap();
-    if (hasClosedWindows && seals.ceilingKey(target.getWindow().getSliceStart(timeMillis)) == null) {
+    if (hasClosedWindows
+        && seals.ceilingKey(target.getWindow().getSliceStart(timeMillis)) == null) {
       return false;
     }
 

@@ -112,7 +112,7 @@ public final class WorkerTables {
 
   /** Frees what no window needs. {@code hasRoom} tells whether that many bytes may be allocated. */
   public void compactIfDue(LongPredicate hasRoom) {
-    long floorMillis = job.findInputFloorMillis();
+    long floorMillis = job.findNonFinalStartMillis();
     if (floorMillis > removedBeforeMillis) {
       removedBeforeMillis = floorMillis;
       BitSet neededTables = findNeededTables(floorMillis);

@@ -108,7 +108,8 @@ public final class CheckpointCapture {
     if (revisions != null) {
       TimeRanges cachedPanes =
           panes.subtractRanges(selected).intersectRanges(revisions.getCachedPanes());
-      selected = selected.addRanges(selectSlices(revisions.getCache(), cachedPanes, maxBytes, rows));
+      selected =
+          selected.addRanges(selectSlices(revisions.getCache(), cachedPanes, maxBytes, rows));
     }
     return new Slices(selected, rows);
   }

@@ -43,14 +43,17 @@ public final class CheckpointRestore {
     operator.setCheckpointMillis(timeMillis);
   }
 
-  /** Returns the times before the selected checkpoint that a window or an admitted revision lacks. */
+  /**
+   * Returns the times before the selected checkpoint that a window or an admitted revision lacks.
+   */
   public TimeRanges findUnloadedPanes() {
     return findOnTimePanes().addRanges(findRevisionPanes());
   }
 
   /** Returns whether {@link #restoreLateRows} must precede any {@link #restoreSlices}. */
   public boolean needsLateRows() {
-    if (findRevisions() == null || window.isCumulative()
+    if (findRevisions() == null
+        || window.isCumulative()
         || lateRowsMillis == operator.getCheckpointMillis()) {
       return false;
     }

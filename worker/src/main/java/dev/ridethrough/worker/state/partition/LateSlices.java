@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.state.partition;
 
-import org.jspecify.annotations.Nullable;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRange;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operator's late rows that arrived after their slice had ended. Some of their windows had
@@ -37,7 +37,6 @@ final class LateSlices {
 
   /** The position of the last row in {@link #mergedRows}, or null if it has never had one. */
   private @Nullable LatePosition lastMergedPosition;
-
 
   /** The rows of the steps before {@link #stepPosition}, until all of its millisecond is read. */
   private final List<LateSegment> stepRows = new ArrayList<>();
@@ -194,11 +193,15 @@ final class LateSlices {
     Map<Long, List<Segment>> segmentsBySlice = new TreeMap<>();
     mergedRows
         .getSlices()
-        .forEach((start, slice) -> segmentsBySlice.put(start, new ArrayList<>(slice.listValueSegments())));
+        .forEach(
+            (start, slice) ->
+                segmentsBySlice.put(start, new ArrayList<>(slice.listValueSegments())));
     LatePosition lastPosition = lastMergedPosition;
     for (var slice : recentRowsBySlice.entrySet()) {
       for (var recent : slice.getValue().headMap(LatePosition.fromTime(endMillis)).entrySet()) {
-        segmentsBySlice.computeIfAbsent(slice.getKey(), _ -> new ArrayList<>()).add(recent.getValue());
+        segmentsBySlice
+            .computeIfAbsent(slice.getKey(), _ -> new ArrayList<>())
+            .add(recent.getValue());
         lastPosition = selectLater(lastPosition, recent.getKey());
       }
     }
@@ -207,7 +210,9 @@ final class LateSlices {
     segmentsBySlice.forEach((start, segments) -> rows.add(new StoredRows(start, null, segments)));
     openWindowRows
         .streamRows(TimeRanges.of(0, sealedTimeMillis))
-        .map(late -> new StoredRows(late.paneStartMillis(), late.position(), List.of(late.segment())))
+        .map(
+            late ->
+                new StoredRows(late.paneStartMillis(), late.position(), List.of(late.segment())))
         .forEach(rows::add);
     rows.removeIf(each -> !panes.containsTime(each.startMillis()));
     return new CheckpointCapture.LateRows(endMillis, lastPosition, rows);

@@ -1,10 +1,8 @@
 package dev.ridethrough.worker.state.partition;
 
-import org.jspecify.annotations.Nullable;
-import dev.ridethrough.core.plan.WindowSpec;
-import java.util.Map;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.merge.PartialBatch;
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
@@ -16,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -23,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The revisions of one partition. Sealed panes wait in a queue for {@link #cacheNextPanes}, so that
@@ -225,7 +225,8 @@ public final class PartitionRevisions {
     TimeRanges times = TimeRanges.EMPTY;
     for (RevisionOperator operator : operators) {
       TimeRanges selected =
- operator.selectInputTimes(selector.apply(operator).addRanges(operator.findCheckpointTimes()));
+          operator.selectInputTimes(
+              selector.apply(operator).addRanges(operator.findCheckpointTimes()));
       times = selected.equals(times) ? times : times.addRanges(selected);
     }
     for (SealedPanes queued : queue) {

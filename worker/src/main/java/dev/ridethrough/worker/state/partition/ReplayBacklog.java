@@ -57,7 +57,8 @@ public final class ReplayBacklog {
   /** Returns whether a window's exact partial waits for a checkpoint that is not lost. */
   public boolean awaitsCheckpoint() {
     return collectPanes(
-            operator -> operator.findUnloadedPanes().subtractRanges(operator.getLostCheckpointPanes()))
+            operator ->
+                operator.findUnloadedPanes().subtractRanges(operator.getLostCheckpointPanes()))
         .hasAny();
   }
 
@@ -102,7 +103,8 @@ public final class ReplayBacklog {
 
   TimeRanges findUnfinishedPanes() {
     return collectPanes(
-        operator -> operator.selectInputPanes(operator.findUnreadPanes(sealedTimeMillis.getAsLong())));
+        operator ->
+            operator.selectInputPanes(operator.findUnreadPanes(sealedTimeMillis.getAsLong())));
   }
 
   private TimeRanges findNeededInput() {

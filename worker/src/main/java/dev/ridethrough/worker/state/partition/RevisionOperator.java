@@ -139,7 +139,9 @@ final class RevisionOperator {
   /** Copies the exact ones of the sealed panes {@code range}. {@code panes} are those with rows. */
   void cachePanes(TimeRanges range, List<Pane> panes) {
     TimeRanges newPanes =
-        selectInputTimes(range).subtractRanges(cachedPanes).intersectRanges(revisions.neededPanes());
+        selectInputTimes(range)
+            .subtractRanges(cachedPanes)
+            .intersectRanges(revisions.neededPanes());
     for (Pane pane : panes) {
       long startMillis = pane.getStartMillis();
       if (!pane.getSegment(plan.aggregationIndex()).isExact()) {
@@ -270,7 +272,8 @@ final class RevisionOperator {
   TimeRanges findUncachedPanes() {
     return TimeRanges.computeUnion(
             tasksByRound.values().stream().map(task -> WindowEnds.getPanes(window, task.ends())))
-.addRanges(unsavedPanes).subtractRanges(cachedPanes);
+        .addRanges(unsavedPanes)
+        .subtractRanges(cachedPanes);
   }
 
   /** Does one {@link StepBudget} of work and emits at most one batch, or returns false. */
