@@ -67,7 +67,7 @@ public final class CheckpointCapture {
             ? window.getFirstPaneStart(window.getFirstEnd(timeMillis))
             : window.getSliceStart(timeMillis);
     openPanes = neededPanes.subtractRanges(TimeRanges.of(0, openStartMillis));
-    heldPanes = operator.findHeldPanes(timeMillis);
+    heldPanes = operator.findNeededPanes(window.getFirstEnd(timeMillis), timeMillis).intersectRanges(operator.getExactPanes());
   }
 
   public long getTimeMillis() {
@@ -117,7 +117,7 @@ public final class CheckpointCapture {
   /** Returns nothing unless the operator has exactly the rows before the sealed time. */
   public Optional<Slices> selectOpenSlice() {
     if (!heldPanes.containsAll(onTimePanes.addRanges(openPanes))
-        || operator.hasPanesFrom(timeMillis)) {
+        || operator.getKnownPanes().containsAny(TimeRanges.of(timeMillis, Long.MAX_VALUE))) {
       return Optional.empty();
     }
 

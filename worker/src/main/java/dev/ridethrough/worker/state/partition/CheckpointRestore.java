@@ -30,7 +30,7 @@ public final class CheckpointRestore {
 
   /** Selects a checkpoint that the control state has verified, or none with 0. */
   public void selectCheckpoint(long timeMillis) {
-    if (timeMillis == operator.getCheckpointMillis()) {
+    if (timeMillis == getTimeMillis()) {
       return;
     }
 
@@ -40,7 +40,7 @@ public final class CheckpointRestore {
       revisions.removePanes(revisions.getCachedPanes());
       clearLateRows();
     }
-    operator.setCheckpointMillis(timeMillis);
+    operator.setCheckpoint(new SelectedCheckpoint(timeMillis, operator.getCheckpoint().lostPanes()));
   }
 
   /**
@@ -54,11 +54,11 @@ public final class CheckpointRestore {
   public boolean needsLateRows() {
     if (findRevisions() == null
         || window.isCumulative()
-        || lateRowsMillis == operator.getCheckpointMillis()) {
+        || lateRowsMillis == getTimeMillis()) {
       return false;
     }
     return (window.isHopping() && findOnTimePanes().hasAny())
-        || (findRevisionPanes().hasAny() && !hasLateRowsBefore(operator.getCheckpointMillis()));
+        || (findRevisionPanes().hasAny() && !hasLateRowsBefore(getTimeMillis()));
   }
 
   /** Adds when the panes of the selected checkpoint were closed, for their revisions. */
@@ -69,7 +69,7 @@ public final class CheckpointRestore {
   /** Takes ownership of the selected checkpoint's late rows. */
   public void restoreLateRows(CheckpointCapture.LateRows lateRows) {
     LateSlices lateSlices = operator.getLateSlices();
-    if (!hasLateRowsBefore(operator.getCheckpointMillis())) {
+    if (!hasLateRowsBefore(getTimeMillis())) {
       if (lateSlices.hasReadAnyBefore(lateRows.endMillis())) {
         clearLateRows();
       }
@@ -89,10 +89,10 @@ public final class CheckpointRestore {
                   }
                 })
             .toList();
-    operator.restoreLateRows(TimeRanges.of(0, operator.getCheckpointMillis()), openWindowRows);
+    operator.restoreLateRows(TimeRanges.of(0, getTimeMillis()), openWindowRows);
 
     releaseRows(lateRows.rows());
-    lateRowsMillis = operator.getCheckpointMillis();
+    lateRowsMillis = getTimeMillis();
     state.resumeEmission();
   }
 
@@ -104,10 +104,7 @@ public final class CheckpointRestore {
     }
 
     if (findOnTimePanes().containsAny(slices.panes())) {
-      for (StoredRows rows : slices.rows()) {
-        operator.addCheckpointSlice(findPanes(slices, rows), rows.segments().getFirst());
-      }
-      operator.addCheckpointPanes(slices.panes());
+      restoreWindows(slices);
     }
 
     releaseRows(slices.rows());
@@ -116,11 +113,38 @@ public final class CheckpointRestore {
 
   /** Replaces the panes of the selected checkpoint that no replica of the log has. */
   public void setLostPanes(TimeRanges panes) {
-    operator.setLostCheckpointPanes(panes);
+    operator.setCheckpoint(new SelectedCheckpoint(getTimeMillis(), panes));
+  }
+
+  private void restoreWindows(CheckpointCapture.Slices slices) {
+    SliceTree tree = operator.getTree();
+    for (StoredRows rows : slices.rows()) {
+      TimeRanges panes = findPanes(slices, rows);
+      Segment segment = rows.segments().getFirst();
+      if (!operator.isNeeded(rows.startMillis()) || operator.getExactPanes().containsAll(panes)) {
+        continue;
+      }
+
+      if (operator.getExactPanes().containsAny(panes)
+          || !tree.openSlice(rows.startMillis()).addExactPanes(panes, segment)) {
+        operator.discardSlice(rows.startMillis());
+        tree.openSlice(rows.startMillis()).addExactPanes(panes, segment);
+      }
+    }
+
+    // A slice exists also where only late rows of earlier slices have arrived.
+    operator
+        .getLateSlices()
+        .getOpenWindowRows()
+        .streamRows(slices.panes())
+        .map(late -> late.position().timeMillis())
+        .filter(operator::isNeeded)
+        .forEach(tree::openSlice);
+    operator.addExactPanes(slices.panes());
   }
 
   private void restoreCache(RevisionOperator target, CheckpointCapture.Slices slices) {
-    long timeMillis = operator.getCheckpointMillis();
+    long timeMillis = getTimeMillis();
     if (window.isCumulative()) {
       // The stored period has every row that arrived before its time, and no window inside is open.
       target.getCache().mergeSlices(TimeRanges.of(1, window.getSliceStart(timeMillis) + 1));
@@ -162,7 +186,11 @@ public final class CheckpointRestore {
   }
 
   private TimeRanges findOnTimePanes() {
-    return operator.findUnloadedPanes();
+    return operator.findUnreadPanes(getTimeMillis());
+  }
+
+  private long getTimeMillis() {
+    return operator.getCheckpoint().timeMillis();
   }
 
   /** Returns null until the job has lateness, which an update may add. */

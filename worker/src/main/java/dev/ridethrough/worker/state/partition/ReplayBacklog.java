@@ -50,7 +50,7 @@ public final class ReplayBacklog {
 
   /** Returns the needed panes whose checkpoints are on no replica. */
   public TimeRanges findLostCheckpointPanes() {
-    TimeRanges panes = collectPanes(WindowOperator::getLostCheckpointPanes);
+    TimeRanges panes = collectPanes(operator -> operator.getCheckpoint().lostPanes());
     return panes.hasAny() ? panes.intersectRanges(findUnloadedPanes()) : panes;
   }
 
@@ -58,7 +58,7 @@ public final class ReplayBacklog {
   public boolean awaitsCheckpoint() {
     return collectPanes(
             operator ->
-                operator.findUnloadedPanes().subtractRanges(operator.getLostCheckpointPanes()))
+                findUnloadedPanes(operator).subtractRanges(operator.getCheckpoint().lostPanes()))
         .hasAny();
   }
 
@@ -104,15 +104,19 @@ public final class ReplayBacklog {
   TimeRanges findUnfinishedPanes() {
     return collectPanes(
         operator ->
-            operator.selectInputPanes(operator.findUnreadPanes(sealedTimeMillis.getAsLong())));
+            operator.getCheckpoint().selectInputPanes(operator.findUnreadPanes(sealedTimeMillis.getAsLong())));
   }
 
   private TimeRanges findNeededInput() {
     return findUnfinishedPanes().addRanges(findSealedPanes(revisions.findNeededTimes()));
   }
 
+  private static TimeRanges findUnloadedPanes(WindowOperator operator) {
+    return operator.findUnreadPanes(operator.getCheckpoint().timeMillis());
+  }
+
   private TimeRanges findUnloadedPanes() {
-    return collectPanes(WindowOperator::findUnloadedPanes)
+    return collectPanes(ReplayBacklog::findUnloadedPanes)
         .addRanges(revisions.findNeededCheckpointTimes());
   }
 

@@ -175,7 +175,7 @@ final class RevisionOperator {
 
   /** Returns those of {@code times} that no checkpoint replaces. */
   TimeRanges selectInputTimes(TimeRanges times) {
-    return onTimeOperator.selectInputPanes(times);
+    return onTimeOperator.getCheckpoint().selectInputPanes(times);
   }
 
   void setCheckpointInput(TimeRanges panes, TimeRanges positions) {

@@ -71,10 +71,7 @@ public final class WindowOperator {
 
   private TimeRanges finishedEnds = TimeRanges.EMPTY;
 
-  /** The panes before this time come from a checkpoint, and not from the input. */
-  private long checkpointMillis;
-
-  private TimeRanges lostCheckpointPanes = TimeRanges.EMPTY;
+  private SelectedCheckpoint checkpoint = SelectedCheckpoint.NONE;
 
   WindowOperator(
       OperatorPlan plan, AggregationState aggregation, int partition, PaneLayout paneLayout) {
@@ -163,68 +160,28 @@ public final class WindowOperator {
         .filter(this::isRestorable);
   }
 
-  /** Returns the time from which replay would read the input, or 0 without a checkpoint. */
-  public long getCheckpointMillis() {
-    return checkpointMillis;
+  public SelectedCheckpoint getCheckpoint() {
+    return checkpoint;
   }
 
-  void setCheckpointMillis(long timeMillis) {
-    checkpointMillis = timeMillis;
+  void setCheckpoint(SelectedCheckpoint selected) {
+    checkpoint = selected;
   }
 
-  TimeRanges getLostCheckpointPanes() {
-    return lostCheckpointPanes;
+  TimeRanges getExactPanes() {
+    return exactPanes;
   }
 
-  void setLostCheckpointPanes(TimeRanges panes) {
-    lostCheckpointPanes = panes;
+  TimeRanges getKnownPanes() {
+    return knownPanes;
   }
 
-  /** Returns those of {@code panes} that no checkpoint replaces. */
-  TimeRanges selectInputPanes(TimeRanges panes) {
-    return checkpointMillis == 0 ? panes : panes.subtractRanges(TimeRanges.of(0, checkpointMillis));
-  }
-
-  /** Returns the panes of the checkpoint that exact partials still depend on. */
-  TimeRanges findUnloadedPanes() {
-    return checkpointMillis == 0 ? TimeRanges.EMPTY : findUnreadPanes(checkpointMillis);
-  }
-
-  /** Returns the exact panes that its slices keep for the windows that end after a time. */
-  TimeRanges findHeldPanes(long timeMillis) {
-    return findNeededPanes(window.getFirstEnd(timeMillis), timeMillis).intersectRanges(exactPanes);
-  }
-
-  boolean hasPanesFrom(long timeMillis) {
-    return knownPanes.containsAny(TimeRanges.of(timeMillis, Long.MAX_VALUE));
-  }
-
-  /** Copies a checkpoint's rows of one slice. {@link #addCheckpointPanes} must follow. */
-  void addCheckpointSlice(TimeRanges panes, Segment segment) {
-    long startMillis = panes.ranges().getFirst().startMillis();
-    if (!isNeeded(startMillis) || exactPanes.containsAll(panes)) {
-      return;
-    }
-
-    if (exactPanes.containsAny(panes)
-        || !tree.openSlice(startMillis).addExactPanes(panes, segment)) {
-      TimeRange slice = new TimeRange(startMillis, layout.findEnd(startMillis));
-      tree.removeSlices(slice);
-      exactPanes = exactPanes.subtractRanges(new TimeRanges(List.of(slice)));
-      knownPanes = knownPanes.subtractRanges(new TimeRanges(List.of(slice)));
-      tree.openSlice(startMillis).addExactPanes(panes, segment);
-    }
-  }
-
-  /** Marks {@code panes} as exact, after their slices with rows have been added. */
-  void addCheckpointPanes(TimeRanges panes) {
-    lateSlices
-        .getOpenWindowRows()
-        .streamRows(panes)
-        .map(late -> late.position().timeMillis())
-        .filter(this::isNeeded)
-        .forEach(tree::openSlice);
-    addExactPanes(panes);
+  /** Releases a slice, and makes its panes unknown. */
+  void discardSlice(long startMillis) {
+    TimeRanges panes = TimeRanges.of(startMillis, layout.findEnd(startMillis));
+    panes.ranges().forEach(tree::removeSlices);
+    exactPanes = exactPanes.subtractRanges(panes);
+    knownPanes = knownPanes.subtractRanges(panes);
   }
 
   /** Returns the panes before {@code timeMillis} that exact partials still depend on. */
@@ -238,7 +195,7 @@ public final class WindowOperator {
    */
   TimeRanges findMissingPanes(long timeMillis) {
     long firstEndMillis = window.getFirstEnd(Math.max(0, timeMillis - 1));
-    return selectInputPanes(findNeededPanes(firstEndMillis, timeMillis).subtractRanges(knownPanes));
+    return checkpoint.selectInputPanes(findNeededPanes(firstEndMillis, timeMillis).subtractRanges(knownPanes));
   }
 
   /**
@@ -289,7 +246,7 @@ public final class WindowOperator {
     if (window.isHopping()) {
       addLateRows(range, panes);
     }
-    TimeRanges newPanes = selectInputPanes(range).subtractRanges(exactPanes);
+    TimeRanges newPanes = checkpoint.selectInputPanes(range).subtractRanges(exactPanes);
     for (Pane pane : panes) {
       long startMillis = pane.getStartMillis();
       Segment segment = pane.getSegment(plan.aggregationIndex());
@@ -324,7 +281,8 @@ public final class WindowOperator {
     addExactPanes(newPanes);
   }
 
-  private void addExactPanes(TimeRanges newPanes) {
+  /** Marks panes as exact, after their rows have been added to the slices. */
+  void addExactPanes(TimeRanges newPanes) {
     exactPanes = exactPanes.addRanges(newPanes);
     for (TimeRange repaired : newPanes.intersectRanges(knownPanes).ranges()) {
       List.copyOf(selectCoveringSlices(repaired).keySet())
@@ -506,13 +464,13 @@ public final class WindowOperator {
   }
 
   /** Returns the panes before {@code timeMillis} of owed windows from {@code firstEndMillis} on. */
-  private TimeRanges findNeededPanes(long firstEndMillis, long timeMillis) {
+  TimeRanges findNeededPanes(long firstEndMillis, long timeMillis) {
     TimeRanges ends = WindowEnds.createEnds(window, firstEndMillis, window.getLastEnd(timeMillis));
     return WindowEnds.getPanes(window, ends.subtractRanges(doneEnds))
         .intersectRanges(TimeRanges.of(0, timeMillis));
   }
 
-  private boolean isNeeded(long timeMillis) {
+  boolean isNeeded(long timeMillis) {
     return doneEnds.findFirstAbsent(window.getFirstEnd(timeMillis))
         <= window.getLastEnd(timeMillis);
   }
