@@ -67,7 +67,10 @@ public final class CheckpointCapture {
             ? window.getFirstPaneStart(window.getFirstEnd(timeMillis))
             : window.getSliceStart(timeMillis);
     openPanes = neededPanes.subtractRanges(TimeRanges.of(0, openStartMillis));
-    heldPanes = operator.findNeededPanes(window.getFirstEnd(timeMillis), timeMillis).intersectRanges(operator.getExactPanes());
+    heldPanes =
+        operator
+            .findNeededPanes(window.getFirstEnd(timeMillis), timeMillis)
+            .intersectRanges(operator.getExactPanes());
   }
 
   public long getTimeMillis() {

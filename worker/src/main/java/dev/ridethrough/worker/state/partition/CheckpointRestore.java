@@ -40,7 +40,8 @@ public final class CheckpointRestore {
       revisions.removePanes(revisions.getCachedPanes());
       clearLateRows();
     }
-    operator.setCheckpoint(new SelectedCheckpoint(timeMillis, operator.getCheckpoint().lostPanes()));
+    operator.setCheckpoint(
+        new SelectedCheckpoint(timeMillis, operator.getCheckpoint().lostPanes()));
   }
 
   /**
@@ -52,9 +53,7 @@ public final class CheckpointRestore {
 
   /** Returns whether {@link #restoreLateRows} must precede any {@link #restoreSlices}. */
   public boolean needsLateRows() {
-    if (findRevisions() == null
-        || window.isCumulative()
-        || lateRowsMillis == getTimeMillis()) {
+    if (findRevisions() == null || window.isCumulative() || lateRowsMillis == getTimeMillis()) {
       return false;
     }
     return (window.isHopping() && findOnTimePanes().hasAny())

@@ -104,7 +104,9 @@ public final class ReplayBacklog {
   TimeRanges findUnfinishedPanes() {
     return collectPanes(
         operator ->
-            operator.getCheckpoint().selectInputPanes(operator.findUnreadPanes(sealedTimeMillis.getAsLong())));
+            operator
+                .getCheckpoint()
+                .selectInputPanes(operator.findUnreadPanes(sealedTimeMillis.getAsLong())));
   }
 
   private TimeRanges findNeededInput() {

@@ -47,6 +47,7 @@ public final class WindowOperator {
   private final SliceTree tree;
   private final SliceLayout layout;
   private final LateSlices lateSlices;
+  private final SliceDescriber describer;
 
   /**
    * Exact partials that were computed without adding the last pane to a slice, until their
@@ -84,6 +85,7 @@ public final class WindowOperator {
     tree = new SliceTree(plan, aggregation);
     layout = tree.getLayout();
     lateSlices = new LateSlices(plan, aggregation);
+    describer = new SliceDescriber(window, tree, lateSlices, () -> knownPanes);
   }
 
   public OperatorPlan getPlan() {
@@ -143,8 +145,8 @@ public final class WindowOperator {
     return backupPanes.subtractRanges(heldPanes).ranges().reversed().stream()
         .flatMap(range -> selectCoveringSlices(range).reversed().keySet().stream())
         .distinct()
-        .map(startMillis -> describeSlice(startMillis, backupPanes))
-        .filter(this::isRestorable);
+        .map(startMillis -> describer.describeSlice(startMillis, backupPanes))
+        .filter(slice -> describer.isRestorable(slice, finishedEnds));
   }
 
   /** Returns the start of the slice that contains {@code timeMillis}. */
@@ -156,8 +158,8 @@ public final class WindowOperator {
   public Optional<SliceContent> findSlice(long timeMillis, long sliceStartMillis) {
     return Optional.of(sliceStartMillis)
         .filter(tree.getSlices()::containsKey)
-        .map(startMillis -> describeSlice(startMillis, findBackupPanes(timeMillis)))
-        .filter(this::isRestorable);
+        .map(startMillis -> describer.describeSlice(startMillis, findBackupPanes(timeMillis)))
+        .filter(slice -> describer.isRestorable(slice, finishedEnds));
   }
 
   public SelectedCheckpoint getCheckpoint() {
@@ -195,7 +197,8 @@ public final class WindowOperator {
    */
   TimeRanges findMissingPanes(long timeMillis) {
     long firstEndMillis = window.getFirstEnd(Math.max(0, timeMillis - 1));
-    return checkpoint.selectInputPanes(findNeededPanes(firstEndMillis, timeMillis).subtractRanges(knownPanes));
+    return checkpoint.selectInputPanes(
+        findNeededPanes(firstEndMillis, timeMillis).subtractRanges(knownPanes));
   }
 
   /**
@@ -481,32 +484,5 @@ public final class WindowOperator {
         tree.getSlices().tailMap(layout.findStart(panes.startMillis()), true);
     Long lastStartMillis = slices.ceilingKey(layout.findStart(panes.endMillis() - 1));
     return lastStartMillis == null ? slices : slices.headMap(lastStartMillis, true);
-  }
-
-  /** Returns false if {@link #restoreSlice} would refuse it until further windows are finished. */
-  private boolean isRestorable(SliceContent slice) {
-    return !window.isCumulative()
-        || slice.panes().ranges().stream()
-            .allMatch(
-                range ->
-                    finishedEnds.containsAll(
-                        WindowEnds.findContainedEnds(
-                            window, TimeRanges.of(slice.startMillis() + 1, range.endMillis()))));
-  }
-
-  private SliceContent describeSlice(long startMillis, TimeRanges backupPanes) {
-    Slice slice = Objects.requireNonNull(tree.getSlices().get(startMillis));
-    Long previousMillis = tree.getSlices().lowerKey(startMillis);
-    long gapStartMillis = previousMillis == null ? 0 : layout.findEnd(previousMillis);
-    TimeRanges panes =
-        knownPanes
-            .intersectRanges(TimeRanges.of(startMillis, layout.findEnd(startMillis)))
-            .addRanges(backupPanes.intersectRanges(TimeRanges.of(gapStartMillis, startMillis)));
-    return new SliceContent(
-        startMillis,
-        panes,
-        slice.listValueSegments(),
-        slice.getLossCount(),
-        lateSlices.getOpenWindowRows().streamRows(panes).toList());
   }
 }
