@@ -232,7 +232,7 @@ public final class PlanExplainer {
     String shape =
         window.sizeMillis() == window.slideMillis()
             ? "tumbling, " + size
-            : "hopping, %s every %s".formatted(size, Settings.formatMillis(window.slideMillis()));
+            : "%s, %s every %s".formatted(window.isCumulative() ? "cumulative" : "hopping", size, Settings.formatMillis(window.slideMillis()));
     return shape
         + (window.getOffsetMillis() == 0
             ? ""

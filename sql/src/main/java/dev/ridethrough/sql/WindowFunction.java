@@ -1,5 +1,6 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.CumulativeWindow;
 import static dev.ridethrough.sql.QueryException.refuseConstruct;
 
 import dev.ridethrough.core.plan.SlidingWindow;
@@ -18,7 +19,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
-/** A call of TUMBLE or HOP, with Flink's order and names of arguments. */
+/** A call of TUMBLE, HOP or CUMULATE, with Flink's order and names of arguments. */
 record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
   static final List<String> COLUMN_NAMES = List.of("window_start", "window_end", "window_time");
   static final String USAGE =
@@ -30,7 +31,8 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
         switch (name) {
           case "TUMBLE" -> List.of("DATA", "TIMECOL", "SIZE");
           case "HOP" -> List.of("DATA", "TIMECOL", "SLIDE", "SIZE");
-          default -> throw refuseConstruct(call, name, "the window functions are TUMBLE and HOP");
+          case "CUMULATE" -> List.of("DATA", "TIMECOL", "STEP", "SIZE");
+ default -> throw refuseConstruct(call, name, "the window functions are TUMBLE, HOP and CUMULATE");
         };
     List<SqlNode> arguments = orderArguments(call, requiredNames);
     SqlNode table = arguments.get(0);
@@ -49,6 +51,9 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
         arguments.size() > requiredNames.size()
             ? readMillis(arguments.getLast(), -Limits.MAX_WINDOW_MILLIS)
             : 0;
+    if (name.equals("CUMULATE")) {
+      return new WindowFunction(table, descriptor.operand(0), createCumulativeWindow(call, sizeMillis, slideMillis, offsetMillis, timeZone));
+    }
     if (sizeMillis % slideMillis != 0 || sizeMillis / slideMillis > Limits.MAX_SLIDES_PER_WINDOW) {
       throw new QueryException(
           SqlErrorCode.INVALID_WINDOW,
@@ -63,6 +68,25 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
         table,
         descriptor.operand(0),
         new SlidingWindow(sizeMillis, slideMillis, offsetMillis, timeZone));
+  }
+
+  private static WindowSpec createCumulativeWindow(
+      SqlCall call, long sizeMillis, long stepMillis, long offsetMillis, @Nullable ZoneSnapshot timeZone) {
+    if (sizeMillis == stepMillis) {
+      return new SlidingWindow(sizeMillis, sizeMillis, offsetMillis, timeZone);
+    }
+    try {
+      return new CumulativeWindow(sizeMillis, stepMillis, offsetMillis, timeZone);
+    } catch (IllegalArgumentException _) {
+      throw new QueryException(
+          SqlErrorCode.INVALID_WINDOW,
+          call,
+          "CUMULATE takes step=%s and then size=%s; the step must divide the size%s"
+              .formatted(
+                  Settings.formatMillis(stepMillis),
+                  Settings.formatMillis(sizeMillis),
+                  timeZone == null ? "" : " and every clock change of the time_zone"));
+    }
   }
 
   /** Returns the required arguments, followed by the offset if the call has one. */

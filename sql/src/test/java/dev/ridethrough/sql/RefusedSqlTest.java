@@ -103,7 +103,7 @@ class RefusedSqlTest {
       textBlock =
           """
           SESSION  | ts | INTERVAL '5' SECOND                       | SESSION is not supported
-          CUMULATE | ts | INTERVAL '5' SECOND, INTERVAL '10' SECOND | CUMULATE is not supported
+          CUMULATE | ts | INTERVAL '4' SECOND, INTERVAL '10' SECOND | the step must divide the size
           TUMBLE   | id | INTERVAL '5' SECOND                       | DESCRIPTOR must name the event time
           TUMBLE   | ts | INTERVAL '5' SECOND, INTERVAL '.5' SECOND | write a number of SECOND
           TUMBLE   | ts | INTERVAL '5' SECOND, INTERVAL '32' DAY    | seconds from -31d to 31d

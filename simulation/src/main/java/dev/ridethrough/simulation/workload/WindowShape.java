@@ -8,11 +8,15 @@ import java.time.zone.ZoneOffsetTransition;
 import java.util.random.RandomGenerator;
 
 /** The windows of a query, computed with {@code java.time} and no code of the product. */
-public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, ZoneId zone) {
+public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, ZoneId zone, boolean cumulative) {
   /** The input of a job with time zones lies around its zone's first clock change after this. */
   static final Instant CALENDAR_START = Instant.parse("2024-01-01T00:00:00Z");
 
   private static final long HOUR_MILLIS = 3_600_000;
+
+  public WindowShape(long sizeMillis, long slideMillis, long offsetMillis, ZoneId zone) {
+    this(sizeMillis, slideMillis, offsetMillis, zone, false);
+  }
 
   static WindowShape drawShape(long paneMillis, boolean favorsLongWindows, RandomGenerator random) {
     boolean hopping = random.nextInt(4) == 0;
@@ -21,17 +25,21 @@ public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, 
             * (hopping ? 1 : Draws.drawElement(random, 1, favorsLongWindows ? 4 : 1, 2, 3, 5));
     long sizeMillis = slideMillis * (hopping ? random.nextInt(2, 5) : 1);
     long offsetMillis = random.nextInt(8) == 0 ? drawOffset(slideMillis, random) : 0;
-    return new WindowShape(sizeMillis, slideMillis, offsetMillis, ZoneOffset.UTC);
+    // This takes no further draw, so that a seed's other choices do not depend on it.
+    return (hopping && sizeMillis == 4 * slideMillis) || (!hopping && slideMillis == 3 * paneMillis)
+        ? new WindowShape(sizeMillis * (hopping ? 1 : 5), paneMillis, offsetMillis, ZoneOffset.UTC, true)
+        : new WindowShape(sizeMillis, slideMillis, offsetMillis, ZoneOffset.UTC);
   }
 
   /** Draws windows of hours or days, most of them in {@code zone}. */
   static WindowShape drawCalendarShape(ZoneId zone, RandomGenerator random) {
     long slideMillis = HOUR_MILLIS * Draws.drawElement(random, 1, 1, 2, 6, 24, 24, 24);
-    return new WindowShape(
-        slideMillis * Draws.drawElement(random, 1, 1, 1, 2, 3, 17),
-        slideMillis,
-        random.nextInt(3) == 0 ? drawOffset(slideMillis, random) : 0,
-        random.nextInt(4) == 0 ? ZoneOffset.UTC : zone);
+    int sliceCount = Draws.drawElement(random, 1, 1, 1, 2, 3, 17);
+    long offsetMillis = random.nextInt(3) == 0 ? drawOffset(slideMillis, random) : 0;
+    ZoneId windowZone = random.nextInt(4) == 0 ? ZoneOffset.UTC : zone;
+    return sliceCount == 3
+        ? new WindowShape(slideMillis, HOUR_MILLIS / 2, offsetMillis, windowZone, true)
+        : new WindowShape(slideMillis * sliceCount, slideMillis, offsetMillis, windowZone);
   }
 
   /** Draws a zone with a fractional offset, a change of 30 minutes, or a change at midnight. */
@@ -49,28 +57,32 @@ public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, 
 
   /** Returns the end of the last window that contains {@code timeMillis}. */
   public long getLastEnd(long timeMillis) {
+ if (cumulative) { return getPeriods().getLastEnd(timeMillis); }
     return getBoundary(findSliceIndex(timeMillis) + sizeMillis / slideMillis);
   }
 
   /** Returns the end of the first window that starts at or after {@code timeMillis}. */
   public long getFirstEndFrom(long timeMillis) {
+ if (cumulative) { return getLastEnd(timeMillis - 1) + slideMillis; }
     return getBoundary(findSliceIndex(timeMillis - 1) + 1 + sizeMillis / slideMillis);
   }
 
   /** Returns the last window end at or before {@code timeMillis}. */
   public long getFloorEnd(long timeMillis) {
+ if (cumulative) { return timeMillis - (timeMillis - getPeriods().getFloorEnd(timeMillis)) % slideMillis; }
     return getBoundary(findSliceIndex(timeMillis));
   }
 
   public long getPreviousEnd(long endMillis) {
-    return getBoundary(findSliceIndex(endMillis) - 1);
+    return getFloorEnd(getFloorEnd(endMillis) - 1);
   }
 
   public boolean isEnd(long timeMillis) {
-    return getBoundary(findSliceIndex(timeMillis)) == timeMillis;
+    return getFloorEnd(timeMillis) == timeMillis;
   }
 
   public long getStart(long endMillis) {
+ if (cumulative) { return getPeriods().getFloorEnd(endMillis - 1); }
     return getBoundary(findSliceIndex(endMillis) - sizeMillis / slideMillis);
   }
 
@@ -79,8 +91,11 @@ public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, 
         formatInterval(sizeMillis) + (offsetMillis == 0 ? "" : ", " + formatInterval(offsetMillis));
     return sizeMillis == slideMillis
         ? "TUMBLE(TABLE events, DESCRIPTOR(ts), %s)".formatted(arguments)
-        : "HOP(TABLE events, DESCRIPTOR(ts), %s, %s)"
-            .formatted(formatInterval(slideMillis), arguments);
+        : "%s(TABLE events, DESCRIPTOR(ts), %s, %s)".formatted(cumulative ? "CUMULATE" : "HOP", formatInterval(slideMillis), arguments);
+  }
+
+  private WindowShape getPeriods() {
+    return new WindowShape(sizeMillis, sizeMillis, offsetMillis, zone);
   }
 
   private long findSliceIndex(long timeMillis) {
