@@ -97,7 +97,8 @@ final class ArrowValueDecoder {
   }
 
   private boolean isSupported() {
-    boolean numeric = kind == Kind.INT || kind == Kind.BIGINT || kind == Kind.DECIMAL;
+    boolean numeric =
+        kind == Kind.INT || kind == Kind.BIGINT || kind == Kind.DECIMAL || kind == Kind.DOUBLE;
     return switch (field.typeType()) {
       case Type.Null, Type.Int, Type.Utf8, Type.LargeUtf8, Type.Utf8View -> true;
       case Type.Timestamp -> kind == Kind.TIMESTAMP;

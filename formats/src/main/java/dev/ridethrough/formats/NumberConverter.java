@@ -116,7 +116,17 @@ final class NumberConverter {
     return unscaledValue * POWERS_OF_TEN[scale - valueScale];
   }
 
-  long parseNumber(String text) throws InvalidRecordException {
+  /** Returns the stored form of the nearest DOUBLE. */
+  long parseDouble(String text) throws InvalidRecordException {
+    checkSyntax(text);
+    double value = Double.parseDouble(text);
+    if (!Double.isFinite(value)) {
+      throw new InvalidRecordException("is outside the range of DOUBLE");
+    }
+    return ColumnType.encodeDouble(value);
+  }
+
+  private void checkSyntax(String text) throws InvalidRecordException {
     if (!isNumber(text)) {
       throw new InvalidRecordException(
           "is not a valid "
@@ -127,6 +137,10 @@ final class NumberConverter {
                   ? "; for a decimal comma in CSV, set source.csv_decimal_separator to \",\""
                   : ""));
     }
+  }
+
+  long parseNumber(String text) throws InvalidRecordException {
+    checkSyntax(text);
     if (scale == 0 && GROUPED_THOUSAND.matcher(text).matches()) {
       throw new InvalidRecordException(
           "is ambiguous for "

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.TextFormat;
 import java.math.BigDecimal;
@@ -15,6 +16,9 @@ import java.util.function.Supplier;
 final class ValueParser {
   static final int MAX_VALUE_BYTES = 65_536;
   static final int MAX_DECIMAL_SCALE = 76;
+
+  private static final long MAX_EXACT_DOUBLE = 1L << 53;
+  private static final int MAX_LONG_SCALE = 18;
 
   private final Column column;
   private final Kind kind;
@@ -51,7 +55,7 @@ final class ValueParser {
     verbatimRange =
         switch (kind) {
           case TIMESTAMP -> timestamps.getVerbatimRange();
-          case VARCHAR -> ValueRange.EMPTY;
+          case VARCHAR, DOUBLE -> ValueRange.EMPTY;
           default -> numbers.getVerbatimRange();
         };
   }
@@ -88,6 +92,19 @@ final class ValueParser {
       }
       target.appendLong(timestamps.scaleEpochNumber(unscaledValue));
       return true;
+    }
+    if (kind == Kind.DOUBLE) {
+      // The quotient of two exact doubles is rounded once, as the decimal itself would be.
+      boolean isExact =
+          unscaledValue >= -MAX_EXACT_DOUBLE
+              && unscaledValue <= MAX_EXACT_DOUBLE
+              && scale >= 0
+              && scale <= MAX_LONG_SCALE;
+      if (isExact) {
+        target.appendLong(
+            ColumnType.encodeDouble(unscaledValue / (double) NumberConverter.getPowerOfTen(scale)));
+      }
+      return isExact;
     }
     if (kind == Kind.VARCHAR || !numbers.fitsValue(unscaledValue, scale)) {
       return false;
@@ -128,6 +145,13 @@ final class ValueParser {
    */
   void appendFloat(ColumnVector target, double value, boolean isSingle)
       throws InvalidRecordException {
+    if (kind == Kind.DOUBLE) {
+      if (!Double.isFinite(value)) {
+        throw describeError(Double.toString(value), "is not finite; send NULL for a missing value");
+      }
+      target.appendLong(ColumnType.encodeDouble(value));
+      return;
+    }
     if (!(Math.abs(value) < (isSingle ? 1L << 24 : 1L << 53))) {
       throw describeError(
           Double.toString(value),
@@ -145,6 +169,10 @@ final class ValueParser {
   }
 
   void appendDecimal(ColumnVector target, BigDecimal value) throws InvalidRecordException {
+    if (kind == Kind.DOUBLE) {
+      appendFloat(target, value.doubleValue(), false);
+      return;
+    }
     if (kind == Kind.VARCHAR || kind == Kind.TIMESTAMP) {
       appendAscii(target, value.toPlainString());
       return;
@@ -198,6 +226,7 @@ final class ValueParser {
             switch (kind) {
               case TIMESTAMP -> timestamps.parseTimestamp(text);
               case BOOLEAN -> parseBoolean(text);
+              case DOUBLE -> numbers.parseDouble(text);
               default -> numbers.parseNumber(text);
             };
       } catch (InvalidRecordException error) {

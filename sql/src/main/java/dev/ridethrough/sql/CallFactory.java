@@ -119,7 +119,21 @@ record CallFactory(SqlCall node) {
         yield BOOLEAN;
       }
       case IS_NULL -> BOOLEAN;
-      case LOOKUP, SQRT, POWER, GREATEST, LEAST, TRIM, SPLIT_INDEX, REGEXP_EXTRACT, DATE_FORMAT ->
+      case LOOKUP,
+          SQRT,
+          POWER,
+          GREATEST,
+          LEAST,
+          TRIM,
+          SPLIT_INDEX,
+          REGEXP_EXTRACT,
+          DATE_FORMAT,
+          FROM_TIME_ZONE,
+          WINDOW_START,
+          WINDOW_END,
+          DOUBLE_BIN,
+          BIN_VALUE,
+          EXACT_VALUE ->
           throw QueryException.refuseConstruct(node, operator.name());
       case COALESCE -> findCommonType(operands);
       case CASE -> inferCaseType(operands);

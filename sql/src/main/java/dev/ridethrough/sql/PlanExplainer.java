@@ -1,5 +1,6 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.AggregateCall;
 import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnLineage;
@@ -14,7 +15,6 @@ import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.plan.SortKey;
 import dev.ridethrough.core.plan.SourcePlan;
-import dev.ridethrough.core.plan.UnsupportedPlanException;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.util.List;
 import java.util.function.Function;
@@ -52,6 +52,15 @@ public final class PlanExplainer {
     @Override
     public String describeGeneratedColumn(String name) {
       return name;
+    }
+
+    @Override
+    public String describeCall(AggregateCall call, List<String> inputColumns) {
+      return "%s(%s%s)"
+          .formatted(
+              call.kind(),
+              describeExpression(call.arguments().getFirst(), inputColumns),
+              call.fraction() == null ? "" : ", " + call.fraction());
     }
 
     @Override
@@ -142,7 +151,15 @@ public final class PlanExplainer {
                     query.listReductions(),
                     reduction -> "aggregation " + reduction.aggregationIndex())));
     addProperty("window", formatWindow(query.window()));
-    query.root().listNodes(PlanNode.class).forEach(this::explainNode);
+    List<PlanNode.Exchange> localExchanges =
+        query.listReductions().stream()
+            .flatMap(
+                reduction ->
+                    reduction instanceof Reduction.LocalTable local
+                        ? local.plan().listNodes(PlanNode.Exchange.class).stream()
+                        : Stream.empty())
+            .toList();
+    query.root().streamAllNodes().forEach(node -> explainNode(node, localExchanges));
     ResultSchema schema = query.resultSchema();
     List<String> outputs = columnNames.describeColumns(query.root());
     addProperty("key", formatColumns(schema.keyColumns(), outputs));
@@ -153,10 +170,12 @@ public final class PlanExplainer {
     addProperty("budget", formatBudget(query.errorBudget()));
   }
 
-  private void explainNode(PlanNode node) {
+  private void explainNode(PlanNode node, List<PlanNode.Exchange> localExchanges) {
     switch (node) {
       case PlanNode.Exchange exchange ->
-          addProperty("merge", formatReduction(exchange.reduction()));
+          addProperty(
+              localExchanges.contains(exchange) ? "read" : "merge",
+              formatReduction(exchange.reduction()));
       case PlanNode.Filter filter ->
           addProperty("having", formatExpression(filter.predicate(), filter.input()));
       case PlanNode.TopN topN ->
@@ -167,17 +186,37 @@ public final class PlanExplainer {
                       topN.limit(),
                       joinItems(topN.sortKeys(), key -> formatSortKey(key, topN.input()))));
       case PlanNode.AggregateScan _,
+          PlanNode.TopCandidates _,
           PlanNode.OneToOneJoin _,
           PlanNode.WindowBounds _,
           PlanNode.Project _ -> {}
-      case PlanNode.Aggregate _, PlanNode.Join _, PlanNode.Union _ ->
-          throw new UnsupportedPlanException(node);
+      case PlanNode.Aggregate aggregate -> {
+        List<String> columns = columnNames.describeColumns(aggregate);
+        int keyCount = aggregate.keys().size();
+        addProperty(
+            "aggregate",
+            "%s by %s"
+                .formatted(
+                    aggregate.calls().isEmpty()
+                        ? "one row"
+                        : String.join(", ", columns.subList(keyCount + 1, columns.size())),
+                    joinItems(
+                        aggregate.groupingSets(),
+                        set -> "(" + joinItems(set, columns::get) + ")")));
+      }
+      case PlanNode.Join join ->
+          addProperty("join", join.type() + " on " + formatExpression(join.condition(), join));
+      case PlanNode.Union union ->
+          addProperty("union", "of %d inputs".formatted(union.inputs().size()));
     }
   }
 
   private String formatReduction(Reduction reduction) {
     return switch (reduction) {
       case Reduction.AllKeys _ -> "every key of each partition";
+      case Reduction.LocalTable local ->
+          "each partition's %s of the steps since the last read"
+              .formatted(local.combinesGroups() ? "groups" : "rows");
       case Reduction.DistinctCount distinct ->
           (distinct.partitionLocal()
                   ? "each partition's "
@@ -232,7 +271,11 @@ public final class PlanExplainer {
     String shape =
         window.sizeMillis() == window.slideMillis()
             ? "tumbling, " + size
-            : "%s, %s every %s".formatted(window.isCumulative() ? "cumulative" : "hopping", size, Settings.formatMillis(window.slideMillis()));
+            : "%s, %s every %s"
+                .formatted(
+                    window.isCumulative() ? "cumulative" : "hopping",
+                    size,
+                    Settings.formatMillis(window.slideMillis()));
     return shape
         + (window.getOffsetMillis() == 0
             ? ""

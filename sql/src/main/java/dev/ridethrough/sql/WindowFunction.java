@@ -1,8 +1,8 @@
 package dev.ridethrough.sql;
 
-import dev.ridethrough.core.plan.CumulativeWindow;
 import static dev.ridethrough.sql.QueryException.refuseConstruct;
 
+import dev.ridethrough.core.plan.CumulativeWindow;
 import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.ZoneSnapshot;
@@ -32,7 +32,9 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
           case "TUMBLE" -> List.of("DATA", "TIMECOL", "SIZE");
           case "HOP" -> List.of("DATA", "TIMECOL", "SLIDE", "SIZE");
           case "CUMULATE" -> List.of("DATA", "TIMECOL", "STEP", "SIZE");
- default -> throw refuseConstruct(call, name, "the window functions are TUMBLE, HOP and CUMULATE");
+          default ->
+              throw refuseConstruct(
+                  call, name, "the window functions are TUMBLE, HOP and CUMULATE");
         };
     List<SqlNode> arguments = orderArguments(call, requiredNames);
     SqlNode table = arguments.get(0);
@@ -52,7 +54,10 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
             ? readMillis(arguments.getLast(), -Limits.MAX_WINDOW_MILLIS)
             : 0;
     if (name.equals("CUMULATE")) {
-      return new WindowFunction(table, descriptor.operand(0), createCumulativeWindow(call, sizeMillis, slideMillis, offsetMillis, timeZone));
+      return new WindowFunction(
+          table,
+          descriptor.operand(0),
+          createCumulativeWindow(call, sizeMillis, slideMillis, offsetMillis, timeZone));
     }
     if (sizeMillis % slideMillis != 0 || sizeMillis / slideMillis > Limits.MAX_SLIDES_PER_WINDOW) {
       throw new QueryException(
@@ -71,7 +76,11 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
   }
 
   private static WindowSpec createCumulativeWindow(
-      SqlCall call, long sizeMillis, long stepMillis, long offsetMillis, @Nullable ZoneSnapshot timeZone) {
+      SqlCall call,
+      long sizeMillis,
+      long stepMillis,
+      long offsetMillis,
+      @Nullable ZoneSnapshot timeZone) {
     if (sizeMillis == stepMillis) {
       return new SlidingWindow(sizeMillis, sizeMillis, offsetMillis, timeZone);
     }

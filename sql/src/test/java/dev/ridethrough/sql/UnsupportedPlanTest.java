@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.plan.AggregateCall;
+import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.PlanValidator;
@@ -13,7 +14,6 @@ import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.UnsupportedPlanException;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,9 +32,7 @@ class UnsupportedPlanTest {
           """
           "WINDOWS"    | "ROWS"                           | sinkFormat=ROWS
           "version":0  | "version":1                      | a layout with version=1
-          "VARCHAR"    | "DOUBLE"                         | the type DOUBLE
-          "SUM"        | "LAST_VALUE"                     | the function LAST_VALUE
-          "ROW_NUMBER" | "RANK"                           | the function RANK
+          "ROW_NUMBER" | "RANK"                           | a ranking reduction that is not the input of a TopN
           """)
   void refusesStoredConstructByName(String json, String newJson, String expectedConstruct) {
     String stored = new String(JsonCodec.encodeValue(1, PLAN), UTF_8).replace(json, newJson);
@@ -45,24 +43,23 @@ class UnsupportedPlanTest {
   }
 
   @Test
-  void storesAndRefusesNodesWithoutSoundOperator() {
+  void storesAndRefusesNodesThatWouldMissUnlistedRows() {
     QueryPlan query = PLAN.queries().getFirst();
     PlanNode input = query.listExchanges().getFirst();
+    Expression key = new Expression.ColumnReference(0, Expressions.BIGINT);
     AggregateCall median =
-        new AggregateCall(AggregateCall.Kind.PERCENTILE_CONT, List.of(0, 1), new BigDecimal("0.5"));
-    Map<String, PlanNode> nodesByMessage =
-        Map.of(
-            "the node Aggregate",
-                new PlanNode.Aggregate(
-                    input, List.of(0), List.of(List.of(0), List.of()), List.of(median)),
-            "the node Join",
-                new PlanNode.Join(input, input, PlanNode.Join.JoinType.FULL, Expressions.TRUE),
-            "the node Union", new PlanNode.Union(List.of(input, input)),
-            "a ranking reduction", new PlanNode.Filter(input, Expressions.TRUE),
-            "a TopN that is not", query.root());
-
-    nodesByMessage.forEach(
-        (expectedMessage, node) -> {
+        new AggregateCall(
+            AggregateCall.Kind.PERCENTILE_CONT, List.of(key, key), new BigDecimal("0.5"));
+    List<PlanNode> nodes =
+        List.of(
+            new PlanNode.Aggregate(
+                input, List.of(key), List.of(List.of(0), List.of()), List.of(median)),
+            new PlanNode.Join(input, input, PlanNode.Join.JoinType.FULL, Expressions.TRUE),
+            new PlanNode.Union(List.of(input, input)),
+            new PlanNode.Filter(input, Expressions.TRUE),
+            query.root());
+    nodes.forEach(
+        node -> {
           QueryPlan changed =
               new QueryPlan(
                   "q",
@@ -74,7 +71,7 @@ class UnsupportedPlanTest {
               .isEqualTo(changed);
           assertThatThrownBy(() -> PlanValidator.checkQuery(changed))
               .isInstanceOf(UnsupportedPlanException.class)
-              .hasMessageContaining(expectedMessage);
+              .hasMessageContaining("a ranking reduction");
         });
   }
 }

@@ -11,6 +11,7 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.operator.AggregationState;
@@ -64,7 +65,7 @@ public final class AggregationWarmUp {
       for (EncodedBlock block : blocks.subList(firstBlock, firstBlock + BLOCKS_PER_PANE)) {
         pane.addRows((Block) codec.decodeRecord(block.bytes()));
       }
-      List<byte[]> partials = state.encodePartials(reductions, List.of(pane));
+      List<byte[]> partials = state.encodePartials(reductions, List.of(pane), new TimeRange(0, 1));
       for (int index = 0; index < partials.size(); index++) {
         PartialMerger merger = new PartialMerger(plan, reductions.get(index));
         merger.addPartial(partials.get(index));

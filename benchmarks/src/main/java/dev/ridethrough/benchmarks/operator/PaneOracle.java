@@ -33,7 +33,7 @@ final class PaneOracle {
     }
     Map<Long, List<Long>> expected = new HashMap<>();
     switch (reduction) {
-      case Reduction.MergedTopMembers _ ->
+      case Reduction.MergedTopMembers _, Reduction.LocalTable _ ->
           throw new IllegalArgumentException(
               "reduction=" + reduction + " is not in the Gridwell job");
       case Reduction.AllKeys _ ->

@@ -105,6 +105,7 @@ record ArrowRecordReader(
     return switch (type.kind()) {
       case TIMESTAMP -> timestamps.formatTimestamp(stored);
       case DECIMAL -> BigDecimal.valueOf(stored, type.scale());
+      case DOUBLE -> ColumnType.decodeDouble(stored);
       default -> stored;
     };
   }

@@ -102,6 +102,31 @@ public final class ColumnVector {
     source.nulls.get(fromRow, toRow).stream().forEach(index -> nulls.set(firstRow + index));
   }
 
+  /** Returns a vector of stored values, which takes ownership of {@code values}. */
+  public static ColumnVector fromLongs(ColumnType type, long[] values, BitSet nullRows) {
+    ColumnVector vector = new ColumnVector(type, 0);
+    vector.values = values;
+    vector.rowCount = values.length;
+    vector.nulls.or(nullRows);
+    nullRows.stream().forEach(row -> values[row] = 0);
+    return vector;
+  }
+
+  /** Returns {@link #getLong} of at least every row. The array must not be modified. */
+  public long[] readLongs() {
+    if (view == null) {
+      return values;
+    }
+    long[] copy = new long[rowCount];
+    view.copyValues(rowCount, copy, 0);
+    return copy;
+  }
+
+  /** The set must not be modified. */
+  public BitSet getNullRows() {
+    return nulls;
+  }
+
   /** Makes room for {@code addedCount} more rows. */
   public void reserveRows(int addedCount) {
 
@@ -163,7 +188,10 @@ public final class ColumnVector {
       }
       case Boolean flag when !text -> appendLong(flag ? 1 : 0);
       case BigDecimal decimal when !text ->
-          appendLong(decimal.movePointRight(type.scale()).longValueExact());
+          appendLong(
+              type.kind() == ColumnType.Kind.DOUBLE
+                  ? ColumnType.encodeDouble(decimal.doubleValue())
+                  : decimal.movePointRight(type.scale()).longValueExact());
       case Number number when !text -> appendLong(number.longValue());
       default ->
           throw new IllegalArgumentException("value=%s is not of type=%s".formatted(value, type));

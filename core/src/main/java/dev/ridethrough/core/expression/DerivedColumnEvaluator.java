@@ -4,57 +4,117 @@ import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.core.expression.ExpressionCompiler.ErrorMode;
+import dev.ridethrough.core.expression.VectorEvaluator.Cursor;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
-import dev.ridethrough.core.plan.DerivedColumn;
 import dev.ridethrough.core.plan.DerivedColumns;
-import dev.ridethrough.core.plan.Expression.ColumnReference;
+import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a job's derived columns. An instance may be shared between threads. */
 public final class DerivedColumnEvaluator {
-  private static final class RowCursor {
-    final RowBatch batch;
-    int row;
-    boolean hasWarned;
+  /**
+   * One derived column that the gateway computes.
+   *
+   * @param lenient null unless an update has added the column. An operation without a value is then
+   *     NULL, so that the update takes no row from other queries.
+   * @param activeTimes the event times for which a query reads it. It is NULL at other times.
+   */
+  private record CompiledColumn(
+      String name,
+      VectorEvaluator evaluator,
+      CompiledExpression<Cursor> strict,
+      @Nullable CompiledExpression<Cursor> lenient,
+      TimeRanges activeTimes) {}
 
-    RowCursor(RowBatch batch) {
+  /** Computes single rows of one column of one batch, and reports their errors. */
+  private static final class RowEvaluator {
+    final CompiledColumn column;
+    final RowBatch batch;
+    final LongConsumer textHandler;
+    final Cursor cursor;
+    boolean hasWarned;
+    String cause = "";
+    String message = "";
+
+    RowEvaluator(CompiledColumn column, RowBatch batch, LongConsumer textHandler) {
+      this.column = column;
       this.batch = batch;
+      this.textHandler = textHandler;
+      cursor = new Cursor(batch::getColumn);
+    }
+
+    @Nullable Object evaluateRow(int row) {
+      cursor.row = row;
+      try {
+        Object value = column.evaluator.checkRange(computeValue());
+        if (value instanceof String text) {
+          textHandler.accept(text.length());
+        }
+        return value;
+      } catch (ArithmeticException error) {
+        // The message quotes the expression, so it can be far longer than its record.
+        if (!cause.equals(error.getMessage())) {
+          cause = String.valueOf(error.getMessage());
+          message = "cannot compute " + column.name + ": " + cause;
+          textHandler.accept(message.length());
+        }
+        batch.rejectRowByPlan(row, message);
+        return null;
+      }
+    }
+
+    private @Nullable Object computeValue() {
+      if (column.lenient == null) {
+        return column.strict.evaluateRow(cursor);
+      }
+      if (!hasWarned) {
+        try {
+          return column.strict.evaluateRow(cursor);
+        } catch (ArithmeticException error) {
+          hasWarned = true;
+          batch.addWarning(
+              "an operation in %s is NULL, first for the record with index=%d: %s"
+                  .formatted(column.name, cursor.row, error.getMessage()));
+        }
+      }
+      return column.lenient.evaluateRow(cursor);
     }
   }
 
-  private final List<DerivedColumn> derivedColumns;
-  private final List<CompiledExpression<RowCursor>> expressions;
+  private final List<ColumnType> types = new ArrayList<>();
 
-  /** For each column, the event times for which a query reads it. It is NULL at other times. */
-  private final TimeRanges[] activeTimes;
-
-  private final BitSet joinedColumns;
+  /** Null for a column that the workers compute, because it reads a table. */
+  private final List<@Nullable CompiledColumn> columns = new ArrayList<>();
 
   public DerivedColumnEvaluator(JobPlan plan) {
-    this.derivedColumns = plan.derivedColumns();
-    this.activeTimes = DerivedColumns.findActiveTimes(plan);
-    joinedColumns =
-        DerivedColumns.findJoinedColumns(derivedColumns, plan.source().columns().size());
+    TimeRanges[] activeTimes = DerivedColumns.findActiveTimes(plan);
+    BitSet joinedColumns =
+        DerivedColumns.findJoinedColumns(plan.derivedColumns(), plan.source().columns().size());
     int submittedCount = plan.history().epochs().getFirst().derivedColumnCount();
-    this.expressions =
-        IntStream.range(0, derivedColumns.size())
-            .mapToObj(
-                index ->
-                    joinedColumns.get(index)
-                        ? (CompiledExpression<RowCursor>) _ -> null
-                        : index < submittedCount
-                            ? compileColumn(
-                                derivedColumns.get(index), ErrorMode.THROW_ARITHMETIC_EXCEPTION)
-                            : compileAddedColumn(derivedColumns.get(index)))
-            .toList();
+    for (int index = 0; index < activeTimes.length; index++) {
+      Column column = plan.derivedColumns().get(index).column();
+      Expression expression = plan.derivedColumns().get(index).expression();
+      types.add(column.type());
+      columns.add(
+          joinedColumns.get(index)
+              ? null
+              : new CompiledColumn(
+                  column.name(),
+                  new VectorEvaluator(expression),
+                  VectorEvaluator.compileRows(expression, ErrorMode.THROW_ARITHMETIC_EXCEPTION),
+                  index < submittedCount
+                      ? null
+                      : VectorEvaluator.compileRows(expression, ErrorMode.RETURN_NULL),
+                  activeTimes[index]));
+    }
   }
 
   /**
@@ -70,19 +130,12 @@ public final class DerivedColumnEvaluator {
    * stored, and may throw.
    */
   public void addDerivedColumns(RowBatch batch, LongConsumer textHandler) {
-    ValueRange batchTimes =
-        expressions.isEmpty() ? ValueRange.EMPTY : batch.computeEventTimeRange();
-    for (int index = 0; index < expressions.size(); index++) {
+    ValueRange batchTimes = columns.isEmpty() ? ValueRange.EMPTY : batch.computeEventTimeRange();
+    for (int index = 0; index < columns.size(); index++) {
       batch.addColumn(
-          joinedColumns.get(index)
-              ? createPlaceholder(derivedColumns.get(index).column().type(), batch.getRowCount())
-              : computeColumn(
-                  batch,
-                  derivedColumns.get(index).column(),
-                  expressions.get(index),
-                  activeTimes[index],
-                  batchTimes,
-                  textHandler));
+          columns.get(index) instanceof CompiledColumn column
+              ? computeColumn(batch, column, batchTimes, textHandler)
+              : createPlaceholder(types.get(index), batch.getRowCount()));
     }
   }
 
@@ -97,84 +150,22 @@ public final class DerivedColumnEvaluator {
     return vector;
   }
 
-  private static CompiledExpression<RowCursor> compileColumn(
-      DerivedColumn column, ErrorMode errorMode) {
-    return new ExpressionCompiler<RowCursor>(
-            reference -> cursor -> readColumn(cursor, reference), errorMode)
-        .compileExpression(column.expression());
-  }
-
-  /** An operation without a value is NULL, so that an update takes no row from other queries. */
-  private static CompiledExpression<RowCursor> compileAddedColumn(DerivedColumn column) {
-    var strict = compileColumn(column, ErrorMode.THROW_ARITHMETIC_EXCEPTION);
-    var lenient = compileColumn(column, ErrorMode.RETURN_NULL);
-    return cursor -> {
-      if (!cursor.hasWarned) {
-        try {
-          return strict.evaluateRow(cursor);
-        } catch (ArithmeticException error) {
-          cursor.hasWarned = true;
-          cursor.batch.addWarning(
-              "an operation in %s is NULL, first for the record with index=%d: %s"
-                  .formatted(column.column().name(), cursor.row, error.getMessage()));
-        }
-      }
-      return lenient.evaluateRow(cursor);
-    };
-  }
-
   private static ColumnVector computeColumn(
-      RowBatch batch,
-      Column column,
-      CompiledExpression<RowCursor> expression,
-      TimeRanges times,
-      ValueRange batchTimes,
-      LongConsumer textHandler) {
-    boolean isAlwaysActive = times.findFirstAbsent(batchTimes.minimum()) > batchTimes.maximum();
-    ColumnVector vector = new ColumnVector(column.type(), batch.getRowCount());
-    String cause = "";
-    String message = "";
-    for (RowCursor cursor = new RowCursor(batch); cursor.row < batch.getRowCount(); cursor.row++) {
-      try {
-        boolean isRead =
-            !batch.isRejected(cursor.row)
-                && (isAlwaysActive || times.containsTime(batch.getEventTimeMillis(cursor.row)));
-        Object value = isRead ? expression.evaluateRow(cursor) : null;
-        if (value instanceof String text) {
-          textHandler.accept(text.length());
-        }
-        appendValue(vector, value);
-      } catch (ArithmeticException error) {
-        // The message quotes the expression, so it can be far longer than its record.
-        if (!cause.equals(error.getMessage())) {
-          cause = String.valueOf(error.getMessage());
-          message = "cannot compute " + column.name() + ": " + cause;
-          textHandler.accept(message.length());
-        }
-        batch.rejectRowByPlan(cursor.row, message);
-        vector.appendNull();
+      RowBatch batch, CompiledColumn column, ValueRange batchTimes, LongConsumer textHandler) {
+    boolean isAlwaysActive =
+        column.activeTimes.findFirstAbsent(batchTimes.minimum()) > batchTimes.maximum();
+    BitSet unreadRows = new BitSet();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      if (batch.isRejected(row)
+          || !(isAlwaysActive || column.activeTimes.containsTime(batch.getEventTimeMillis(row)))) {
+        unreadRows.set(row);
       }
     }
-    return vector;
-  }
-
-  private static void appendValue(ColumnVector vector, @Nullable Object value) {
-    try {
-      vector.appendValue(value);
-    } catch (ArithmeticException overflow) {
-      throw new ArithmeticException(
-          "%s with scale=%d does not fit in 64 bits".formatted(value, vector.getType().scale()));
-    }
-  }
-
-  private static @Nullable Object readColumn(RowCursor cursor, ColumnReference column) {
-    return readValue(cursor.batch.getColumn(column.index()), cursor.row);
-  }
-
-  /** Returns one of the {@link Values}. */
-  static @Nullable Object readValue(ColumnVector vector, int row) {
-    return vector.isText() || vector.isNull(row)
-        ? vector.getValue(row)
-        : Values.decodeLong(vector.getLong(row), vector.getType());
+    RowEvaluator rows = new RowEvaluator(column, batch, textHandler);
+    return column.evaluator.computeVector(
+        batch::getColumn,
+        batch.getRowCount(),
+        unreadRows,
+        row -> unreadRows.get(row) ? null : rows.evaluateRow(row));
   }
 }

@@ -19,13 +19,23 @@ final class ExactOperations {
   private ExactOperations() {}
 
   static Object applyUnary(Call call, Object operand) {
+    Object result = computeUnary(call, operand);
+    return isDouble(call) ? Values.fromDouble(((BigDecimal) result).doubleValue()) : result;
+  }
+
+  private static Object computeUnary(Call call, Object operand) {
     int scale = call.type().scale();
     return switch (call.operator()) {
+      case SQRT -> Values.fromDouble(Math.sqrt(((BigDecimal) operand).doubleValue()));
+      case EXACT_VALUE -> new BigDecimal(((BigDecimal) operand).doubleValue());
+      case DOUBLE_BIN ->
+          BigDecimal.valueOf(
+              DoubleBins.computeBin(Values.encodeLong(operand, call.operands().getFirst().type())));
       case ABS -> ((BigDecimal) operand).abs();
       case FLOOR -> ((BigDecimal) operand).setScale(scale, RoundingMode.FLOOR);
       case CEIL -> ((BigDecimal) operand).setScale(scale, RoundingMode.CEILING);
       case ROUND -> ((BigDecimal) operand).setScale(scale, RoundingMode.HALF_UP);
-      case CAST -> castNumber((BigDecimal) operand, call.type());
+      case CAST -> Casts.castValue(operand, call.operands().getFirst().type(), call.type());
       case NOT -> !(Boolean) operand;
       case UPPER -> ((String) operand).toUpperCase(Locale.ROOT);
       case LOWER -> ((String) operand).toLowerCase(Locale.ROOT);
@@ -34,13 +44,24 @@ final class ExactOperations {
   }
 
   static Object applyBinary(Call call, Object left, Object right) {
+    if (isDouble(call)) {
+      return Values.fromDouble(
+          applyToDoubles(
+              call.operator(),
+              ((BigDecimal) left).doubleValue(),
+              ((BigDecimal) right).doubleValue()));
+    }
     return switch (call.operator()) {
+      case GREATEST -> Values.compareValues(left, right) >= 0 ? left : right;
+      case LEAST -> Values.compareValues(left, right) <= 0 ? left : right;
+      case BIN_VALUE ->
+          DoubleBins.computeValue((BigDecimal) left, ((BigDecimal) right).intValueExact());
       case ADD -> ((BigDecimal) left).add((BigDecimal) right);
       case SUBTRACT -> ((BigDecimal) left).subtract((BigDecimal) right);
       case MULTIPLY -> ((BigDecimal) left).multiply((BigDecimal) right);
       case DIVIDE ->
           ((BigDecimal) left)
-              .divide(checkDivisor(right), call.type().scale(), getRoundingMode(call.type()));
+              .divide(checkDivisor(right), call.type().scale(), Casts.getRoundingMode(call.type()));
       case SQRT_OF_QUOTIENT ->
           computeQuotientRoot((BigDecimal) left, checkDivisor(right), call.type().scale());
       case MODULO -> ((BigDecimal) left).remainder(checkDivisor(right));
@@ -55,6 +76,30 @@ final class ExactOperations {
       case CONCAT -> left + (String) right;
       default -> testComparison(call.operator(), Values.compareValues(left, right));
     };
+  }
+
+  /**
+   * The result is not finite if the operation fails. ROUND takes the digit count from {@code
+   * right}.
+   */
+  static double applyToDoubles(Operator operator, double left, double right) {
+    return switch (operator) {
+      case ADD -> left + right;
+      case SUBTRACT -> left - right;
+      case MULTIPLY -> left * right;
+      case DIVIDE -> left / right;
+      case MODULO -> left % right;
+      case POWER -> StrictMath.pow(left, right);
+      case GREATEST -> Math.max(left, right);
+      case LEAST -> Math.min(left, right);
+      case ROUND ->
+          BigDecimal.valueOf(left).setScale((int) right, RoundingMode.HALF_UP).doubleValue();
+      default -> throw new IllegalArgumentException("operator=" + operator + " takes no DOUBLE");
+    };
+  }
+
+  private static boolean isDouble(Call call) {
+    return call.type().kind() == ColumnType.Kind.DOUBLE;
   }
 
   /** Applies a comparison operator to the result of a three-way comparison. */
@@ -100,23 +145,5 @@ final class ExactOperations {
       throw new ArithmeticException("division by zero");
     }
     return (BigDecimal) divisor;
-  }
-
-  private static RoundingMode getRoundingMode(ColumnType type) {
-    return type.kind() == ColumnType.Kind.DECIMAL ? RoundingMode.HALF_UP : RoundingMode.DOWN;
-  }
-
-  private static BigDecimal castNumber(BigDecimal number, ColumnType type) {
-    BigDecimal rounded = number.setScale(type.scale(), getRoundingMode(type));
-    boolean fits =
-        switch (type.kind()) {
-          case INT -> rounded.unscaledValue().bitLength() < Integer.SIZE;
-          case DECIMAL -> rounded.precision() <= type.precision();
-          default -> rounded.unscaledValue().bitLength() < Long.SIZE;
-        };
-    if (!fits) {
-      throw new ArithmeticException(number.toPlainString() + " is outside the range of " + type);
-    }
-    return rounded;
   }
 }

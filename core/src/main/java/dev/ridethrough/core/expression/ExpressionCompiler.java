@@ -6,10 +6,7 @@ import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.Expression.Literal;
-import dev.ridethrough.core.time.ZoneSnapshot;
-import java.math.BigDecimal;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +48,16 @@ public final class ExpressionCompiler<R> {
   private CompiledExpression<R> compileCall(Call call, List<CompiledExpression<R>> operands) {
     CompiledExpression<R> first = operands.getFirst();
     CompiledExpression<R> last = operands.getLast();
+    CompiledFunctions.Function function = CompiledFunctions.compileFunction(call);
+    if (function != null) {
+      return row -> applyFunction(function, first.evaluateRow(row));
+    }
     return switch (call.operator()) {
       case AND -> row -> evaluateConnective(operands, false, row);
       case OR -> row -> evaluateConnective(operands, true, row);
       case CASE -> row -> evaluateCase(operands, 0, row);
       case COALESCE -> row -> evaluateCoalesce(operands, row);
-      case AT_TIME_ZONE -> compileZoneConversion(first, (Literal) call.operands().getLast());
+
       case IS_NULL ->
           row -> {
             Object value = first.evaluateRow(row);
@@ -69,16 +70,16 @@ public final class ExpressionCompiler<R> {
     };
   }
 
-  private CompiledExpression<R> compileZoneConversion(
-      CompiledExpression<R> timestamp, Literal zoneText) {
-    ZoneSnapshot zone = ZoneSnapshot.decodeText(Objects.requireNonNull(zoneText.text()));
-    return row ->
-        switch (timestamp.evaluateRow(row)) {
-          case null -> null;
-          case BigDecimal millis ->
-              millis.add(BigDecimal.valueOf(zone.getOffsetMillis(millis.longValueExact())));
-          default -> UNKNOWN;
-        };
+  private @Nullable Object applyFunction(
+      CompiledFunctions.Function function, @Nullable Object operand) {
+    if (operand == null) {
+      return null;
+    }
+    try {
+      return operand instanceof Uncertain ? UNKNOWN : function.applyFunction(operand);
+    } catch (ArithmeticException error) {
+      return handleError(error);
+    }
   }
 
   private @Nullable Object applyUnary(Call call, @Nullable Object operand) {
@@ -98,13 +99,13 @@ public final class ExpressionCompiler<R> {
     if (left == null || right == null) {
       return null;
     }
-    if (left instanceof Uncertain || right instanceof Uncertain) {
-      return IntervalOperations.applyBinary(call, left, right);
-    }
+    boolean isUncertain = left instanceof Uncertain || right instanceof Uncertain;
     try {
-      return ExactOperations.applyBinary(call, left, right);
+      return isUncertain
+          ? IntervalOperations.applyBinary(call, left, right)
+          : ExactOperations.applyBinary(call, left, right);
     } catch (ArithmeticException error) {
-      return handleError(error);
+      return isUncertain ? UNKNOWN : handleError(error);
     }
   }
 

@@ -19,7 +19,9 @@ final class IntervalOperations {
   private IntervalOperations() {}
 
   static Object applyUnary(Call call, Uncertain operand) {
-    if (!(operand instanceof Range range)) {
+    if (!(operand instanceof Range range)
+        || !call.type().holdsNumbers()
+        || call.operator() == Operator.DOUBLE_BIN) {
       return UNKNOWN;
     }
     if (call.operator() == Operator.ABS) {
@@ -39,7 +41,9 @@ final class IntervalOperations {
     Range left = Range.fromValue(leftValue);
     Range right = Range.fromValue(rightValue);
     return switch (call.operator()) {
-      case ADD, SUBTRACT, MULTIPLY -> applyToBounds(call, left, right);
+      case ADD, SUBTRACT, MULTIPLY, GREATEST, LEAST, ROUND, BIN_VALUE ->
+          applyToBounds(call, left, right);
+      case POWER -> left.lower().signum() > 0 ? applyToBounds(call, left, right) : UNKNOWN;
       case DIVIDE, SQRT_OF_QUOTIENT ->
           right.containsZero() ? UNKNOWN : applyToBounds(call, left, right);
       case MODULO -> UNKNOWN;

@@ -7,16 +7,39 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The values that expressions work on: BigDecimal for numbers and for timestamps (epoch
- * milliseconds), Boolean, String, null for SQL NULL, and {@link Uncertain}.
+ * milliseconds), Boolean, String, null for SQL NULL, and {@link Uncertain}. A DOUBLE is the
+ * shortest decimal that identifies it, which keeps its order.
  */
 public final class Values {
   private Values() {}
 
   /** Returns the value of a stored {@code long}; see {@link ColumnType}. */
   public static Object decodeLong(long stored, ColumnType type) {
-    return type.kind() == ColumnType.Kind.BOOLEAN
-        ? Boolean.valueOf(stored != 0)
-        : BigDecimal.valueOf(stored, type.scale());
+    return switch (type.kind()) {
+      case BOOLEAN -> Boolean.valueOf(stored != 0);
+      case DOUBLE -> fromDouble(ColumnType.decodeDouble(stored));
+      default -> BigDecimal.valueOf(stored, type.scale());
+    };
+  }
+
+  /** The inverse of {@link #decodeLong}. Throws ArithmeticException if the value does not fit. */
+  public static long encodeLong(Object value, ColumnType type) {
+    if (value instanceof Boolean flag) {
+      return flag ? 1 : 0;
+    }
+    BigDecimal number = (BigDecimal) value;
+    return type.kind() == ColumnType.Kind.DOUBLE
+        ? ColumnType.encodeDouble(number.doubleValue())
+        : number.movePointRight(type.scale()).longValueExact();
+  }
+
+  /** Throws ArithmeticException unless {@code value} is finite. */
+  public static BigDecimal fromDouble(double value) {
+    if (!Double.isFinite(value)) {
+      throw new ArithmeticException(
+          "the result is %s, which is not a valid DOUBLE".formatted(value));
+    }
+    return BigDecimal.valueOf(value);
   }
 
   static @Nullable Object parseLiteral(Expression.Literal literal) {

@@ -5,17 +5,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One output of a {@link PlanNode.Aggregate}. It skips NULL arguments.
+ * One output of a {@link PlanNode.Aggregate}. It skips the rows whose first argument is NULL.
  *
- * @param argumentIndexes input columns; see {@link Kind}
  * @param fraction the fraction of a percentile, and null for other kinds
  */
-public record AggregateCall(
-    Kind kind, List<Integer> argumentIndexes, @Nullable BigDecimal fraction) {
+public record AggregateCall(Kind kind, List<Expression> arguments, @Nullable BigDecimal fraction) {
   /** The function. It has one argument unless stated otherwise. */
   public enum Kind {
+    /** The argument is not a DOUBLE. */
     SUM,
-    /** COUNT(*) has no argument. */
     COUNT,
     COUNT_DISTINCT,
     MIN,
@@ -27,8 +25,35 @@ public record AggregateCall(
     /** The arguments are the value and the number of its occurrences. */
     PERCENTILE_DISC,
     /** The arguments are those of PERCENTILE_DISC. */
-    PERCENTILE_CONT,
-    /** The arguments are a sum of mantissas and its exponent. Their exact total is rounded once. */
-    DOUBLE_SUM
+    PERCENTILE_CONT
+  }
+
+  public AggregateCall(Kind kind, Expression... arguments) {
+    this(kind, List.of(arguments), null);
+  }
+
+  /** Returns the type of the output. */
+  public ColumnType inferType() {
+    return switch (kind) {
+      case COUNT, COUNT_DISTINCT -> ColumnType.of(ColumnType.Kind.BIGINT);
+      case PERCENTILE_CONT -> ColumnType.of(ColumnType.Kind.DOUBLE);
+      default -> arguments.getFirst().type();
+    };
+  }
+
+  /** For FIRST_VALUE or LAST_VALUE, returns the call that gives the time of its result. */
+  public AggregateCall createTimeCall() {
+    Expression time = arguments.getLast();
+    Expression isNull =
+        new Expression.Call(
+            Expression.Operator.IS_NULL,
+            arguments.subList(0, 1),
+            ColumnType.of(ColumnType.Kind.BOOLEAN));
+    return new AggregateCall(
+        kind == Kind.FIRST_VALUE ? Kind.MIN : Kind.MAX,
+        new Expression.Call(
+            Expression.Operator.CASE,
+            List.of(isNull, new Expression.Literal(null, time.type()), time),
+            time.type()));
   }
 }

@@ -28,4 +28,14 @@ final class AggregateDependence implements ColumnLineage<Boolean> {
   public Boolean describeExpression(Expression expression, List<Boolean> inputColumns) {
     return expression.streamColumns().anyMatch(column -> inputColumns.get(column.index()));
   }
+
+  @Override
+  public Boolean describeCall(AggregateCall call, List<Boolean> inputColumns) {
+    return true;
+  }
+
+  @Override
+  public Boolean describeUnion(List<Boolean> alternatives) {
+    return alternatives.contains(true);
+  }
 }

@@ -51,8 +51,12 @@ public record AggregationPlan(
             memberColumnIndexes.stream(),
             IntStream.range(0, measures.size())
                 .filter(measureFilter)
-                .boxed()
-                .flatMap(index -> Stream.ofNullable(measures.get(index).columnIndex())))
+                .mapToObj(measures::get)
+                .flatMap(
+                    measure ->
+                        Stream.concat(
+                            Stream.ofNullable(measure.columnIndex()),
+                            Stream.ofNullable(measure.timeColumnIndex()))))
         .flatMap(Function.identity())
         .toList();
   }

@@ -24,7 +24,17 @@ public record ColumnType(Kind kind, int precision, int scale) {
   }
 
   public boolean holdsNumbers() {
-    return kind == Kind.INT || kind == Kind.BIGINT || kind == Kind.DECIMAL;
+    return kind == Kind.INT || kind == Kind.BIGINT || kind == Kind.DECIMAL || kind == Kind.DOUBLE;
+  }
+
+  /** Returns the stored form of a finite DOUBLE, in which -0.0 equals 0.0. */
+  public static long encodeDouble(double value) {
+    long bits = Double.doubleToRawLongBits(value + 0.0);
+    return bits < 0 ? -(bits & Long.MAX_VALUE) : bits;
+  }
+
+  public static double decodeDouble(long stored) {
+    return Double.longBitsToDouble(stored < 0 ? -stored | Long.MIN_VALUE : stored);
   }
 
   /** Returns the type as SQL writes it. */

@@ -110,9 +110,28 @@ public sealed interface Expression {
     POWER,
     GREATEST,
     LEAST,
+    /** The operands are the text, the characters to remove, and BOTH, LEADING or TRAILING. */
     TRIM,
+    /** The operands are the text, a separator that is not empty, and an index from 0. */
     SPLIT_INDEX,
+    /** The operands are the text, a literal pattern, and a literal group number. */
     REGEXP_EXTRACT,
-    DATE_FORMAT
+    /** The operands are a timestamp, which is read in UTC, and a literal pattern. */
+    DATE_FORMAT,
+    /** The inverse of AT_TIME_ZONE. A repeated local time means its first occurrence. */
+    FROM_TIME_ZONE,
+    /**
+     * The start of the tumbling window that contains a timestamp. The further operands are literals
+     * with the size, the offset, and a ZoneSnapshot's text or NULL.
+     */
+    WINDOW_START,
+    /** The end of that window. The operands are those of WINDOW_START. */
+    WINDOW_END,
+    /** The bin of a DOUBLE in an exact sum; see {@code DoubleBins}. */
+    DOUBLE_BIN,
+    /** The exact value of an integer sum of terms, and of their DOUBLE_BIN. */
+    BIN_VALUE,
+    /** All digits of a DOUBLE. */
+    EXACT_VALUE
   }
 }

@@ -21,7 +21,13 @@ public enum MeasureAccuracy {
   private static MeasureAccuracy chooseAccuracy(Measure measure, List<Measure> measures) {
     return switch (measure.kind()) {
       case MIN, MAX -> BOUNDED;
-      case SQUARE_SUM_LOW, SQUARE_SUM_HIGH, FIRST_VALUE, LAST_VALUE -> EXACT;
+      case SQUARE_SUM_LOW,
+          SQUARE_SUM_HIGH,
+          FIRST_VALUE,
+          LAST_VALUE,
+          DOUBLE_SUM_LOW,
+          DOUBLE_SUM_HIGH ->
+          EXACT;
       case SUM, COUNT ->
           measures.stream()
                   .anyMatch(

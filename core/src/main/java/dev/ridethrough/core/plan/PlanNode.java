@@ -4,12 +4,13 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A relational operator over the tables of one window. A query is a tree of them. Every leaf is an
  * {@link AggregateScan}, the only node with state, and every path from a leaf to the root has one
- * {@link Exchange}. The nodes below it run in each partition when the window closes, and those
- * above it at the root of the merge tree.
+ * {@link Exchange}. The nodes above it run at the root of the merge tree, and those of a {@link
+ * Reduction.LocalTable} in each partition when the window closes.
  *
  * <p>A column index refers to the output of the node's input. See journal/plan-tree.md.
  */
@@ -22,6 +23,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = PlanNode.Filter.class, name = "filter"),
   @JsonSubTypes.Type(value = PlanNode.Project.class, name = "project"),
   @JsonSubTypes.Type(value = PlanNode.TopN.class, name = "top_n"),
+  @JsonSubTypes.Type(value = PlanNode.TopCandidates.class, name = "top_candidates"),
   @JsonSubTypes.Type(value = PlanNode.Aggregate.class, name = "aggregate"),
   @JsonSubTypes.Type(value = PlanNode.Join.class, name = "join"),
   @JsonSubTypes.Type(value = PlanNode.Union.class, name = "union")
@@ -81,14 +83,28 @@ public sealed interface PlanNode {
   }
 
   /**
+   * Drops some rows that cannot be among the first {@code limit} of their group by {@code sortKey},
+   * or among its first {@code limit} distinct values. Only a TopN may read the output.
+   */
+  record TopCandidates(
+      PlanNode input,
+      List<Expression> partitionKeys,
+      SortKey sortKey,
+      boolean countsDistinctValues,
+      int limit)
+      implements PlanNode {}
+
+  /**
    * Groups the input once for each grouping set. It outputs the keys, which are NULL outside the
-   * row's set, then the value of GROUPING() over all keys, and then the calls.
+   * row's set, then the value of GROUPING() over all keys, and then the calls. An empty input gives
+   * no row.
    *
-   * @param groupingSets subsets of {@code keyIndexes}; a plain GROUP BY has one, with all of them
+   * @param groupingSets distinct sets of indexes in {@code keys}; a plain GROUP BY has one, with
+   *     all
    */
   record Aggregate(
       PlanNode input,
-      List<Integer> keyIndexes,
+      List<Expression> keys,
       List<List<Integer>> groupingSets,
       List<AggregateCall> calls)
       implements PlanNode {}
@@ -119,6 +135,7 @@ public sealed interface PlanNode {
       case Filter filter -> List.of(filter.input);
       case Project project -> List.of(project.input);
       case TopN topN -> List.of(topN.input);
+      case TopCandidates candidates -> List.of(candidates.input);
       case Aggregate aggregate -> List.of(aggregate.input);
       case Join join -> List.of(join.left, join.right);
       case Union union -> union.inputs;
@@ -132,9 +149,32 @@ public sealed interface PlanNode {
       case Project project -> project.expressions;
       case TopN topN -> topN.sortKeys.stream().map(SortKey::expression).toList();
       case Join join -> List.of(join.condition);
-      case AggregateScan _, Exchange _, OneToOneJoin _, WindowBounds _, Aggregate _, Union _ ->
-          List.of();
+      case TopCandidates candidates ->
+          Stream.concat(
+                  candidates.partitionKeys.stream(), Stream.of(candidates.sortKey.expression()))
+              .toList();
+      case Aggregate aggregate ->
+          Stream.concat(
+                  aggregate.keys.stream(),
+                  aggregate.calls.stream().flatMap(call -> call.arguments().stream()))
+              .toList();
+      case AggregateScan _, Exchange _, OneToOneJoin _, WindowBounds _, Union _ -> List.of();
     };
+  }
+
+  /** Returns the types of the output columns. */
+  default List<ColumnType> listColumnTypes() {
+    return new ColumnTypes().describeColumns(this);
+  }
+
+  /** Returns all nodes of this subtree in post-order, with those that run in partitions. */
+  default Stream<PlanNode> streamAllNodes() {
+    return listNodes(PlanNode.class).stream()
+        .flatMap(
+            node ->
+                node instanceof Exchange(_, Reduction.LocalTable local, _, _)
+                    ? Stream.concat(local.plan().streamAllNodes(), Stream.of(node))
+                    : Stream.of(node));
   }
 
   /** Returns the nodes of a type in this subtree, in post-order. */

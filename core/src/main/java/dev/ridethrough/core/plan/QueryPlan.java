@@ -57,9 +57,11 @@ public record QueryPlan(
     return listExchanges().stream().map(PlanNode.Exchange::reduction).toList();
   }
 
-  /** Returns the ranking nearest to the root. */
+  /** Returns the ranking whose rows are those of the result. */
   public Optional<PlanNode.TopN> findRanking() {
-    return root.listNodes(PlanNode.TopN.class).reversed().stream().findFirst();
+    return root.listInputs().getFirst() instanceof PlanNode.TopN ranking
+        ? Optional.of(ranking)
+        : Optional.empty();
   }
 
   /** Returns the indexes of the row columns that are computed from an aggregate. */
@@ -76,7 +78,10 @@ public record QueryPlan(
    * an output column, so it says nothing about the operands of an expression such as an average.
    */
   public ErrorBudget computeMeasureBudget() {
-    return root.listNodes(PlanNode.class).stream().anyMatch(QueryPlan::transformsAggregate)
+    if (root.streamAllNodes().anyMatch(this::needsExactInput)) {
+      return ErrorBudget.ZERO;
+    }
+    return root.streamAllNodes().anyMatch(QueryPlan::transformsAggregate)
         ? new ErrorBudget(errorBudget.relative(), BigDecimal.ZERO)
         : errorBudget;
   }
@@ -84,7 +89,11 @@ public record QueryPlan(
   /** Returns the log columns that the query reads, without those of other queries' measures. */
   public List<Integer> listColumnIndexes(List<AggregationPlan> aggregations) {
     List<Integer> columns = new ArrayList<>();
-    for (PlanNode.Exchange exchange : listExchanges()) {
+    for (PlanNode node : root.streamAllNodes().toList()) {
+      if (!(node instanceof PlanNode.Exchange exchange)
+          || exchange.reduction() instanceof Reduction.LocalTable) {
+        continue;
+      }
       columns.addAll(
           aggregations
               .get(exchange.reduction().aggregationIndex())
@@ -102,13 +111,42 @@ public record QueryPlan(
 
   /** Returns the expressions of all nodes. */
   public Stream<Expression> streamExpressions() {
-    return root.listNodes(PlanNode.class).stream().flatMap(node -> node.listExpressions().stream());
+    return root.streamAllNodes().flatMap(node -> node.listExpressions().stream());
+  }
+
+  /** A node that matches or counts equal aggregates has no usable output if they are rounded. */
+  private boolean needsExactInput(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Join join -> dependsOnAggregate(node, List.of(join.condition()));
+      case PlanNode.Aggregate aggregate ->
+          dependsOnAggregate(
+              node,
+              Stream.concat(
+                      aggregate.keys().stream(),
+                      aggregate.calls().stream()
+                          .filter(call -> call.kind() == AggregateCall.Kind.COUNT_DISTINCT)
+                          .map(call -> call.arguments().getFirst()))
+                  .toList());
+      case PlanNode.TopN topN ->
+          (topN.function() != PlanNode.TopN.RankFunction.ROW_NUMBER
+                  || !root.listInputs().contains(topN))
+              && dependsOnAggregate(node, node.listExpressions());
+      default -> false;
+    };
   }
 
   private static boolean transformsAggregate(PlanNode node) {
-    List<Expression> calls =
-        node.listExpressions().stream().filter(Expression.Call.class::isInstance).toList();
-    if (calls.isEmpty()) {
+    return dependsOnAggregate(
+        node,
+        node.listExpressions().stream()
+            .filter(
+                expression ->
+                    node instanceof PlanNode.Aggregate || expression instanceof Expression.Call)
+            .toList());
+  }
+
+  private static boolean dependsOnAggregate(PlanNode node, List<Expression> expressions) {
+    if (expressions.isEmpty()) {
       return false;
     }
     AggregateDependence dependence = new AggregateDependence();
@@ -116,6 +154,6 @@ public record QueryPlan(
         node.listInputs().stream()
             .flatMap(input -> dependence.describeColumns(input).stream())
             .toList();
-    return calls.stream().anyMatch(call -> dependence.describeExpression(call, inputColumns));
+    return expressions.stream().anyMatch(each -> dependence.describeExpression(each, inputColumns));
   }
 }

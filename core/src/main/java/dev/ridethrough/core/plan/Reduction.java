@@ -9,7 +9,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(value = Reduction.AllKeys.class, name = "all_keys"),
   @JsonSubTypes.Type(value = Reduction.DistinctCount.class, name = "distinct_count"),
   @JsonSubTypes.Type(value = Reduction.TopMembers.class, name = "top_members"),
-  @JsonSubTypes.Type(value = Reduction.MergedTopMembers.class, name = "merged_top_members")
+  @JsonSubTypes.Type(value = Reduction.MergedTopMembers.class, name = "merged_top_members"),
+  @JsonSubTypes.Type(value = Reduction.LocalTable.class, name = "local_table")
 })
 public sealed interface Reduction {
   int aggregationIndex();
@@ -44,4 +45,16 @@ public sealed interface Reduction {
       return new TopMembers(aggregationIndex, measureIndex, descending, limit);
     }
   }
+
+  /**
+   * The output of {@code plan} for the rows of one partition. Its columns are the values.
+   *
+   * @param plan has one Exchange, of {@link AllKeys} with the partition key among the keys
+   * @param combinesGroups false if a merge concatenates the rows. Otherwise {@code plan} is an
+   *     Aggregate whose groups span partitions. Its distinct counts must add up, it has no
+   *     percentile, and each FIRST_VALUE or LAST_VALUE is followed by its {@link
+   *     AggregateCall#createTimeCall}.
+   */
+  record LocalTable(int aggregationIndex, PlanNode plan, boolean combinesGroups)
+      implements Reduction {}
 }

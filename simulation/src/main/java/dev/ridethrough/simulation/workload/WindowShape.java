@@ -8,7 +8,8 @@ import java.time.zone.ZoneOffsetTransition;
 import java.util.random.RandomGenerator;
 
 /** The windows of a query, computed with {@code java.time} and no code of the product. */
-public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, ZoneId zone, boolean cumulative) {
+public record WindowShape(
+    long sizeMillis, long slideMillis, long offsetMillis, ZoneId zone, boolean cumulative) {
   /** The input of a job with time zones lies around its zone's first clock change after this. */
   static final Instant CALENDAR_START = Instant.parse("2024-01-01T00:00:00Z");
 
@@ -27,7 +28,8 @@ public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, 
     long offsetMillis = random.nextInt(8) == 0 ? drawOffset(slideMillis, random) : 0;
     // This takes no further draw, so that a seed's other choices do not depend on it.
     return (hopping && sizeMillis == 4 * slideMillis) || (!hopping && slideMillis == 3 * paneMillis)
-        ? new WindowShape(sizeMillis * (hopping ? 1 : 5), paneMillis, offsetMillis, ZoneOffset.UTC, true)
+        ? new WindowShape(
+            sizeMillis * (hopping ? 1 : 5), paneMillis, offsetMillis, ZoneOffset.UTC, true)
         : new WindowShape(sizeMillis, slideMillis, offsetMillis, ZoneOffset.UTC);
   }
 
@@ -57,19 +59,25 @@ public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, 
 
   /** Returns the end of the last window that contains {@code timeMillis}. */
   public long getLastEnd(long timeMillis) {
- if (cumulative) { return getPeriods().getLastEnd(timeMillis); }
+    if (cumulative) {
+      return getPeriods().getLastEnd(timeMillis);
+    }
     return getBoundary(findSliceIndex(timeMillis) + sizeMillis / slideMillis);
   }
 
   /** Returns the end of the first window that starts at or after {@code timeMillis}. */
   public long getFirstEndFrom(long timeMillis) {
- if (cumulative) { return getLastEnd(timeMillis - 1) + slideMillis; }
+    if (cumulative) {
+      return getLastEnd(timeMillis - 1) + slideMillis;
+    }
     return getBoundary(findSliceIndex(timeMillis - 1) + 1 + sizeMillis / slideMillis);
   }
 
   /** Returns the last window end at or before {@code timeMillis}. */
   public long getFloorEnd(long timeMillis) {
- if (cumulative) { return timeMillis - (timeMillis - getPeriods().getFloorEnd(timeMillis)) % slideMillis; }
+    if (cumulative) {
+      return timeMillis - (timeMillis - getPeriods().getFloorEnd(timeMillis)) % slideMillis;
+    }
     return getBoundary(findSliceIndex(timeMillis));
   }
 
@@ -82,7 +90,9 @@ public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, 
   }
 
   public long getStart(long endMillis) {
- if (cumulative) { return getPeriods().getFloorEnd(endMillis - 1); }
+    if (cumulative) {
+      return getPeriods().getFloorEnd(endMillis - 1);
+    }
     return getBoundary(findSliceIndex(endMillis) - sizeMillis / slideMillis);
   }
 
@@ -91,7 +101,8 @@ public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, 
         formatInterval(sizeMillis) + (offsetMillis == 0 ? "" : ", " + formatInterval(offsetMillis));
     return sizeMillis == slideMillis
         ? "TUMBLE(TABLE events, DESCRIPTOR(ts), %s)".formatted(arguments)
-        : "%s(TABLE events, DESCRIPTOR(ts), %s, %s)".formatted(cumulative ? "CUMULATE" : "HOP", formatInterval(slideMillis), arguments);
+        : "%s(TABLE events, DESCRIPTOR(ts), %s, %s)"
+            .formatted(cumulative ? "CUMULATE" : "HOP", formatInterval(slideMillis), arguments);
   }
 
   private WindowShape getPeriods() {

@@ -1,6 +1,6 @@
 package dev.ridethrough.worker.execution;
 
-import dev.ridethrough.core.expression.Uncertain;
+import dev.ridethrough.core.expression.LongColumn;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.worker.state.array.BitVector;
@@ -11,20 +11,26 @@ import java.util.List;
 record FilterOperator(Expression predicate) implements TableOperator {
   @Override
   public IntervalTable computeTable(List<IntervalTable> inputs, TimeRange window) {
-    IntervalTable input = inputs.getFirst();
-    IntervalColumn conditions = input.computeColumn(predicate);
-    IntArrayList rows = new IntArrayList();
     BitVector uncertainRows = new BitVector();
+    int[] rows = findRows(inputs.getFirst(), uncertainRows);
+    return new IntervalTable(
+        rows.length, inputs.getFirst().selectRows(rows), uncertainRows, IntervalColumn.NULLS);
+  }
+
+  /** Returns the rows that may pass, and sets the index of each one that is uncertain. */
+  int[] findRows(IntervalTable input, BitVector uncertainIndexes) {
+    LongColumn conditions =
+        input.computeColumn(predicate).readLongs(input.rowCount(), predicate.type());
+    IntArrayList rows = new IntArrayList();
     for (int row = 0; row < input.rowCount(); row++) {
-      Object condition = conditions.getValue(row);
-      if (condition instanceof Uncertain || Boolean.TRUE.equals(condition)) {
-        if (condition instanceof Uncertain || input.uncertainRows().isSet(row)) {
-          uncertainRows.setBit(rows.size());
+      boolean isUnknown = conditions.unresolvedRows().get(row);
+      if (isUnknown || (conditions.values()[row] != 0 && !conditions.nullRows().get(row))) {
+        if (isUnknown || input.uncertainRows().isSet(row)) {
+          uncertainIndexes.setBit(rows.size());
         }
         rows.add(row);
       }
     }
-    return new IntervalTable(
-        rows.size(), input.selectRows(rows.toIntArray()), uncertainRows, IntervalColumn.NULLS);
+    return rows.toIntArray();
   }
 }

@@ -2,7 +2,6 @@ package dev.ridethrough.worker.execution;
 
 import dev.ridethrough.core.expression.Uncertain;
 import dev.ridethrough.core.expression.Uncertain.Range;
-import dev.ridethrough.core.expression.Values;
 import dev.ridethrough.core.plan.SortKey;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -160,14 +159,11 @@ final class GroupRanking {
   /** Returns a negative number if {@code left} is listed before {@code right}. */
   private int compareMembers(Member left, Member right) {
     for (int index = 0; index < left.sortValues.length; index++) {
-      Object leftValue = left.sortValues[index];
-      Object rightValue = right.sortValues[index];
-      int order = Values.compareValues(leftValue, rightValue);
+      int order =
+          RankOperator.compareSortValues(
+              sortKeys.get(index), left.sortValues[index], right.sortValues[index]);
       if (order != 0) {
-        SortKey sortKey = sortKeys.get(index);
-        boolean reversed =
-            leftValue == null || rightValue == null ? !sortKey.nullsFirst() : sortKey.descending();
-        return reversed ? -order : order;
+        return order;
       }
     }
     return 0;

@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.execution;
 
-import dev.ridethrough.core.expression.ExpressionCompiler;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.worker.state.array.BitVector;
@@ -23,6 +22,9 @@ public record IntervalTable(
     List<IntervalColumn> columns,
     BitVector uncertainRows,
     IntervalColumn unlistedBounds) {
+  /** Stands for a table of which nothing is certain, because a partition has an uncertain key. */
+  static final IntervalTable UNAVAILABLE = new IntervalTable(-1, List.of());
+
   /** Creates a table that lists exactly the rows of the exact one. */
   public IntervalTable(int rowCount, List<IntervalColumn> columns) {
     this(rowCount, columns, new BitVector(), IntervalColumn.NULLS);
@@ -36,6 +38,10 @@ public record IntervalTable(
             exchange.keys().size() + exchange.values().size(), IntervalColumn.NULLS));
   }
 
+  boolean isUnavailable() {
+    return rowCount < 0;
+  }
+
   public @Nullable Object getValue(int columnIndex, int row) {
     return columns.get(columnIndex).getValue(row);
   }
@@ -46,13 +52,30 @@ public record IntervalTable(
     return Arrays.asList(values);
   }
 
+  /** Returns exact values that are equal if the keys are. Throws if one is uncertain. */
+  List<@Nullable Object> listKeyValues(int[] columnIndexes, int row) {
+    List<@Nullable Object> values = listValues(columnIndexes, row);
+    values.replaceAll(RowGroups::normalizeKey);
+    return values;
+  }
+
   /** Returns a view that evaluates {@code expression}. An arithmetic error gives NULL. */
   IntervalColumn computeColumn(Expression expression) {
-    ExpressionCompiler<Integer> compiler =
-        new ExpressionCompiler<>(
-            column -> columns.get(column.index())::getValue,
-            ExpressionCompiler.ErrorMode.RETURN_NULL);
-    return compiler.compileExpression(expression)::evaluateRow;
+    return expression instanceof Expression.ColumnReference column
+        ? columns.get(column.index())
+        : new ComputedColumn(this, expression);
+  }
+
+  /** Returns the table of {@code rows}, each as certain as it is here. */
+  IntervalTable keepRows(int[] rows) {
+    BitVector keptUncertainRows = new BitVector();
+    for (int index = 0; index < rows.length; index++) {
+      if (uncertainRows.isSet(rows[index])) {
+        keptUncertainRows.setBit(index);
+      }
+    }
+    return new IntervalTable(
+        rows.length, selectRows(rows), keptUncertainRows, IntervalColumn.NULLS);
   }
 
   IntervalTable appendColumns(List<IntervalColumn> addedColumns) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.execution;
 
+import dev.ridethrough.core.expression.Uncertain;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PlanNode;
@@ -11,8 +12,8 @@ import dev.ridethrough.core.result.WindowResult.Group;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.worker.state.array.IntMapping;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ public final class ResultBuilder {
 
   private final RowBuilder rowBuilder;
 
+  /** If true, the last column of the computed table is the rank. */
+  private final boolean isRanked;
+
   public ResultBuilder(JobPlan plan, int queryIndex) {
     this(plan.queries().get(queryIndex), queryIndex);
   }
@@ -44,6 +48,7 @@ public final class ResultBuilder {
     this.query = query;
     PlanValidator.checkQuery(query);
     this.rowBuilder = new RowBuilder(query);
+    isRanked = query.findRanking().isPresent();
   }
 
   public ErrorBudget getErrorBudget() {
@@ -81,38 +86,43 @@ public final class ResultBuilder {
       return createUnavailableResult.apply(EXACT_ONLY_REASON);
     }
     TimeRange window = new TimeRange(query.window().getStart(windowEndMillis), windowEndMillis);
-    IntervalTable table = computeTable(query.root(), tables.iterator(), window);
-    if (table.uncertainRows().countBits() > 0) {
-      return createUnavailableResult.apply(UNCERTAIN_GROUPS_REASON);
+    List<Group> groups;
+    try {
+      IntervalTable table = computeTable(tables, window);
+      if (table.rowCount() > maxRowCount) {
+        return createUnavailableResult.apply("the result exceeds maxRowCount=" + maxRowCount);
+      }
+      groups = buildGroups(table, exact);
+    } catch (UnavailableTableException error) {
+      return createUnavailableResult.apply(Objects.requireNonNull(error.getMessage()));
     }
-    if (table.rowCount() > maxRowCount) {
-      return createUnavailableResult.apply("the result exceeds maxRowCount=" + maxRowCount);
-    }
-    List<Group> groups = buildGroups(table, exact);
     ResultStatus status = summarizeStatus(groups);
     return status == ResultStatus.UNAVAILABLE
         ? createUnavailableResult.apply(OUTSIDE_BUDGET_REASON)
         : new WindowResult(queryIndex, windowEndMillis, closedAtMillis, status, null, groups);
   }
 
-  private static IntervalTable computeTable(
-      PlanNode node, Iterator<IntervalTable> exchangeTables, TimeRange window) {
-    if (node instanceof PlanNode.Exchange) {
-      return exchangeTables.next();
+  private IntervalTable computeTable(List<IntervalTable> exchangeTables, TimeRange window) {
+    PlanNode.TopN ranking = query.findRanking().orElse(null);
+    if (ranking == null) {
+      return TableOperator.executeTree(query.root(), exchangeTables.iterator(), window);
     }
-    List<IntervalTable> inputs = new ArrayList<>();
-    for (PlanNode input : node.listInputs()) {
-      inputs.add(computeTable(input, exchangeTables, window));
-    }
-    return TableOperator.createOperator(node).computeTable(inputs, window);
+    IntervalTable input =
+        TableOperator.executeTree(ranking.input(), exchangeTables.iterator(), window);
+    IntervalTable ranked =
+        TableOperator.createFinalRanking(ranking).computeTable(List.of(input), window);
+    // The rank is served even if it is not selected, as the position of the row.
+    int rankIndex = ranked.columns().size() - 1;
+    return TableOperator.createOperator(query.root())
+        .computeTable(List.of(ranked), window)
+        .appendColumns(List.of(ranked.columns().get(rankIndex)));
   }
 
-  /** The sort is stable, so the rows of a group keep the order of the table. */
   private List<Group> buildGroups(IntervalTable table, boolean exact) {
     int[] keyIndexes = IntMapping.createIdentity(query.resultSchema().keyColumns().size());
     List<SortableRow> rows =
         IntStream.range(0, table.rowCount())
-            .mapToObj(row -> new SortableRow(table.listValues(keyIndexes, row), row))
+            .mapToObj(row -> new SortableRow(checkKey(table.listValues(keyIndexes, row)), row))
             .sorted()
             .toList();
     List<Group> groups = new ArrayList<>();
@@ -126,11 +136,27 @@ public final class ResultBuilder {
     return groups;
   }
 
+  private static List<@Nullable Object> checkKey(List<@Nullable Object> key) {
+    for (Object value : key) {
+      if (value instanceof Uncertain) {
+        throw UnavailableTableException.forUncertainKey();
+      }
+    }
+    return key;
+  }
+
+  /** A group with an uncertain row is unavailable, and the window is if it has no other. */
   private Group buildGroup(IntervalTable table, List<SortableRow> tableRows, boolean exact) {
+    if (!exact && tableRows.stream().allMatch(row -> table.uncertainRows().isSet(row.row()))) {
+      throw new UnavailableTableException(UNCERTAIN_GROUPS_REASON);
+    }
     List<@Nullable Object> key = rowBuilder.convertKey(tableRows.getFirst().key());
     List<WindowResult.Row> rows = new ArrayList<>(tableRows.size());
-    for (SortableRow tableRow : tableRows) {
-      WindowResult.Row row = rowBuilder.buildRow(table, tableRow.row(), exact);
+    for (SortableRow tableRow : tableRows.size() == 1 ? tableRows : sortRows(table, tableRows)) {
+      WindowResult.Row row =
+          isListed(table, tableRow.row())
+              ? rowBuilder.buildRow(table, tableRow.row(), exact)
+              : null;
       if (row == null) {
         rows.clear();
         break;
@@ -139,6 +165,43 @@ public final class ResultBuilder {
     }
     ResultStatus servedStatus = exact ? ResultStatus.EXACT : ResultStatus.APPROXIMATE;
     return new Group(key, rows.isEmpty() ? ResultStatus.UNAVAILABLE : servedStatus, rows);
+  }
+
+  private boolean isListed(IntervalTable table, int row) {
+    return !table.uncertainRows().isSet(row)
+        && !(isRanked && table.columns().getLast().getValue(row) instanceof Uncertain);
+  }
+
+  /**
+   * Orders a group's rows by rank and then by value, because the order of the table depends on that
+   * in which partials arrived. Row numbers are distinct, and already in order.
+   */
+  private List<SortableRow> sortRows(IntervalTable table, List<SortableRow> rows) {
+    if (query
+        .findRanking()
+        .filter(ranking -> ranking.function() == PlanNode.TopN.RankFunction.ROW_NUMBER)
+        .isPresent()) {
+      return rows;
+    }
+    int columnCount = table.columns().size();
+    int[] columnIndexes =
+        IntStream.concat(
+                isRanked ? IntStream.of(columnCount - 1) : IntStream.empty(),
+                IntStream.range(0, columnCount))
+            .toArray();
+    return rows.stream()
+        .map(
+            row -> {
+              List<@Nullable Object> values = table.listValues(columnIndexes, row.row());
+              values.replaceAll(
+                  value ->
+                      value instanceof Uncertain.Range range
+                          ? range.lower()
+                          : value instanceof Uncertain ? null : value);
+              return new SortableRow(values, row.row());
+            })
+        .sorted()
+        .toList();
   }
 
   private static ResultStatus summarizeStatus(List<Group> groups) {

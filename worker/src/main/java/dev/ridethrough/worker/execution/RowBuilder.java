@@ -2,6 +2,7 @@ package dev.ridethrough.worker.execution;
 
 import dev.ridethrough.core.expression.Uncertain;
 import dev.ridethrough.core.expression.Uncertain.Range;
+import dev.ridethrough.core.expression.Values;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ErrorBudget;
@@ -68,7 +69,7 @@ final class RowBuilder {
       if (!exact && value != null && boundedColumns.get(index)) {
         Range range = Range.fromValue(value);
         bounds[index] =
-            new Bounds(range.lower().setScale(type.scale()), range.upper().setScale(type.scale()));
+            new Bounds(convertNumber(range.lower(), type), convertNumber(range.upper(), type));
       }
     }
     return new WindowResult.Row(Arrays.asList(values), exact ? List.of() : Arrays.asList(bounds));
@@ -85,15 +86,17 @@ final class RowBuilder {
     if (!(value instanceof Range range)) {
       return false;
     }
-    BigDecimal error = range.upper().subtract(computeMidpoint(range, type));
+    BigDecimal midpoint = computeMidpoint(range, type);
+    BigDecimal error = range.upper().subtract(midpoint).max(midpoint.subtract(range.lower()));
     BigDecimal relativeLimit = budget.relative().multiply(range.getSmallestMagnitude());
     return error.compareTo(budget.absolute().max(relativeLimit)) <= 0;
   }
 
-  /** Rounds down, so the upper bound is the more distant one. */
   private static BigDecimal computeMidpoint(Range range, ColumnType type) {
     BigDecimal sum = range.lower().add(range.upper());
-    return sum.divide(BigDecimal.TWO, type.scale(), RoundingMode.FLOOR);
+    return type.kind() == ColumnType.Kind.DOUBLE
+        ? Values.fromDouble(sum.divide(BigDecimal.TWO).doubleValue())
+        : sum.divide(BigDecimal.TWO, type.scale(), RoundingMode.FLOOR);
   }
 
   private static @Nullable Object convertValue(@Nullable Object value, ColumnType type) {
@@ -102,6 +105,10 @@ final class RowBuilder {
     }
     return type.kind() == ColumnType.Kind.TIMESTAMP
         ? Instant.ofEpochMilli(number.longValueExact())
-        : number.setScale(type.scale());
+        : convertNumber(number, type);
+  }
+
+  private static BigDecimal convertNumber(BigDecimal number, ColumnType type) {
+    return type.kind() == ColumnType.Kind.DOUBLE ? number : number.setScale(type.scale());
   }
 }

@@ -59,7 +59,7 @@ record TopNOperator(List<Integer> partitionIndexes, List<SortKey> sortKeys, int 
         sortKeys.stream().map(key -> input.computeColumn(key.expression())).toList();
     Map<List<@Nullable Object>, Group> groups = new LinkedHashMap<>();
     for (int row = 0; row < input.rowCount(); row++) {
-      List<@Nullable Object> key = input.listValues(keyIndexes, row);
+      List<@Nullable Object> key = input.listKeyValues(keyIndexes, row);
       Group group = groups.get(key);
       if (group == null) {
         group = new Group(row, new GroupRanking(sortKeys, limit, sortColumns));

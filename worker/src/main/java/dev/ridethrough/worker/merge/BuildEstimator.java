@@ -10,6 +10,7 @@ import dev.ridethrough.worker.state.partial.PartialMerger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the peak memory of building and encoding one window's result. */
@@ -49,8 +50,14 @@ final class BuildEstimator {
     textBytesByKey = merger.countTextBytesByKey();
   }
 
-  /** {@code mergers} has the query's reductions, which all have the same keys. */
-  static long estimateBytes(QueryPlan query, List<PartialMerger> mergers, boolean isExact) {
+  /** {@code allMergers} has one element for each exchange, which is null if it has no rows. */
+  static long estimateBytes(
+      QueryPlan query, List<@Nullable PartialMerger> allMergers, boolean isExact) {
+    if (TreeEstimator.isNeeded(query)) {
+      TreeEstimator tree = new TreeEstimator(query, allMergers, isExact);
+      return tree.getWorkBytes() + estimateOutputBytes(query, tree);
+    }
+    List<PartialMerger> mergers = listPresentMergers(allMergers);
     if (mergers.isEmpty()) {
       return 0;
     }
@@ -60,7 +67,11 @@ final class BuildEstimator {
   }
 
   /** Returns the part of {@link #estimateBytes} that is saved if the query drops all rows. */
-  static long estimateDroppableBytes(QueryPlan query, List<PartialMerger> mergers) {
+  static long estimateDroppableBytes(QueryPlan query, List<@Nullable PartialMerger> allMergers) {
+    if (TreeEstimator.isNeeded(query)) {
+      return estimateOutputBytes(query, new TreeEstimator(query, allMergers, true));
+    }
+    List<PartialMerger> mergers = listPresentMergers(allMergers);
     if (mergers.isEmpty()
         || (query.root().listNodes(PlanNode.Filter.class).isEmpty()
             && query.findRanking().isEmpty())) {
@@ -68,6 +79,15 @@ final class BuildEstimator {
     }
     BuildEstimator estimator = new BuildEstimator(query, mergers.getFirst());
     return estimator.estimateMaxPayloadBytes() + estimator.rowCount * getDroppableRowBytes(query);
+  }
+
+  private static long estimateOutputBytes(QueryPlan query, TreeEstimator tree) {
+    return tree.getMaxOutputRowCount() * getDroppableRowBytes(query)
+        + tree.estimateOutputTextBytes(query);
+  }
+
+  private static List<PartialMerger> listPresentMergers(List<@Nullable PartialMerger> mergers) {
+    return mergers.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
   }
 
   /** Returns the part of {@link #estimateDroppableBytes} that the rows of {@code result} take. */
@@ -84,6 +104,9 @@ final class BuildEstimator {
 
   /** A ranking has objects for each of its groups before it drops any row. */
   static long getDroppableRowBytes(QueryPlan query) {
+    if (TreeEstimator.isNeeded(query)) {
+      return ROW_BYTES + (VALUE_BYTES + 2 * BOUND_BYTES) * query.root().listExpressions().size();
+    }
     return query.findRanking().isEmpty() ? OUTPUT_ROW_BYTES : 0;
   }
 

@@ -104,7 +104,9 @@ final class QueryAssembler {
       long uncertainBytes) {
     boolean isInline() {
       return countRows() <= MAX_INLINE_ROW_COUNT
-          && buildBytes + uncertainBytes <= MAX_INLINE_BUILD_BYTES;
+          && buildBytes + uncertainBytes <= MAX_INLINE_BUILD_BYTES
+          // A join may test many more pairs than it has rows.
+          && query.root().listNodes(PlanNode.Join.class).isEmpty();
     }
 
     int countRows() {
@@ -287,13 +289,12 @@ final class QueryAssembler {
     if (!budget.equals(builder.getErrorBudget())) {
       builder = new ResultBuilder(query.withErrorBudget(budget), queryIndex);
     }
-    List<PartialMerger> tables =
-        mergers.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
-    long buildBytes = BuildEstimator.estimateBytes(query, tables, isExact);
+
+    long buildBytes = BuildEstimator.estimateBytes(query, mergers, isExact);
     WindowInput window =
         new WindowInput(query, builder, endMillis, closedAtMillis, mergers, buildBytes, 0);
     long uncertainBytes =
-        fitsHeap(window) ? 0 : BuildEstimator.estimateDroppableBytes(query, tables);
+        fitsHeap(window) ? 0 : BuildEstimator.estimateDroppableBytes(query, mergers);
     WindowInput reduced =
         new WindowInput(
             query,

@@ -4,7 +4,9 @@ import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.expression.Values;
 import dev.ridethrough.core.node.ArrayFootprint;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.array.Capacity;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One aggregate for each slot. A slot is NULL until it receives a value. Its value is {@code low +
  * carry * 2^64} with both parts signed; the carries are allocated at the first overflow, so sums
- * have 128 bits at the cost of 64. A COUNT is a sum of zeros and ones.
+ * have 128 bits at the cost of 64. A COUNT is a sum of zeros and ones. The carry of a first or last
+ * value is its event time, which so decides before the value does.
  */
 public final class Accumulator {
   /** Exceeds the carry of any sum of fewer than 2^47 rows. */
@@ -117,8 +120,18 @@ public final class Accumulator {
     return !getNonNullSlots().isSet(slot);
   }
 
+  /** Returns whether the slot's element of {@link #getLows} is its value. */
+  boolean fitsLong(int slot) {
+    return getCarry(slot) == 0 || combiner.comparesTimes();
+  }
+
+  /** Returns one of the {@link Values} for a slot that is not NULL. */
+  public Object decodeValue(int slot, ColumnType type) {
+    return fitsLong(slot) ? Values.decodeLong(lows[slot], type) : getDecimal(slot, type.scale());
+  }
+
   public BigDecimal getDecimal(int slot, int scale) {
-    if (getCarry(slot) == 0) {
+    if (fitsLong(slot)) {
       return BigDecimal.valueOf(lows[slot], scale);
     }
     BigInteger high = BigInteger.valueOf(getCarry(slot)).shiftLeft(Long.SIZE);
@@ -148,6 +161,10 @@ public final class Accumulator {
   /** Adds each row of {@code input} to {@code slots[row]}. */
   void addRows(int[] slots, LongVector input, int rowCount) {
     long[] inputValues = input.getValues();
+    if (combiner.comparesTimes()) {
+      addTimedRows(slots, input, rowCount);
+      return;
+    }
     long magnitudeBits = 0;
     for (int row = 0; row < rowCount; row++) {
       magnitudeBits |= inputValues[row] ^ inputValues[row] >> 63;
@@ -163,6 +180,28 @@ public final class Accumulator {
     addSums(slots, inputValues, rowCount);
     if (!defersFlags) {
       nonNullSlots.setBits(slots, rowCount, lows.length);
+    }
+  }
+
+  private void addTimedRows(int[] slots, LongVector input, int rowCount) {
+    if (carries == null) {
+      carries = new long[lows.length];
+      maxMagnitude = Double.POSITIVE_INFINITY;
+    }
+    long[] times = carries;
+    long[] values = input.getValues();
+    long[] inputTimes = input.getTimes();
+    long[] words = nonNullSlots.getWords(lows.length);
+    boolean keepsLast = combiner == AggregateFunction.Combiner.LAST;
+    for (int row = 0; row < rowCount; row++) {
+      int slot = slots[row];
+      long time = inputTimes[row];
+      boolean isLater = time == times[slot] ? values[row] > lows[slot] : time > times[slot];
+      if ((isLater == keepsLast || (words[slot >>> 6] >>> slot & 1) == 0) && !input.isNull(row)) {
+        lows[slot] = values[row];
+        times[slot] = time;
+        words[slot >>> 6] |= 1L << slot;
+      }
     }
   }
 
@@ -334,7 +373,9 @@ public final class Accumulator {
         maxMagnitude = Math.abs((double) sum);
       }
     } else if (isNull(slot)
-        || compareValue(slot, low, carry) < 0 == (combiner == AggregateFunction.Combiner.MAX)) {
+        || compareValue(slot, low, carry) < 0
+            == (combiner == AggregateFunction.Combiner.MAX
+                || combiner == AggregateFunction.Combiner.LAST)) {
       lows[slot] = low;
       setCarry(slot, carry);
     }

@@ -1,9 +1,9 @@
 package dev.ridethrough.worker.state.measure;
 
 import dev.ridethrough.core.block.ColumnQueue;
+import dev.ridethrough.core.expression.DoubleBins;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Measure;
-import dev.ridethrough.core.plan.UnsupportedPlanException;
 import dev.ridethrough.worker.state.vector.LongVector;
 import dev.ridethrough.worker.state.vector.QueuedRows;
 import java.util.Objects;
@@ -20,7 +20,15 @@ public sealed interface AggregateFunction {
   enum Combiner {
     ADD,
     MIN,
-    MAX
+    MAX,
+    /** The minimum of pairs of an event time and a value. */
+    FIRST,
+    /** Their maximum. */
+    LAST;
+
+    boolean comparesTimes() {
+      return this == FIRST || this == LAST;
+    }
   }
 
   static AggregateFunction fromKind(Measure.Kind kind) {
@@ -31,7 +39,10 @@ public sealed interface AggregateFunction {
       case COUNT -> new Count();
       case SQUARE_SUM_LOW -> new SquareSum(false);
       case SQUARE_SUM_HIGH -> new SquareSum(true);
-      case FIRST_VALUE, LAST_VALUE -> throw new UnsupportedPlanException("the function " + kind);
+      case FIRST_VALUE -> new ColumnValue(Combiner.FIRST);
+      case LAST_VALUE -> new ColumnValue(Combiner.LAST);
+      case DOUBLE_SUM_LOW -> new DoubleSum(false);
+      case DOUBLE_SUM_HIGH -> new DoubleSum(true);
     };
   }
 
@@ -49,7 +60,7 @@ public sealed interface AggregateFunction {
     return Objects.requireNonNull(argumentType);
   }
 
-  /** SUM, MIN and MAX, whose term is the argument. */
+  /** SUM, MIN, MAX, FIRST_VALUE and LAST_VALUE, whose term is the argument. */
   record ColumnValue(Combiner combiner) implements AggregateFunction {
     @Override
     public Combiner getCombiner() {
@@ -91,6 +102,28 @@ public sealed interface AggregateFunction {
     public void loadTerms(LongVector terms, @Nullable ColumnQueue argument, QueuedRows rows) {
       terms.loadRows(Objects.requireNonNull(argument), rows);
       terms.squareValues(takesHighBits, rows.rowCount);
+    }
+  }
+
+  /** The term is one of those of {@link DoubleBins}. */
+  record DoubleSum(boolean takesHighBits) implements AggregateFunction {
+    @Override
+    public Combiner getCombiner() {
+      return Combiner.ADD;
+    }
+
+    @Override
+    public void loadTerms(LongVector terms, @Nullable ColumnQueue argument, QueuedRows rows) {
+      terms.loadRows(Objects.requireNonNull(argument), rows);
+      long[] values = terms.getValues();
+      for (int row = 0; row < rows.rowCount; row++) {
+        values[row] = DoubleBins.computeTerm(values[row], takesHighBits);
+      }
+    }
+
+    @Override
+    public ColumnType getResultType(@Nullable ColumnType argumentType) {
+      return ColumnType.of(ColumnType.Kind.BIGINT);
     }
   }
 }

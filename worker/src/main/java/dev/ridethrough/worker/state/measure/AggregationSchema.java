@@ -48,10 +48,14 @@ public record AggregationSchema(
     return AggregateFunction.fromKind(measureKinds.get(measureIndex));
   }
 
-  /** A result gives bounds only for a number, so a measure of another type is never rounded. */
+  /**
+   * A result gives bounds only for a number, so a measure of another type is never rounded. Nor is
+   * a DOUBLE, whose stored form is not proportional to its value.
+   */
   public boolean allowsRounding(int measureIndex) {
     return plan.accuracies().get(measureIndex) == MeasureAccuracy.BOUNDED
-        && measureTypes.get(measureIndex).holdsNumbers();
+        && measureTypes.get(measureIndex).holdsNumbers()
+        && measureTypes.get(measureIndex).kind() != ColumnType.Kind.DOUBLE;
   }
 
   /** Returns the first row in {@code [fromRow, toRow)} that passes the filter, or {@code toRow}. */

@@ -3,6 +3,7 @@ package dev.ridethrough.worker.state.measure;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.expression.LongColumn;
 import dev.ridethrough.core.expression.Uncertain;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Measure;
@@ -11,6 +12,7 @@ import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.vector.LongVector;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -117,13 +119,27 @@ public final class MeasureColumn {
       return null;
     }
     boolean exact = isExact() || lower.compareSlots(slot, upper, slot) == 0;
-    BigDecimal lowerBound = lower.getDecimal(slot, type.scale());
-    if (type.kind() == ColumnType.Kind.BOOLEAN) {
-      return exact ? Boolean.valueOf(lowerBound.signum() != 0) : Uncertain.UNKNOWN;
+    Object lowerBound = lower.decodeValue(slot, type);
+    if (exact) {
+      return lowerBound;
     }
-    return exact
-        ? lowerBound
-        : new Uncertain.Range(lowerBound, upper.getDecimal(slot, type.scale()));
+    return lowerBound instanceof BigDecimal number
+        ? new Uncertain.Range(number, (BigDecimal) upper.decodeValue(slot, type))
+        : Uncertain.UNKNOWN;
+  }
+
+  /** Returns the first {@code slotCount} slots, without copying their values. */
+  public LongColumn readLongs(int slotCount) {
+    BitSet nullSlots = BitSet.valueOf(lower.getNonNullSlots().getWords(0));
+    nullSlots.flip(0, slotCount);
+    BitSet unresolvedSlots = new BitSet();
+    for (int slot = 0; (!isExact() || hasCarries()) && slot < slotCount; slot++) {
+      if (!nullSlots.get(slot)
+          && (!lower.fitsLong(slot) || lower.compareSlots(slot, upper, slot) != 0)) {
+        unresolvedSlots.set(slot);
+      }
+    }
+    return new LongColumn(lower.getLows(), nullSlots, unresolvedSlots);
   }
 
   public void ensureCapacity(int slotCount) {

@@ -6,6 +6,7 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.worker.state.approximation.BackupDecoder;
 import dev.ridethrough.worker.state.approximation.BackupEncoder;
 import dev.ridethrough.worker.state.approximation.Completeness;
@@ -14,6 +15,7 @@ import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.partial.Partial;
+import dev.ridethrough.worker.state.partial.PartialColumns;
 import dev.ridethrough.worker.state.partial.ReductionOperator;
 import dev.ridethrough.worker.state.partial.SummaryReducer;
 import dev.ridethrough.worker.state.segment.KeyDictionary;
@@ -26,7 +28,6 @@ import dev.ridethrough.worker.state.segment.Summary;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -197,27 +198,42 @@ public final class AggregationState implements SegmentOwner {
     return BackupDecoder.decodeBackups(this, backups);
   }
 
-  /** Encodes a reduction of the sum of disjoint parts, for a {@code PartialMerger}. */
+  /** As {@link #encodePartials}, for one reduction whose window does not matter. */
   public byte[] encodePartial(Reduction reduction, List<Segment> parts) {
-    return encodePartials(List.of(reduction), parts).getFirst();
+    return encodePartials(List.of(reduction), parts, new TimeRange(0, 1)).getFirst();
   }
 
-  /** Encodes several reductions, and adds the parts only once. */
+  /** As {@link #encodePartials(List, List, TimeRange)}, for reductions that read no window. */
   public List<byte[]> encodePartials(List<Reduction> reductions, List<Segment> parts) {
+    if (reductions.stream().anyMatch(Reduction.LocalTable.class::isInstance)) {
+      throw new IllegalArgumentException("reductions=%s need a window".formatted(reductions));
+    }
+    return encodePartials(reductions, parts, new TimeRange(0, 1));
+  }
+
+  /** Encodes reductions of the sum of the disjoint parts of {@code window}, for their mergers. */
+  public List<byte[]> encodePartials(
+      List<Reduction> reductions, List<Segment> parts, TimeRange window) {
     Optional<Summary> summary =
         reductions.stream()
                 .map(ReductionOperator::createOperator)
                 .allMatch(ReductionOperator::allowsOmission)
             ? Snapshot.summarizeSegments(this, parts)
             : Optional.empty();
-    Function<Reduction, Partial> reducer;
     if (summary.isPresent()) {
-      reducer = new SummaryReducer(this, summary.get())::buildPartial;
-    } else {
-      Snapshot snapshot = Snapshot.fromSegments(this, parts);
-      reducer = reduction -> ReductionOperator.createOperator(reduction).createPartial(snapshot);
+      SummaryReducer reducer = new SummaryReducer(this, summary.get());
+      return reductions.stream().map(reducer::buildPartial).map(Partial::encodePartial).toList();
     }
-    return reductions.stream().map(reducer).map(Partial::encodePartial).toList();
+    Snapshot snapshot = Snapshot.fromSegments(this, parts);
+    return reductions.stream()
+        .map(
+            reduction ->
+                reduction instanceof Reduction.LocalTable local
+                    ? PartialColumns.computeLocalPartial(local, snapshot, window)
+                    : ReductionOperator.createOperator(reduction)
+                        .createPartial(snapshot)
+                        .encodePartial())
+        .toList();
   }
 
   /** Returns the size of the dictionary and the buffers, without the segments. */

@@ -66,8 +66,7 @@ record AllKeysOperator() implements ReductionOperator {
 
   @Override
   public IntervalColumn createValueColumn(Partial completed, Expression.ColumnReference value) {
-    MeasureColumn measure = completed.groupValues()[value.index()];
-    return row -> measure.decodeValue(row, value.type());
+    return new PartialColumns.ValueColumn(completed.groupValues()[value.index()], value.type());
   }
 
   @Override

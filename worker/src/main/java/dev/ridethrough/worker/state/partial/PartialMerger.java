@@ -1,12 +1,12 @@
 package dev.ridethrough.worker.state.partial;
 
-import dev.ridethrough.core.expression.Values;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.worker.execution.IntervalColumn;
 import dev.ridethrough.worker.execution.IntervalTable;
+import dev.ridethrough.worker.execution.LocalTableMerger;
 import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
@@ -34,6 +34,9 @@ public final class PartialMerger {
   private final KeyTable members;
   private final MeasureColumn[] memberValues;
 
+  /** For a {@link Reduction.LocalTable} it takes all partials, and the tables above stay empty. */
+  private final @Nullable LocalTableMerger localTable;
+
   /** The result for the partials added so far, once it has been requested. */
   private @Nullable Partial merged;
 
@@ -41,6 +44,8 @@ public final class PartialMerger {
 
   public PartialMerger(JobPlan plan, Reduction reduction) {
     this.reduction = reduction;
+    localTable =
+        reduction instanceof Reduction.LocalTable local ? new LocalTableMerger(local) : null;
     operator = ReductionOperator.createOperator(reduction);
     schema = AggregationSchema.fromPlan(plan, reduction.aggregationIndex());
     scales = new double[schema.getMeasureCount()];
@@ -52,6 +57,10 @@ public final class PartialMerger {
 
   /** Throws FormatException, and changes nothing, if {@code bytes} is malformed. */
   public void addPartial(byte[] bytes) {
+    if (localTable != null) {
+      localTable.addPartial(bytes);
+      return;
+    }
     Partial partial = Partial.decodePartial(schema, operator, bytes);
     merged = null;
     textBytesByKey = null;
@@ -73,6 +82,9 @@ public final class PartialMerger {
 
   /** Returns the merged partial, for the next merger. */
   public byte[] encodePartial() {
+    if (localTable != null) {
+      return localTable.encodePartial();
+    }
     return (operator.allowsEarlyCompletion() ? getMergedPartial() : listAllRows()).encodePartial();
   }
 
@@ -81,6 +93,9 @@ public final class PartialMerger {
    * added. The rows of a ranking are in order of group, then rank.
    */
   public IntervalTable buildTable(PlanNode.Exchange exchange) {
+    if (localTable != null) {
+      return localTable.buildTable(exchange);
+    }
     Partial partial = getMergedPartial();
     List<IntervalColumn> columns = new ArrayList<>();
     exchange.keys().forEach(key -> columns.add(createKeyColumn(partial, key)));
@@ -98,11 +113,7 @@ public final class PartialMerger {
         memberIndex < 0
             ? partial.groups().getColumn(key.index())
             : partial.members().getColumn(memberIndex);
-    IntervalColumn column =
-        row -> {
-          Object value = vector.getValue(row);
-          return value instanceof Long stored ? Values.decodeLong(stored, key.type()) : value;
-        };
+    IntervalColumn column = new PartialColumns.KeyColumn(vector, key.type());
     return memberIndex < 0 && operator.outputsMembers()
         ? column.selectRows(partial.members().getGroupIds())
         : column;
@@ -118,6 +129,9 @@ public final class PartialMerger {
 
   /** Returns the UTF-8 length of each element of the key, over all rows of the merged table. */
   public long[] countTextBytesByKey() {
+    if (localTable != null) {
+      return new long[] {localTable.countTextBytes()};
+    }
     if (textBytesByKey == null) {
       textBytesByKey = sumTextLengths();
     }
@@ -141,13 +155,17 @@ public final class PartialMerger {
    * then build the table.
    */
   public int countTableRows() {
+    if (localTable != null) {
+      return localTable.countTableRows();
+    }
     Partial partial = getMergedPartial();
     return (operator.outputsMembers() ? partial.members() : partial.groups()).getRowCount();
   }
 
   /** Returns the memory of the partials added so far. */
   public long getRetainedBytes() {
-    return groups.getRetainedBytes()
+    return (localTable == null ? 0 : localTable.getRetainedBytes())
+        + groups.getRetainedBytes()
         + members.getRetainedBytes()
         + Arrays.stream(groupValues).mapToLong(MeasureColumn::getRetainedBytes).sum()
         + Arrays.stream(memberValues).mapToLong(MeasureColumn::getRetainedBytes).sum();

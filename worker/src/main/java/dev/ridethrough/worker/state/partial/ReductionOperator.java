@@ -12,12 +12,13 @@ import java.util.List;
 /**
  * Executes one {@link Reduction}: what a partition sends, what a merger passes on, and the table at
  * the root. Partials of disjoint sets of partitions are merged key by key with the aggregate of
- * each value, so the merge is commutative and associative. An operator is stateless.
+ * each value, so the merge is commutative and associative. An operator is stateless. A {@link
+ * Reduction.LocalTable} reads the table of {@link Reduction.AllKeys}, and sends rows instead.
  */
 public interface ReductionOperator {
   static ReductionOperator createOperator(Reduction reduction) {
     return switch (reduction) {
-      case Reduction.AllKeys _ -> new AllKeysOperator();
+      case Reduction.AllKeys _, Reduction.LocalTable _ -> new AllKeysOperator();
       case Reduction.DistinctCount count -> new DistinctCountOperator(count.partitionLocal());
       case Reduction.TopMembers ranking -> new TopMembersOperator(ranking, true);
       case Reduction.MergedTopMembers merged ->

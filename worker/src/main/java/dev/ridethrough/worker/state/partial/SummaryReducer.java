@@ -22,7 +22,7 @@ public record SummaryReducer(SegmentOwner state, Summary summary) {
         switch (reduction) {
           case Reduction.TopMembers ranking -> createRankingSnapshot(ranking.limit());
           case Reduction.DistinctCount _ -> createKeySnapshot(summary.keys());
-          case Reduction.AllKeys _, Reduction.MergedTopMembers _ ->
+          case Reduction.AllKeys _, Reduction.MergedTopMembers _, Reduction.LocalTable _ ->
               throw new IllegalArgumentException("reduction=" + reduction + " needs every value");
         };
     return ReductionOperator.createOperator(reduction).createPartial(snapshot);

@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.partial;
 
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.core.plan.Reduction;
@@ -110,14 +111,13 @@ record TopMembersOperator(Reduction.TopMembers ranking, boolean partitionLocal)
 
   @Override
   public IntervalColumn createValueColumn(Partial completed, Expression.ColumnReference value) {
-    MeasureColumn measure = completed.memberValues()[value.index()];
-    return row -> measure.decodeValue(row, value.type());
+    return new PartialColumns.ValueColumn(completed.memberValues()[value.index()], value.type());
   }
 
   @Override
   public IntervalColumn createUnlistedBounds(
       Partial completed, List<Expression.ColumnReference> values) {
-    int scale =
+    ColumnType type =
         values.stream()
             .filter(value -> value.index() == ranking.measureIndex())
             .findFirst()
@@ -125,11 +125,15 @@ record TopMembersOperator(Reduction.TopMembers ranking, boolean partitionLocal)
                 () ->
                     new IllegalArgumentException(
                         "values=%s lacks the measure of %s".formatted(values, ranking)))
-            .type()
-            .scale();
+            .type();
     Accumulator bounds = completed.groupValues()[UNLISTED_BOUND].getLower();
     IntervalColumn boundsByGroup =
-        group -> bounds.isNull(group) ? null : bounds.getDecimal(group, scale);
+        group ->
+            bounds.isNull(group)
+                ? null
+                : type.kind() == ColumnType.Kind.DOUBLE
+                    ? bounds.decodeValue(group, type)
+                    : bounds.getDecimal(group, type.scale());
     return boundsByGroup.selectRows(completed.members().getGroupIds());
   }
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.partition;
 
+import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRange;
@@ -42,13 +43,16 @@ final class SliceTree {
   private final WindowSpec window;
   private final SliceLayout layout;
   private final long topSliceCount;
+  private final boolean readsWindowBounds;
   private final NavigableMap<Long, Slice> slicesByStart = new TreeMap<>();
   private final Map<TimeRange, Sum> sums = new LinkedHashMap<>();
   private final NavigableMap<Long, Slice> unmeasuredSlices = new TreeMap<>();
   private long measuredBytes;
   private long remeasuredStartMillis;
 
-  /** Consecutive windows with the same slices have the same partials. */
+  /**
+   * Consecutive windows with the same slices have the same partials, unless those read the bounds.
+   */
   private @Nullable CachedPartials cachedPartials;
 
   SliceTree(OperatorPlan plan, AggregationState aggregation) {
@@ -56,6 +60,7 @@ final class SliceTree {
     this.aggregation = aggregation;
     window = plan.window();
     layout = new SliceLayout(window);
+    readsWindowBounds = plan.reductions().stream().anyMatch(Reduction.LocalTable.class::isInstance);
     long sliceCount = 1;
     // A sum that spans more than half a window is read by too few windows to repay its cost.
     while (sliceCount * FAN_OUT <= window.getSliceCount() / 2) {
@@ -119,6 +124,7 @@ final class SliceTree {
     TimeRange range = new TimeRange(window.getStart(endMillis), endMillis);
     SortedMap<Long, Slice> slices = slicesByStart.subMap(range.startMillis(), endMillis);
     if (cachedPartials == null
+        || readsWindowBounds
         || cachedPartials.firstMillis() != slices.firstKey()
         || cachedPartials.lastMillis() != slices.lastKey()) {
       List<Segment> segments = new ArrayList<>();
@@ -126,7 +132,7 @@ final class SliceTree {
         return Optional.empty();
       }
       budget.chargeSegments(segments);
-      List<byte[]> partials = aggregation.encodePartials(plan.reductions(), segments);
+      List<byte[]> partials = encodeSegments(endMillis, segments);
       cachedPartials = new CachedPartials(slices.firstKey(), slices.lastKey(), partials);
     }
     return Optional.of(cachedPartials.partials());
@@ -151,7 +157,13 @@ final class SliceTree {
     }
     segments.addAll(lateSegments);
     budget.chargeSegments(segments);
-    return Optional.of(aggregation.encodePartials(plan.reductions(), segments));
+    return Optional.of(encodeSegments(endMillis, segments));
+  }
+
+  /** Returns the partials of the window that ends at {@code endMillis} and has {@code segments}. */
+  List<byte[]> encodeSegments(long endMillis, List<Segment> segments) {
+    return aggregation.encodePartials(
+        plan.reductions(), segments, new TimeRange(window.getStart(endMillis), endMillis));
   }
 
   /**

@@ -27,6 +27,9 @@ final class BatchAggregator {
   /** Null for {@code COUNT(*)}. */
   private final @Nullable ColumnQueue[] measureQueues;
 
+  /** Null for a measure that reads no event time. */
+  private final @Nullable ColumnQueue[] timeQueues;
+
   private final RowSet groupRows;
   private final RowSet memberRows;
   private final LongVector[] inputs;
@@ -43,9 +46,12 @@ final class BatchAggregator {
     memberRows = schema.createMemberRows();
     inputs = new LongVector[schema.getMeasureCount()];
     measureQueues = new ColumnQueue[inputs.length];
+    timeQueues = new ColumnQueue[inputs.length];
     for (int index = 0; index < inputs.length; index++) {
       Integer column = schema.plan().measures().get(index).columnIndex();
       measureQueues[index] = column == null ? null : queueByColumn.apply(column);
+      Integer timeColumn = schema.plan().measures().get(index).timeColumnIndex();
+      timeQueues[index] = timeColumn == null ? null : queueByColumn.apply(timeColumn);
       inputs[index] = new LongVector();
     }
   }
@@ -119,6 +125,9 @@ final class BatchAggregator {
   private void addMeasures(QueuedBatch batch) {
     for (int index = 0; index < inputs.length; index++) {
       schema.getFunction(index).loadTerms(inputs[index], measureQueues[index], batch);
+      if (timeQueues[index] instanceof ColumnQueue timeQueue) {
+        inputs[index].loadTimes(timeQueue, batch);
+      }
     }
     batch.segment.aggregateRows(batch.keyIds, inputs, batch.rowCount, prefetcher);
   }

@@ -15,6 +15,18 @@ import org.jspecify.annotations.Nullable;
 public final class LongVector extends ValueVector {
   private long[] values = LongArrays.EMPTY_ARRAY;
 
+  /** For the input of a measure that needs them, the rows' event times. */
+  private long[] times = LongArrays.EMPTY_ARRAY;
+
+  public long[] getTimes() {
+    return times;
+  }
+
+  public void loadTimes(ColumnQueue queue, QueuedRows batch) {
+    times = Capacity.ensureLength(times, batch.rowCount);
+    queue.readValues(batch.firstSlice, batch.endSlice, times);
+  }
+
   public long[] getValues() {
     return values;
   }
@@ -126,6 +138,6 @@ public final class LongVector extends ValueVector {
 
   @Override
   long getValueBytes() {
-    return ArrayFootprint.computeBytes(values);
+    return ArrayFootprint.computeBytes(values) + (long) Long.BYTES * times.length;
   }
 }

@@ -28,8 +28,7 @@ import java.util.SplittableRandom;
 /** A seeded aggregation with its input, which goes through random backups and takeovers. */
 final class RandomJob {
   private static final Measure.Kind[] KINDS =
-      EnumSet.complementOf(EnumSet.of(Measure.Kind.FIRST_VALUE, Measure.Kind.LAST_VALUE))
-          .toArray(Measure.Kind[]::new);
+      EnumSet.range(Measure.Kind.SUM, Measure.Kind.SQUARE_SUM_HIGH).toArray(Measure.Kind[]::new);
 
   private static final List<String> TEXTS =
       Arrays.asList(

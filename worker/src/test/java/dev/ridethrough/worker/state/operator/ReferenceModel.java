@@ -51,7 +51,7 @@ public final class ReferenceModel {
                   case SUM, COUNT, SQUARE_SUM_LOW, SQUARE_SUM_HIGH -> values[index].add(value);
                   case MIN -> values[index].min(value);
                   case MAX -> values[index].max(value);
-                  case FIRST_VALUE, LAST_VALUE -> throw new AssertionError(measure);
+                  default -> throw new AssertionError(measure);
                 };
       }
     }

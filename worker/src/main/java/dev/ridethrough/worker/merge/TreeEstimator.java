@@ -1,0 +1,118 @@
+package dev.ridethrough.worker.merge;
+
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.PlanNode;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.worker.execution.JoinOperator;
+import dev.ridethrough.worker.state.partial.PartialMerger;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of building a result whose rows are not those of one reduction. It adds up, node by
+ * node, the working memory for the most rows that the node can get.
+ */
+final class TreeEstimator {
+  /** The row numbers, hash slots and sort arrays of one input row. */
+  private static final long WORK_ROW_BYTES = 64;
+
+  /** The longs of one expression with its temporaries. */
+  private static final long EXPRESSION_BYTES = 24;
+
+  /** One decimal or interval that a ranking or an aggregate holds as an object. */
+  private static final long BOXED_VALUE_BYTES = 200;
+
+  /** A string takes up to two bytes for each of UTF-8, and the payload three times its length. */
+  private static final long TEXT_FACTOR = 5;
+
+  private final Iterator<@Nullable PartialMerger> mergers;
+  private final boolean isExact;
+  private final long outputRowCount;
+  private long workBytes;
+  private long textBytesPerRow;
+
+  /** {@code mergers} has one element for each exchange, which is null if it has no rows. */
+  TreeEstimator(QueryPlan query, List<@Nullable PartialMerger> mergers, boolean isExact) {
+    this.mergers = mergers.iterator();
+    this.isExact = isExact;
+    outputRowCount = visitNode(query.root());
+  }
+
+  /** Returns false if every row of the result is a row of each reduction. */
+  static boolean isNeeded(QueryPlan query) {
+    return query.root().listNodes(PlanNode.class).stream()
+        .anyMatch(
+            node ->
+                switch (node) {
+                  case PlanNode.Aggregate _,
+                      PlanNode.Join _,
+                      PlanNode.Union _,
+                      PlanNode.TopCandidates _ ->
+                      true;
+                  case PlanNode.Exchange exchange ->
+                      exchange.reduction() instanceof Reduction.LocalTable;
+                  default -> false;
+                });
+  }
+
+  long getWorkBytes() {
+    return workBytes;
+  }
+
+  long getMaxOutputRowCount() {
+    return outputRowCount;
+  }
+
+  /** Each text column counts as all the text of one row of every exchange. */
+  long estimateOutputTextBytes(QueryPlan query) {
+    long textColumnCount =
+        query.root().listColumnTypes().stream()
+            .filter(type -> type.kind() == ColumnType.Kind.VARCHAR)
+            .count();
+    return TEXT_FACTOR * textColumnCount * textBytesPerRow * outputRowCount;
+  }
+
+  /** Returns a limit on the node's row count. */
+  private long visitNode(PlanNode node) {
+    if (node instanceof PlanNode.Exchange) {
+      PartialMerger merger = mergers.next();
+      if (merger == null || merger.countTableRows() == 0) {
+        return 0;
+      }
+      long textBytes = Arrays.stream(merger.countTextBytesByKey()).sum();
+      textBytesPerRow += Math.ceilDiv(textBytes, merger.countTableRows());
+      workBytes += 2 * textBytes;
+      return merger.countTableRows();
+    }
+    long[] inputCounts = node.listInputs().stream().mapToLong(this::visitNode).toArray();
+    long inputCount = Arrays.stream(inputCounts).sum();
+    long rowCount =
+        switch (node) {
+          case PlanNode.OneToOneJoin _ -> inputCounts[0];
+          case PlanNode.Aggregate aggregate ->
+              aggregate.groupingSets().stream()
+                  .mapToLong(set -> set.isEmpty() ? 1 : inputCount)
+                  .sum();
+          case PlanNode.Join _ ->
+              inputCount
+                  + Math.min(inputCounts[0] * inputCounts[1], JoinOperator.MAX_ADDED_ROW_COUNT);
+          default -> inputCount;
+        };
+    long expressionCount = node.listExpressions().size();
+    workBytes +=
+        Math.max(inputCount, rowCount)
+            * switch (node) {
+              case PlanNode.WindowBounds _, PlanNode.Union _ -> 0;
+              case PlanNode.Project _ -> EXPRESSION_BYTES * expressionCount;
+              case PlanNode.TopN _ -> WORK_ROW_BYTES + BOXED_VALUE_BYTES * expressionCount;
+              default ->
+                  WORK_ROW_BYTES
+                      + EXPRESSION_BYTES * expressionCount
+                      + (isExact ? 0 : BOXED_VALUE_BYTES);
+            };
+    return rowCount;
+  }
+}
