@@ -163,6 +163,55 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/IngestReply"}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/tables/{table}/rows:
+    parameters:
+      - {$ref: "#/components/parameters/Job"}
+      - {name: table, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: changeTableRows
+      summary: Upsert or delete up to 64 MiB of a table's rows, all or none
+      parameters:
+        - {$ref: "#/components/parameters/JobId"}
+        - {name: action, in: query, schema: {type: string, enum: [upsert, delete], default: upsert}}
+        - {name: Producer-Id, in: header, schema: {type: string}}
+        - name: Producer-Sequence
+          in: header
+          description: The same producer, sequence and body apply once, and get the first reply.
+          schema: {type: integer, format: int64, minimum: 0}
+      requestBody:
+        content:
+          text/csv: {schema: {type: string}}
+          application/x-ndjson: {schema: {type: string}}
+          application/json: {schema: {type: array, items: {type: object}}}
+          application/vnd.apache.arrow.stream: {}
+      responses:
+        "200":
+          description: The change is durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [accepted, effective_at]
+                properties:
+                  accepted: {type: integer}
+                  effective_at:
+                    type: [string, "null"]
+                    format: date-time
+                    description: The event time from which it applies; null for all times.
+                  warnings: {type: array, items: {type: string}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getTableRow
+      summary: The current row of a key
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The row, with a property for each column.
+          content: {application/json: {schema: {type: object, additionalProperties: true}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
   /v1/jobs/{job}/watermark:
     parameters: [{$ref: "#/components/parameters/Job"}]
     post:

@@ -50,4 +50,8 @@ record ApiRequest(
   static String encodeComponent(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
+
+  static String formatTablePath(String job, String table) {
+    return formatJobPath(job) + "/tables/" + encodeComponent(table) + "/rows";
+  }
 }

@@ -253,6 +253,24 @@ public final class RidethroughClient {
     return sendToJob(job, request, GatewayCall::sendAtMostOnce).map(BatchReply::fromResponse);
   }
 
+  /**
+   * Upserts the rows of a batch in a table or, if {@code deletes}, deletes their keys. However
+   * often it is sent, it applies once. The reply has "accepted" and "effective_at".
+   */
+  public JsonNode changeTable(String job, String table, EncodedBatch batch, boolean deletes) {
+    Map<String, String> headers = createProducerHeaders(batch.producerId(), null);
+    headers.put("Producer-Sequence", Long.toString(batch.sequence()));
+    headers.put("Content-Type", batch.contentType());
+    String path = ApiRequest.formatTablePath(job, table) + (deletes ? "?action=delete" : "");
+    Response response =
+        sendToJob(
+                job,
+                new ApiRequest("POST", path, headers, batch.body()),
+                call -> Optional.of(call.sendUntilDefinite()))
+            .orElseThrow();
+    return Json.parseResponse(response.requireSuccess().body());
+  }
+
   /** Registers a producer that calls {@link #sendBatch}, or advances its watermark. */
   public void sendHeartbeat(String job, String producerId, Instant watermark) {
     sendProducerRequest(job, () -> createProducerHeaders(producerId, watermark), new byte[0])

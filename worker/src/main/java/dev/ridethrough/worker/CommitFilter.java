@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,9 @@ final class CommitFilter {
 
   /** A block that this many lists have omitted has probably lost its writer. */
   private static final int STALE_OMISSION_COUNT = 64;
+
+  /** Beyond this, the oldest notice is dropped, which leaves its blocks to a later list. */
+  private static final int MAX_DEFERRED_NOTICE_COUNT = 64;
 
   /** A {@link PendingBlock}, its {@link LogRecord} and its slot in a queue. */
   private static final int ENTRY_BYTES = 96;
@@ -84,6 +88,19 @@ final class CommitFilter {
 
   private long requiredPlanVersion;
 
+  /**
+   * The notices whose table version has not arrived. They do not hold up a manifest behind them.
+   */
+  private final Deque<CommitNotice> deferredNotices = new ArrayDeque<>();
+
+  /** The table version that the readers of the blocks have. */
+  private LongSupplier availableTableVersion = () -> 0;
+
+  /** The table version that the committed blocks need, and the one that deferredRecord needs. */
+  private long tableVersion;
+
+  private long requiredTableVersion;
+
   CommitFilter(
       InputRecordCodec codec,
       LogPartition logPartition,
@@ -115,6 +132,9 @@ final class CommitFilter {
       }
       return null;
     }
+    if (!admitTableVersion(decoded, record)) {
+      return null;
+    }
     switch (decoded) {
       case Block block -> addBlock(new PendingBlock(record, block));
       case CommitNotice notice -> addCommitted(notice.blocks());
@@ -139,14 +159,35 @@ final class CommitFilter {
     return decoded;
   }
 
+  void setTableVersionSource(LongSupplier source) {
+    availableTableVersion = source;
+  }
+
+  long getTableVersion() {
+    return tableVersion;
+  }
+
+  /** Applies the oldest deferred notice if its table version has arrived, or returns false. */
+  boolean resumeNotice() {
+    CommitNotice notice = deferredNotices.peekFirst();
+    if (notice == null || notice.tableVersion() > availableTableVersion.getAsLong()) {
+      return false;
+    }
+    tableVersion = Math.max(tableVersion, notice.tableVersion());
+    addCommitted(deferredNotices.removeFirst().blocks());
+    return true;
+  }
+
   boolean hasDeferredRecord() {
     return deferredRecord != null;
   }
 
-  /** Adds the deferred record if the codec has its plan by now, and returns whether it did. */
+  /** Adds the deferred record if its plan and tables have arrived, and returns whether it did. */
   boolean resumeRecord() {
     LogRecord record = deferredRecord;
-    if (record == null || codec.getPlanVersion() < requiredPlanVersion) {
+    if (record == null
+        || codec.getPlanVersion() < requiredPlanVersion
+        || availableTableVersion.getAsLong() < requiredTableVersion) {
       return false;
     }
     deferredRecord = null;
@@ -226,6 +267,31 @@ final class CommitFilter {
     dropped.removeSeriesBefore(timeMillis);
     manifestsByEnd.headMap(timeMillis, true).clear();
     sortPendingBlocks();
+  }
+
+  /** Defers a list of blocks that needs a later table version, and then returns false. */
+  private boolean admitTableVersion(InputRecord decoded, LogRecord record) {
+    long version =
+        switch (decoded) {
+          case CommitNotice notice -> notice.tableVersion();
+          case Manifest manifest -> manifest.tableVersion();
+          case RevisionManifest manifest -> manifest.tableVersion();
+          case Block _, RecordFragment _ -> 0;
+        };
+    if (version <= tableVersion || version <= availableTableVersion.getAsLong()) {
+      tableVersion = Math.max(tableVersion, version);
+      return true;
+    }
+    if (decoded instanceof CommitNotice notice) {
+      deferredNotices.addLast(notice);
+      if (deferredNotices.size() > MAX_DEFERRED_NOTICE_COUNT) {
+        deferredNotices.removeFirst();
+      }
+    } else {
+      deferredRecord = record;
+      requiredTableVersion = version;
+    }
+    return false;
   }
 
   private void addBlock(PendingBlock pending) {

@@ -9,6 +9,7 @@ import dev.ridethrough.worker.backup.StandbyStore;
 import dev.ridethrough.worker.backup.WorkerSpeed;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.merge.MergeService;
+import dev.ridethrough.worker.table.WorkerTables;
 import java.util.function.IntSupplier;
 
 /** What the components of one job on one worker share. */
@@ -19,6 +20,7 @@ record JobContext(
     WorkerSpeed speed,
     WorkCounters counters,
     InputRecordCodec codec,
+    WorkerTables tables,
     MergeService mergeService,
     StandbyStore standbyStore,
     BackupScheduler backups,
@@ -33,19 +35,21 @@ record JobContext(
     AppliedJob applied = new AppliedJob(environment.clock(), job);
     JobMemory memory = new JobMemory(environment.memory(), job.getPlan().name());
     InputRecordCodec codec = new InputRecordCodec(job.getPlan());
+    WorkerTables tables = new WorkerTables(environment, job);
     MergeService mergeService =
         new MergeService(
             environment, controlClient, worker.peerMonitor(), memory, job, applied.listOperators());
     StandbyStore standbyStore = new StandbyStore(environment);
     BackupScheduler backups =
         new BackupScheduler(environment, job, mergeService, speed, worker.backupSessionNumbers());
-    LiveReader live = new LiveReader(environment, job, codec);
+    LiveReader live = new LiveReader(environment, job, codec, tables);
     ReplayScheduler replay =
         new ReplayScheduler(
             environment,
             recovery -> controlClient.getState().computeRecoveryAgeMillis(recovery),
             job,
             codec,
+            tables,
             speed);
     PartitionHost host =
         new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
@@ -56,6 +60,7 @@ record JobContext(
         speed,
         counters,
         codec,
+        tables,
         mergeService,
         standbyStore,
         backups,

@@ -8,6 +8,7 @@ import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.worker.state.partition.PaneAssembler;
 import dev.ridethrough.worker.state.partition.PartitionState;
+import dev.ridethrough.worker.table.WorkerTables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,12 +29,15 @@ final class LiveReader {
   private final JobState job;
   private final PartitionLayout layout;
   private final InputRecordCodec codec;
+  private final WorkerTables tables;
   private final ReadCounters counters = new ReadCounters();
   private final List<LogScan> scans = new ArrayList<>();
   private final Set<PaneAssembler> pausedAssemblers = new HashSet<>();
   private int firstScanIndex;
 
-  LiveReader(NodeEnvironment environment, JobState job, InputRecordCodec codec) {
+  LiveReader(
+      NodeEnvironment environment, JobState job, InputRecordCodec codec, WorkerTables tables) {
+    this.tables = tables;
     this.environment = environment;
     this.codec = codec;
     this.job = job;
@@ -59,7 +63,14 @@ final class LiveReader {
         (index, assemblers) ->
             scans.add(
                 new LogScan(
-                    environment, job, codec, index, Log.ReadClass.LIVE, counters, assemblers)));
+                    environment,
+                    job,
+                    codec,
+                    tables,
+                    index,
+                    Log.ReadClass.LIVE,
+                    counters,
+                    assemblers)));
   }
 
   /** Makes the scan of {@code partition} only prefetch, or lets it continue. */

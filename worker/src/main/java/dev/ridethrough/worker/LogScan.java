@@ -14,6 +14,7 @@ import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.state.partition.PaneAssembler;
+import dev.ridethrough.worker.table.WorkerTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -52,6 +53,7 @@ final class LogScan {
   private final ReadCounters counters;
   private final List<PaneAssembler> assemblers;
   private final CommitFilter filter;
+  private final WorkerTables tables;
   private final TimedCursor cursor;
   private final RevisionManifestReader revisionReader;
   private final long initialClosedMillis;
@@ -72,6 +74,7 @@ final class LogScan {
       NodeEnvironment environment,
       JobState job,
       InputRecordCodec codec,
+      WorkerTables tables,
       int logPartitionIndex,
       Log.ReadClass readClass,
       ReadCounters counters,
@@ -83,6 +86,9 @@ final class LogScan {
     this.assemblers = new ArrayList<>(assemblers);
     logPartition = Topics.getInput(job.getId(), logPartitionIndex);
     filter = new CommitFilter(codec, logPartition, environment.memory(), this::isNeeded);
+    this.tables = tables;
+    filter.setTableVersionSource(this::findTableVersion);
+    assemblers.forEach(assembler -> assembler.getOwner().setJoiner(tables::joinRows));
     revisionReader = new RevisionManifestReader(environment, logPartition);
     nextOffset =
         assemblers.stream()
@@ -172,6 +178,7 @@ final class LogScan {
         || repair != null
         || other.repair != null
         || other.isSealCheckDue
+        || other.findTableVersion() < filter.getTableVersion()
         || !other.assemblers.stream()
             .allMatch(assembler -> assembler.hasReached(assemblers.getFirst()))) {
       return false;
@@ -188,7 +195,11 @@ final class LogScan {
     int stepCount = 0;
     while (stepCount < MAX_RECORDS_PER_STEP
         && gate.getAsBoolean()
-        && (applyBlock() || applySeal() || readRecord() || applyRevisionManifest())) {
+        && (applyBlock()
+            || applySeal()
+            || filter.resumeNotice()
+            || readRecord()
+            || (!filter.hasDeferredRecord() && applyRevisionManifest()))) {
       stepCount++;
       if (environment.clock().getNanos() - deadlineNanos >= 0) {
         break;
@@ -365,6 +376,7 @@ final class LogScan {
   private void handleIdleCursor() {
     hasFoundNoRecord = true;
     if (!caughtUp
+        && assemblers.stream().allMatch(each -> tables.isLoaded(each.getOwner().getPartition()))
         && (nextOffset >= initialEndOffset
             || cursor.hasReachedEnd()
             || cursor.getIdleMillis() >= END_TIMEOUT_MILLIS)) {
@@ -430,6 +442,13 @@ final class LogScan {
       repair.close();
       repair = null;
     }
+  }
+
+  private long findTableVersion() {
+    return assemblers.stream()
+        .mapToLong(each -> tables.getVersion(each.getOwner().getPartition()))
+        .min()
+        .orElse(0);
   }
 
   private long findStartOffset(long timeMillis) {

@@ -13,6 +13,7 @@ import dev.ridethrough.core.time.TokenBucket;
 import dev.ridethrough.worker.backup.WorkerSpeed;
 import dev.ridethrough.worker.state.partition.PaneAssembler;
 import dev.ridethrough.worker.state.partition.PartitionState;
+import dev.ridethrough.worker.table.WorkerTables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -86,6 +87,7 @@ final class ReplayScheduler {
   private final JobState job;
   private final PartitionLayout layout;
   private final InputRecordCodec codec;
+  private final WorkerTables tables;
   private final WorkerSpeed speed;
   private final @Nullable TokenBucket rowLimit;
   private final ReadCounters counters = new ReadCounters();
@@ -109,7 +111,9 @@ final class ReplayScheduler {
       ToLongFunction<Recovery> recoveryAgeMillis,
       JobState job,
       InputRecordCodec codec,
+      WorkerTables tables,
       WorkerSpeed speed) {
+    this.tables = tables;
     this.recoveryAgeMillis = recoveryAgeMillis;
     this.environment = environment;
     this.codec = codec;
@@ -433,7 +437,7 @@ final class ReplayScheduler {
 
   private LogScan openScan(int logPartition, List<PaneAssembler> assemblers) {
     return new LogScan(
-        environment, job, codec, logPartition, Log.ReadClass.REPLAY, counters, assemblers);
+        environment, job, codec, tables, logPartition, Log.ReadClass.REPLAY, counters, assemblers);
   }
 
   private void stopRuns(Predicate<Run> condition) {

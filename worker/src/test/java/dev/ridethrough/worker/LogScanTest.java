@@ -31,6 +31,7 @@ import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.partition.PartitionState;
+import dev.ridethrough.worker.table.WorkerTables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -211,6 +212,7 @@ class LogScanTest {
             environment,
             job,
             CODEC,
+            new WorkerTables(environment, job),
             0,
             ReadClass.LIVE,
             new ReadCounters(),

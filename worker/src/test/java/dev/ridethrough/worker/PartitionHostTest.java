@@ -34,6 +34,7 @@ import dev.ridethrough.worker.merge.FinishedWindows;
 import dev.ridethrough.worker.merge.MergeService;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.partial.PartialMerger;
+import dev.ridethrough.worker.table.WorkerTables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -108,8 +109,9 @@ class PartitionHostTest {
               new JobMemory(base.memory(), "job"),
               job,
               operators);
-      live = new LiveReader(environment, job, codec);
-      replay = new ReplayScheduler(environment, _ -> 0, job, codec, speed);
+      WorkerTables tables = new WorkerTables(environment, job);
+      live = new LiveReader(environment, job, codec, tables);
+      replay = new ReplayScheduler(environment, _ -> 0, job, codec, tables, speed);
       BackupScheduler backups = new BackupScheduler(environment, job, merges, speed, () -> 0);
       host = new PartitionHost(environment, merges, store, backups, live, replay);
       passedDeadline = new StepDeadline(base.clock(), base.clock().getNanos());

@@ -18,7 +18,7 @@ public final class Topics {
 
   private static final Pattern JOB_TOPIC =
       Pattern.compile(
-          "ridethrough\\.([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})\\.(?:input|checkpoints|input-v1-\\d+|ledger|results|rejected)");
+          "ridethrough\\.([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})\\.(?:input|checkpoints|input-v1-\\d+|table-\\d+|ledger|results|rejected)");
 
   private Topics() {}
 
@@ -56,6 +56,11 @@ public final class Topics {
   /** The first worker that writes a checkpoint creates this topic. */
   public static LogPartition getCheckpoints(UUID jobId, int logPartition) {
     return new LogPartition(formatName(jobId, "checkpoints"), logPartition);
+  }
+
+  /** Returns an ordered topic that only a job with tables has. */
+  public static LogPartition getTableShard(UUID jobId, int shard) {
+    return new LogPartition(formatName(jobId, "table-" + shard), 0);
   }
 
   public static LogPartition getLedger(UUID jobId) {

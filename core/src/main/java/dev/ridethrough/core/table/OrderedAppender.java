@@ -1,6 +1,7 @@
 package dev.ridethrough.core.table;
 
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ public final class OrderedAppender {
       int shard = index;
       appendRecords(
           log,
-          TableShards.getTopic(jobId, shard),
+          Topics.getTableShard(jobId, shard),
           recordsByShard.get(shard),
           Callback.of(
               offsets -> {

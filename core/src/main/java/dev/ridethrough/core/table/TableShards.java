@@ -1,8 +1,8 @@
 package dev.ridethrough.core.table;
 
 import dev.ridethrough.core.block.Block;
-import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.PartitionLayout;
@@ -45,10 +45,6 @@ public record TableShards(PartitionLayout layout) {
         : block.getLong(column, row);
   }
 
-  public static LogPartition getTopic(UUID jobId, int shard) {
-    return new LogPartition("ridethrough." + jobId + ".table-" + shard, 0);
-  }
-
   public int getShardCount() {
     return layout.logPartitionCount() + 1;
   }
@@ -73,7 +69,7 @@ public record TableShards(PartitionLayout layout) {
 
   public List<TopicSpec> listTopics(UUID jobId) {
     return IntStream.range(0, getShardCount())
-        .mapToObj(shard -> new TopicSpec(TableShards.getTopic(jobId, shard).topic(), 1, true))
+        .mapToObj(shard -> new TopicSpec(Topics.getTableShard(jobId, shard).topic(), 1, true))
         .toList();
   }
 }

@@ -3,6 +3,7 @@ package dev.ridethrough.gateway.table;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.PlainBlocks;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Log;
@@ -93,7 +94,7 @@ final class RowQuery {
     reader =
         new ShardReader<>(
             environment.log(),
-            TableShards.getTopic(jobId, shards.getShard(table, partition)),
+            Topics.getTableShard(jobId, shards.getShard(table, partition)),
             Log.ReadClass.REPLAY,
             () -> ledger.getState().getPlan(),
             List.of(partition),

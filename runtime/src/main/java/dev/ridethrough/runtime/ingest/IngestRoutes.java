@@ -80,6 +80,7 @@ public final class IngestRoutes {
 
   public void addRoutes(Router router) {
     new LoadRoutes(client, this::resolveJobId, pool).addRoutes(router);
+    new TableRoutes(client, jobFinder, pool).addRoutes(router);
     router
         .addRoute(
             POST,

@@ -2,6 +2,7 @@ package dev.ridethrough.worker.table;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -44,7 +45,7 @@ final class HostedShard {
 
   HostedShard(NodeEnvironment environment, JobState job, int shard) {
     log = environment.log();
-    topic = TableShards.getTopic(job.getId(), shard);
+    topic = Topics.getTableShard(job.getId(), shard);
     planSupplier = job::getPlan;
     List<Integer> partitions =
         new TableShards(job.getPlan().layout()).streamPartitions(shard).boxed().toList();

@@ -27,7 +27,8 @@ import java.util.regex.Pattern;
 final class AccessFilter implements Handler {
   private static final Pattern PUBLIC_PATH =
       Pattern.compile("/|/healthz|/readyz|/openapi\\.yaml|/assets/[a-z-]+\\.[a-z]+");
-  private static final Pattern RECORDS_PATH = Pattern.compile("/v1/jobs/[^/]+/records");
+  private static final Pattern RECORDS_PATH =
+      Pattern.compile("/v1/jobs/[^/]+/(records|tables/[^/]+/rows)");
   private static final Pattern DEFINITION_PATH = Pattern.compile("/v1/jobs/[^/]+/definition");
   private static final Pattern LOAD_PATH = Pattern.compile("/v1/jobs/[^/]+/loads?");
   private static final Pattern PRODUCER_PATH = Pattern.compile("/v1/jobs/[^/]+/producers/.+");

@@ -73,12 +73,13 @@ final class LateRows {
 
   private void addRows(LatePosition position, Block block) {
     List<TimeRanges> aggregatedTimes = owner.listAggregatedTimes();
+    Block joined = owner.joinRows(block);
     for (int index = 0; index < aggregatedTimes.size(); index++) {
       if (aggregatedTimes.get(index).containsTime(block.getPaneStartMillis())) {
         openSegments
             .computeIfAbsent(
                 new SegmentKey(position, block.getPaneStartMillis(), index), this::createSegment)
-            .addRows(block);
+            .addRows(joined);
       }
     }
   }

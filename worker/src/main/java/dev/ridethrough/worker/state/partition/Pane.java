@@ -8,6 +8,7 @@ import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,14 +142,16 @@ public final class Pane {
   }
 
   /** {@code aggregatedTimes} has, for each aggregation, the panes that it takes. */
-  void addBlock(Block block, int partition, List<TimeRanges> aggregatedTimes) {
+  void addBlock(
+      Block block, int partition, List<TimeRanges> aggregatedTimes, UnaryOperator<Block> joiner) {
 
     Block admitted = deduplicator.admitBlock(block);
     if (admitted != null) {
       rowCount += admitted.getRowCount(partition);
+      Block joined = joiner.apply(admitted);
       for (int index = 0; index < segments.size(); index++) {
         if (aggregatedTimes.get(index).containsTime(startMillis)) {
-          segments.get(index).addRows(admitted);
+          segments.get(index).addRows(joined);
         }
       }
     }

@@ -152,6 +152,10 @@ public final class PaneAssembler {
     return openPanes.values().stream().mapToLong(Pane::getRowCount).sum();
   }
 
+  public PartitionState getOwner() {
+    return owner;
+  }
+
   public boolean feeds(PartitionState partition) {
     return owner == partition;
   }
@@ -197,7 +201,7 @@ public final class PaneAssembler {
     if (block.getSeries().isLate()) {
       pane.addLateBlock(block, owner);
     } else {
-      pane.addBlock(block, owner.getPartition(), owner.listAggregatedTimes());
+      pane.addBlock(block, owner.getPartition(), owner.listAggregatedTimes(), owner::joinRows);
     }
     owner.addInputBytes((long) block.getByteCount() * rowCount / block.getRowCount());
     rowsSinceMemoryCheck += rowCount;

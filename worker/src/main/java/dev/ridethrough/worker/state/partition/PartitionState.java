@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.partition;
 
+import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.PaneDigest;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.merge.PartialBatch;
@@ -13,6 +14,7 @@ import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -49,6 +51,7 @@ public final class PartitionState {
   private long sealedLiveRowCount;
   private long inputBytes;
   private int dictionaryVersion;
+  private BiFunction<Block, Integer, Block> joiner = (block, _) -> block;
 
   /** Creates an empty partition whose live assembler starts at {@code liveStartMillis}. */
   public PartitionState(
@@ -248,6 +251,15 @@ public final class PartitionState {
         0,
         0,
         false);
+  }
+
+  /** Sets the function that adds the joined columns to the rows of a block in a partition. */
+  public void setJoiner(BiFunction<Block, Integer, Block> newJoiner) {
+    joiner = newJoiner;
+  }
+
+  Block joinRows(Block block) {
+    return joiner.apply(block, partition);
   }
 
   List<TimeRanges> listAggregatedTimes() {

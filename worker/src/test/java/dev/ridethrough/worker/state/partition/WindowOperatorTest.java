@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,12 +108,12 @@ class WindowOperatorTest {
         new Pane(lastStartMillis, List.of(instance.aggregation.createSegment()), 0, 0, false);
     List<TimeRanges> times = List.of(ALL_ENDS);
     encodeBlocks(PLAN, rows.subList(0, earlyCount))
-        .forEach(block -> pane.addBlock(block, 0, times));
+        .forEach(block -> pane.addBlock(block, 0, times, UnaryOperator.identity()));
 
     assertThat(instance.operator.computeEarlyPartials(pane)).isTrue();
     assertThat(instance.operator.computeEarlyPartials(pane)).isFalse();
     encodeBlocks(PLAN, rows.subList(earlyCount, rows.size()), 2)
-        .forEach(block -> pane.addBlock(block, 0, times));
+        .forEach(block -> pane.addBlock(block, 0, times, UnaryOperator.identity()));
     instance.operator.addPanes(TimeRanges.of(lastStartMillis, endMillis), List.of(pane));
     instance.emitWindows(Long.MAX_VALUE);
 
