@@ -12,7 +12,10 @@ public final class ProducerOptions {
   final Consumer<RejectedRecord> rejectionListener;
   @Nullable String producerId;
   Duration linger = Duration.ofMillis(50);
-  int batchBytes = 1 << 20;
+
+  /** With its last record, a batch is below the 1 MiB that nginx accepts by default. */
+  int batchBytes = 960 << 10;
+
   int maxInFlightBatches = 32;
 
   /**

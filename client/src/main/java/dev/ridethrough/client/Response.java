@@ -23,7 +23,13 @@ record Response(int statusCode, HttpHeaders headers, String body, boolean follow
       String detail = Json.MAPPER.readTree(body).path("detail").asString("");
       return detail.isEmpty() ? status : detail + " (" + status + ")";
     } catch (JacksonException cause) {
-      return status;
+      // A gateway always answers in JSON.
+      return statusCode == 413
+          ? "a proxy before the gateway limits the size of a request; raise its limit, such as"
+              + " client_max_body_size in nginx ("
+              + status
+              + ")"
+          : status;
     }
   }
 }

@@ -3,16 +3,20 @@ package dev.ridethrough.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TextFormat;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Applies {@code csv_decimal_separator} and {@code csv_event_time_fields} to one CSV body. */
+/** Applies the CSV settings that rewrite a field before its value is parsed, to one body. */
 final class CsvFieldConverter {
+  private static final int MAX_AMOUNT_LENGTH = 100;
+
   private final SourcePlan source;
   private final BatchBuilder builder;
   private final String[] timeParts;
+  private final @Nullable CurrencyAmounts amounts;
 
   /** The index in {@link #timeParts} of each header field, or -1. */
   private final int[] timePartIndexes;
@@ -20,6 +24,11 @@ final class CsvFieldConverter {
   CsvFieldConverter(SourcePlan source, List<String> fieldNames, BatchBuilder builder) {
     this.source = source;
     this.builder = builder;
+    TextFormat format = source.textFormat();
+    amounts =
+        format.currencySymbol() == null
+            ? null
+            : new CurrencyAmounts(format.currencySymbol(), format.decimalSeparator());
     List<String> headerNames = fieldNames.stream().map(ColumnNames::normalizeName).toList();
     List<String> timeNames =
         source.textFormat().eventTimeFields().stream()
@@ -38,13 +47,25 @@ final class CsvFieldConverter {
     timePartIndexes = headerNames.stream().mapToInt(timeNames::indexOf).toArray();
   }
 
-  boolean convertsField(int fieldIndex, int column) {
-    return (fieldIndex < timePartIndexes.length && timePartIndexes[fieldIndex] >= 0)
-        || hasDecimalComma(column);
+  static boolean isRequired(TextFormat format) {
+    return !format.eventTimeFields().isEmpty()
+        || format.decimalSeparator() == ','
+        || !format.nullValues().isEmpty()
+        || format.currencySymbol() != null;
   }
 
-  boolean hasDecimalComma(int column) {
-    return source.textFormat().decimalSeparator() == ','
+  boolean convertsField(int fieldIndex, int column) {
+    return (fieldIndex < timePartIndexes.length && timePartIndexes[fieldIndex] >= 0)
+        || (column != ColumnNames.UNDECLARED && !source.textFormat().nullValues().isEmpty())
+        || convertsNumbers(column);
+  }
+
+  boolean isNullValue(String text) {
+    return source.textFormat().nullValues().contains(text);
+  }
+
+  boolean convertsNumbers(int column) {
+    return (source.textFormat().decimalSeparator() == ',' || amounts != null)
         && column != ColumnNames.UNDECLARED
         && source.columns().get(column).type().holdsNumbers();
   }
@@ -56,10 +77,20 @@ final class CsvFieldConverter {
     }
   }
 
-  /** Appends a number with a decimal comma, and returns the record's error, if any. */
-  @Nullable String appendCommaNumber(int column, String text) {
-    String converted = text.replace(',', '.').strip();
-    if (text.contains(".") || !(converted.isEmpty() || NumberConverter.isNumber(converted))) {
+  /**
+   * Appends a number with a decimal comma or a currency, and returns the record's error, if any.
+   */
+  @Nullable String appendNumber(int column, String text) {
+    // CurrencyAmounts takes quadratic time, and no number is this long.
+    String number =
+        amounts == null || text.length() > MAX_AMOUNT_LENGTH
+            ? text
+            : amounts.extractNumber(text.strip());
+    if (source.textFormat().decimalSeparator() == '.') {
+      return appendValue(column, number);
+    }
+    String converted = number.replace(',', '.').strip();
+    if (number.contains(".") || !(converted.isEmpty() || NumberConverter.isNumber(converted))) {
       return "%s=%s is not a number with source.csv_decimal_separator ','; omit grouping and units"
           .formatted(source.columns().get(column).name(), Utf8.quoteText(text));
     }

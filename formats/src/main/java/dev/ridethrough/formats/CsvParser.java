@@ -29,8 +29,8 @@ final class CsvParser {
   private int[] fieldColumns = new int[0];
 
   /**
-   * Null unless the job declares a decimal comma or event time fields, which cost a string for each
-   * value and cannot be inferred safely; see journal/input-shapes.md.
+   * Null unless the job declares a conversion. Those cost a string for each value, and cannot be
+   * inferred safely; see journal/input-shapes.md.
    */
   private @Nullable CsvFieldConverter converter;
 
@@ -72,6 +72,10 @@ final class CsvParser {
       fieldNames.add(
           Utf8.decodeRecord(fields.getValueBytes(), fields.getValueStart(), fields.getValueEnd()));
     } while (fields.isSeparator(end));
+    // R's write.csv gives the row names an empty header field, and write.table gives them none.
+    if (source.textFormat().hasRowNames() && !fieldNames.getFirst().isEmpty()) {
+      fieldNames.addFirst("");
+    }
     ColumnNames names = new ColumnNames(source);
     boolean hasAllColumns =
         fieldNames.stream().filter(name -> names.findColumn(name) != ColumnNames.UNDECLARED).count()
@@ -94,7 +98,7 @@ final class CsvParser {
             correction,
             joinsEventTime ? source.eventTimeIndex() : ColumnNames.UNDECLARED);
     builder.setPresentColumns(fieldColumns);
-    if (joinsEventTime || source.textFormat().decimalSeparator() == ',') {
+    if (CsvFieldConverter.isRequired(source.textFormat())) {
       converter = new CsvFieldConverter(source, fieldNames, builder);
     }
     return end;
@@ -210,10 +214,17 @@ final class CsvParser {
     } else if (error == null) {
       String text =
           Utf8.decodeText(fields.getValueBytes(), fields.getValueStart(), fields.getValueEnd());
-      fieldConverter.storeTimePart(fieldIndex, text);
-      if (fieldConverter.hasDecimalComma(column)) {
-        error = fieldConverter.appendCommaNumber(column, text);
-      } else if (column != ColumnNames.UNDECLARED) {
+      boolean isNull = fieldConverter.isNullValue(text);
+      fieldConverter.storeTimePart(fieldIndex, isNull ? "" : text);
+      if (column == ColumnNames.UNDECLARED) {
+        return end;
+      }
+      if (isNull) {
+        builder.getVector(column).appendNull();
+      } else if (fieldConverter.convertsNumbers(column)) {
+        error = fieldConverter.appendNumber(column, text);
+        suggestSetting(column);
+      } else {
         appendScannedField(column);
       }
     }
@@ -230,6 +241,23 @@ final class CsvParser {
           column, fields.getValueBytes(), fields.getValueStart(), fields.getValueEnd());
     } catch (InvalidRecordException cause) {
       error = cause.getMessage();
+      suggestSetting(column);
+    }
+  }
+
+  /** Adds to any error of the scanned field the setting that may make it valid. */
+  private void suggestSetting(int column) {
+    if (error == null || !source.columns().get(column).type().holdsNumbers()) {
+      return;
+    }
+    String text =
+        Utf8.decodeText(fields.getValueBytes(), fields.getValueStart(), fields.getValueEnd());
+    if (text.codePoints().noneMatch(Character::isDigit)) {
+      error += "; if it means NULL, list it in source.csv_null_values";
+    } else if (source.textFormat().currencySymbol() == null
+        && text.codePoints()
+            .anyMatch(point -> Character.getType(point) == Character.CURRENCY_SYMBOL)) {
+      error += "; for an amount, set source.csv_currency_symbol";
     }
   }
 
@@ -240,6 +268,9 @@ final class CsvParser {
         + fieldColumns.length
         + (fieldCount > fieldColumns.length
             ? "; quote each value that contains the separator"
-            : "; write an empty field for NULL");
+            : "; write an empty field for NULL")
+        + (fieldCount == fieldColumns.length + 1 && !source.textFormat().hasRowNames()
+            ? ", or if each record starts with a row name, set source.csv_row_names"
+            : "");
   }
 }

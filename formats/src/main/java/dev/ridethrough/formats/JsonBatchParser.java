@@ -2,10 +2,13 @@ package dev.ridethrough.formats;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Divides one NDJSON body or JSON array into records. */
 final class JsonBatchParser {
   private static final int ESTIMATED_FIELD_BYTES = 16;
+  private static final JsonMapper MAPPER = new JsonMapper();
 
   private final byte[] body;
   private final BatchBuilder builder;
@@ -36,12 +39,48 @@ final class JsonBatchParser {
     if (position == body.length) {
       return buildText();
     }
+    if (isByte(position, '{') && builder.getSource().textFormat().recordsKey() != null) {
+      parseElements(findRecordsArray(position));
+      return buildText();
+    }
     if (!isByte(position, '[')) {
       throw new MalformedBatchException(
           "an application/json body must be a UTF-8 array of objects; enclose the records in [ ],"
-              + " or send one object on each line as application/x-ndjson");
+              + " or send one object on each line as application/x-ndjson. If the array is"
+              + " inside an object, set source.json_records_key");
     }
-    position = skipWhitespace(position + 1);
+    position = parseElements(position);
+    if (skipWhitespace(position + 1) != body.length) {
+      throw describeSyntaxError(position, "text follows the closing ']'");
+    }
+    return buildText();
+  }
+
+  /** Checks the syntax of the object at {@code start}, and returns the index of the key's array. */
+  private int findRecordsArray(int start) {
+    int[] arrayStart = {0};
+    try (JsonParser parser = MAPPER.createParser(body, start, body.length - start)) {
+      parser.nextToken();
+      JsonEnvelope.readRecords(
+          parser,
+          builder.getSource(),
+          () -> {
+            arrayStart[0] = start + (int) parser.currentTokenLocation().getByteOffset();
+            parser.skipChildren();
+          });
+      if (parser.nextToken() != null) {
+        throw new MalformedBatchException("text follows the JSON object");
+      }
+    } catch (JacksonException cause) {
+      throw new MalformedBatchException(
+          "the JSON object is not valid: " + BatchParser.describeJsonError(cause));
+    }
+    return arrayStart[0];
+  }
+
+  /** Parses the array at {@code start}, and returns the index of its closing bracket. */
+  private int parseElements(int start) {
+    int position = skipWhitespace(start + 1);
     if (!isByte(position, ']')) {
       JsonRecordParser records = new JsonRecordParser(builder, true);
       position = parseElement(records, position);
@@ -52,10 +91,7 @@ final class JsonBatchParser {
     if (!isByte(position, ']')) {
       throw describeSyntaxError(position, "expected ',' or ']'");
     }
-    if (skipWhitespace(position + 1) != body.length) {
-      throw describeSyntaxError(position, "text follows the closing ']'");
-    }
-    return buildText();
+    return position;
   }
 
   private int parseElement(JsonRecordParser records, int start) {

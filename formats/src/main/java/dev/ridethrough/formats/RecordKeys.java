@@ -27,7 +27,9 @@ record RecordKeys(
       if (rules.optionalColumns().contains(name)) {
         continue;
       }
-      boolean mayBeNull = column != source.partitionKeyIndex() && column != source.eventTimeIndex();
+      boolean mayBeNull =
+          (column != source.partitionKeyIndex() || source.allowsNullKey())
+              && column != source.eventTimeIndex();
       String candidates =
           describeCandidates(
               column, name, !mayBeNull || rules.alwaysReadColumns().contains(column));

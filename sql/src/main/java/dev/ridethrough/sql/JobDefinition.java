@@ -1,21 +1,34 @@
 package dev.ridethrough.sql;
 
+import java.util.List;
+
 /**
  * A job before it is planned, independent of the syntax in which it was written.
  *
  * @param sourceText the text as the user wrote it, which is stored with the plan
  * @param root a mapping with the keys of docs/job-file.md
+ * @param warnings the parts of the text that have no effect
  */
-public record JobDefinition(String sourceText, DefinitionValue root) {
-  /** Throws {@link JobFileException} if {@code yaml} is too long or is not YAML. */
-  public static JobDefinition parseYaml(String yaml) {
-    if (yaml.length() > Limits.MAX_FILE_LENGTH) {
+public record JobDefinition(String sourceText, DefinitionValue root, List<String> warnings) {
+  /** Throws {@link JobFileException} if {@code text} is too long, or is neither YAML nor SQL. */
+  public static JobDefinition parseText(String text) {
+    if (text.length() > Limits.MAX_FILE_LENGTH) {
       throw new JobFileException(
           SqlErrorCode.LIMIT_EXCEEDED,
           1,
           "the job file has %d characters, above the limit of %d"
-              .formatted(yaml.length(), Limits.MAX_FILE_LENGTH));
+              .formatted(text.length(), Limits.MAX_FILE_LENGTH));
     }
-    return new JobDefinition(yaml, YamlValue.parseDocument(yaml));
+    return SqlScript.isScript(text)
+        ? ScriptTranslator.translateScript(text)
+        : new JobDefinition(text, YamlValue.parseDocument(text), List.of());
+  }
+
+  /** Returns this definition, or if it is a script without a name, one that also sets the name. */
+  public JobDefinition withDefaultName(String name) {
+    return root instanceof ScriptValue && root.findChild("name").isEmpty()
+        ? parseText(
+            "%s\n;SET 'pipeline.name' = '%s';\n".formatted(sourceText, name.replace("'", "''")))
+        : this;
   }
 }

@@ -35,8 +35,8 @@ public final class JobPlanner {
   private JobPlanner() {}
 
   /** Throws {@link JobFileException} if the file is invalid or uses unsupported SQL. */
-  public static JobPlan planJob(String yaml, ClusterSize size) {
-    return planJob(JobDefinition.parseYaml(yaml), size);
+  public static JobPlan planJob(String text, ClusterSize size) {
+    return planJob(JobDefinition.parseText(text), size);
   }
 
   /** Throws {@link JobFileException} if the definition is invalid or uses unsupported SQL. */
@@ -45,14 +45,29 @@ public final class JobPlanner {
     int partitionCount =
         Math.clamp(
             2L * size.workerCount(), MIN_DEFAULT_PARTITION_COUNT, Limits.MAX_PARTITION_COUNT);
-    JobPlan plan =
-        createPlan(
-            root,
-            new PartitionLayout(
-                partitionCount, chooseLogPartitionCount(size), DEFAULT_MERGE_FAN_IN),
-            null);
+    PartitionLayout layout =
+        new PartitionLayout(partitionCount, chooseLogPartitionCount(size), DEFAULT_MERGE_FAN_IN);
+    JobPlan plan = createPlan(root, layout, null);
+    if (plan.source().allowsNullKey()) {
+      int keyIndex = PartitionKeyChoice.chooseColumnIndex(plan);
+      plan =
+          createPlan(
+              root, layout, new JobInputs(plan.source().withPartitionKey(keyIndex), List.of()));
+    }
     checkQueryTexts(root, JobInputs.fromPlan(plan));
     return plan;
+  }
+
+  /** Returns what the author of {@code definition} should know about its plan. */
+  public static List<String> listWarnings(JobDefinition definition, JobPlan plan) {
+    List<String> warnings = new ArrayList<>(definition.warnings());
+    if (definition.root().getChild("source").findChild("partition_key").isEmpty()) {
+      warnings.add(
+          ("the job is partitioned by %s; if another column has more values, set it as"
+                  + " source.partition_key when you submit the job")
+              .formatted(plan.source().columns().get(plan.source().partitionKeyIndex()).name()));
+    }
+    return warnings;
   }
 
   /** Returns the root of {@code definition}, unless it has an unknown key. */
@@ -73,7 +88,7 @@ public final class JobPlanner {
             "queries");
   }
 
-  /** {@code running} is null for a submission. */
+  /** {@code running} is null for a submission, until its partition key is chosen. */
   static JobPlan createPlan(
       DefinitionValue root, PartitionLayout defaultLayout, @Nullable JobInputs running) {
 

@@ -120,10 +120,7 @@ final class QueryBinder {
   }
 
   private Relation bindAlias(SqlCall call, List<SqlWithItem> views) {
-    if (call.operandCount() > 2) {
-      throw refuseConstruct(call, "a table alias with a column list");
-    }
-    return new Relation(call.operand(1).toString(), bindRelation(call.operand(0), views).columns());
+    return bindRelation(call.operand(0), views).applyAlias(call);
   }
 
   private Relation bindWindow(SqlCall call, List<SqlWithItem> views) {

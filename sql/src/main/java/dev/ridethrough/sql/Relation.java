@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 
 /**
@@ -22,6 +23,29 @@ record Relation(List<String> qualifiers, List<NamedExpression> columns) {
     return new Relation(
         Stream.concat(qualifiers.stream(), other.qualifiers.stream()).toList(),
         Stream.concat(columns.stream(), other.columns.stream()).toList());
+  }
+
+  /** Applies {@code AS name} or {@code AS name (column, ...)}. */
+  Relation applyAlias(SqlCall alias) {
+    String name = alias.operand(1).toString();
+    int nameCount = alias.operandCount() - 2;
+    if (nameCount == 0) {
+      return new Relation(name, columns);
+    }
+    if (nameCount != columns.size()) {
+      throw new QueryException(
+          SqlErrorCode.SYNTAX_ERROR,
+          alias,
+          "the query has %d columns, but %s has %d".formatted(columns.size(), name, nameCount));
+    }
+    return new Relation(
+        name,
+        IntStream.range(0, nameCount)
+            .mapToObj(
+                index ->
+                    new NamedExpression(
+                        alias.operand(index + 2).toString(), columns.get(index).expression()))
+            .toList());
   }
 
   Optional<NamedExpression> findColumn(SqlIdentifier identifier) {

@@ -7,10 +7,7 @@ import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.SourceMode;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
-import dev.ridethrough.core.plan.TimestampPattern;
 import java.time.Duration;
-import java.time.ZoneId;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -26,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code source} section of the job file. */
 final class SourceSection {
-  private static final Set<String> EPOCH_FORMATS = Set.of("epoch_seconds", "epoch_millis");
-  private static final int MAX_PATTERN_LENGTH = 1_000;
   private static final long DEFAULT_WATERMARK_DELAY_MILLIS = 500;
   private static final long DEFAULT_PRODUCER_TIMEOUT_MILLIS = 10_000;
   private static final long DEFAULT_MAX_LOG_BYTES = 64L << 30;
@@ -63,6 +58,10 @@ final class SourceSection {
         "csv_separator",
         "csv_decimal_separator",
         "csv_event_time_fields",
+        "csv_null_values",
+        "csv_currency_symbol",
+        "csv_row_names",
+        "json_records_key",
         "rounded_columns",
         "optional_columns",
         "timestamp_format",
@@ -80,14 +79,18 @@ final class SourceSection {
       throw eventTime.createError(
           "the column is %s, and must be TIMESTAMP".formatted(columns.get(eventTimeIndex).type()));
     }
-    TextFormat textFormat = readTextFormat(source, columns);
+    TextFormat textFormat = TextFormatSection.readTextFormat(source, columns);
     if (running == null) {
-      source.findChild("timestamp_format").ifPresent(value -> checkPattern(value, textFormat));
+      source
+          .findChild("timestamp_format")
+          .ifPresent(value -> TextFormatSection.checkPattern(value, textFormat));
     }
+    Optional<DefinitionValue> key = source.findChild("partition_key");
     return new SourcePlan(
         Settings.checkName(source.getChild("name").readText(), source.getChild("name")),
         columns,
-        readColumnIndex(source.getChild("partition_key"), columns),
+        key.map(value -> readColumnIndex(value, columns))
+            .orElse(running == null ? eventTimeIndex : running.partitionKeyIndex()),
         eventTimeIndex,
         source
             .findChild("watermark_delay")
@@ -108,7 +111,8 @@ final class SourceSection {
             .findChild("mode")
             .map(value -> Settings.readChoice(value, SourceMode.values()))
             .orElse(null),
-        readOptionalColumns(source, columns));
+        readOptionalColumns(source, columns),
+        running == null ? key.isEmpty() : running.allowsNullKey());
   }
 
   /** Returns the names in the order of the columns, so that the list's order is no change. */
@@ -118,7 +122,8 @@ final class SourceSection {
         source.findChild("optional_columns").map(DefinitionValue::readElements).orElse(List.of())) {
       int index = readColumnIndex(element, columns);
       for (String key : List.of("partition_key", "event_time")) {
-        if (index == readColumnIndex(source.getChild(key), columns)) {
+        if (source.findChild(key).isPresent()
+            && index == readColumnIndex(source.getChild(key), columns)) {
           throw element.createError(
               "the column %s is the %s, which every record needs"
                   .formatted(columns.get(index).name(), key));
@@ -152,25 +157,6 @@ final class SourceSection {
                     allowedMillis / DEFAULT_REVISION_COUNT,
                     MIN_REVISION_INTERVAL_MILLIS,
                     MAX_DEFAULT_REVISION_INTERVAL_MILLIS)));
-  }
-
-  static TextFormat readTextFormat(DefinitionValue source, List<Column> columns) {
-    return new TextFormat(
-        source
-            .findChild("csv_separator")
-            .map(SourceSection::readSeparator)
-            .orElse(TextFormat.DEFAULT.separator()),
-        source.findChild("timestamp_format").map(SourceSection::readPattern).orElse(null),
-        source.findChild("time_zone").map(Settings::readTimeZone).map(ZoneId::getId).orElse(null),
-        source
-            .findChild("csv_decimal_separator")
-            .map(SourceSection::readDecimalSeparator)
-            .orElse('.'),
-        source
-            .findChild("csv_event_time_fields")
-            .map(SourceSection::readTimeFields)
-            .orElse(List.of()),
-        readRoundedColumns(source, columns));
   }
 
   static List<Column> readColumns(DefinitionValue section) {
@@ -241,85 +227,5 @@ final class SourceSection {
                     "'%s' is not in %s.columns"
                         .formatted(
                             name, value.getLocation().path().replaceFirst("\\.[^.]*$", ""))));
-  }
-
-  private static char readSeparator(DefinitionValue value) {
-    String text = value.readText();
-    if (!text.matches("[\\t \\p{Punct}&&[^\".-]]")) {
-      throw value.createError(
-          "'%s' is not one ASCII punctuation character (except \" . -), a space or \"\\t\""
-              .formatted(text));
-    }
-    return text.charAt(0);
-  }
-
-  private static char readDecimalSeparator(DefinitionValue value) {
-    String text = value.readText();
-    if (!text.equals(".") && !text.equals(",")) {
-      throw value.createError("'%s' is not \".\" or \",\"".formatted(text));
-    }
-    return text.charAt(0);
-  }
-
-  private static List<String> readTimeFields(DefinitionValue value) {
-    List<String> names = new ArrayList<>();
-    for (DefinitionValue element : value.readElements()) {
-      String name = element.isEmptyText() ? "" : element.readText();
-      if (names.stream().anyMatch(name::equalsIgnoreCase)) {
-        throw element.createError("the field '%s' appears twice".formatted(name));
-      }
-      names.add(name);
-    }
-    return List.copyOf(names);
-  }
-
-  private static List<String> readRoundedColumns(DefinitionValue source, List<Column> columns) {
-    List<String> names = new ArrayList<>();
-    for (DefinitionValue element :
-        source.findChild("rounded_columns").map(DefinitionValue::readElements).orElse(List.of())) {
-      Column column = columns.get(readColumnIndex(element, columns));
-      if (column.type().kind() != Kind.DECIMAL) {
-        throw element.createError(
-            "the column %s is %s, and must be DECIMAL".formatted(column.name(), column.type()));
-      }
-      names.add(column.name());
-    }
-    return List.copyOf(names);
-  }
-
-  private static String readPattern(DefinitionValue value) {
-    String text = value.readText();
-    if (text.length() > MAX_PATTERN_LENGTH) {
-      throw value.createError("the pattern exceeds %d characters".formatted(MAX_PATTERN_LENGTH));
-    }
-    try {
-      if (!EPOCH_FORMATS.contains(text)) {
-        DateTimeFormatter _ = DateTimeFormatter.ofPattern(text, Locale.ROOT);
-      }
-      return text;
-    } catch (IllegalArgumentException error) {
-      throw value.createError(
-          "'%s' is not epoch_seconds, epoch_millis or a date-time pattern (%s)"
-              .formatted(text, error.getMessage()));
-    }
-  }
-
-  static void checkPattern(DefinitionValue value, TextFormat format) {
-    String pattern = value.readText();
-    if (EPOCH_FORMATS.contains(pattern)) {
-      return;
-    }
-    if (!TimestampPattern.mayReadDate(pattern)) {
-      throw value.createError(
-          "'%s' reads no complete date; use Java's pattern letters, whose case matters, as in dd/MM/yyyy HH:mm:ss"
-              .formatted(pattern));
-    }
-    String literal = TimestampPattern.findAmbiguousLiteral(pattern, format.timeZone()).orElse(null);
-    if (literal != null) {
-      throw value.createError(
-          ("the literal text %s may name a time zone; read it with the letters XXX, O or z, or set"
-                  + " source.time_zone to the fixed offset that it means, such as UTC")
-              .formatted(literal.strip()));
-    }
   }
 }

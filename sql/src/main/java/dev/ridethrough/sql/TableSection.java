@@ -86,7 +86,7 @@ final class TableSection {
             .getChild(table.name())
             .createError(
                 ("the running job has partitioned this table, so a query can join it only on %s,"
-                     + " and before an aggregation; add a table with another name")
+                        + " and before an aggregation; add a table with another name")
                     .formatted(partitionKey.name()));
       }
       boolean hasPartitionKey =
@@ -114,6 +114,10 @@ final class TableSection {
         "valid_from",
         "csv_separator",
         "csv_decimal_separator",
+        "csv_null_values",
+        "csv_currency_symbol",
+        "csv_row_names",
+        "json_records_key",
         "rounded_columns",
         "optional_columns",
         "timestamp_format",
@@ -132,10 +136,10 @@ final class TableSection {
           .getChild("valid_from")
           .createError("it must name a TIMESTAMP column other than the primary key");
     }
-    TextFormat format = SourceSection.readTextFormat(table, columns);
+    TextFormat format = TextFormatSection.readTextFormat(table, columns);
     table
         .findChild("timestamp_format")
-        .ifPresent(value -> SourceSection.checkPattern(value, format));
+        .ifPresent(value -> TextFormatSection.checkPattern(value, format));
     List<String> optionalColumns =
         table
             .findChild("optional_columns")

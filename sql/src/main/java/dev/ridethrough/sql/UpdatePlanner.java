@@ -62,9 +62,9 @@ public final class UpdatePlanner {
   public static JobUpdate planUpdate(
       String currentYaml, JobPlan current, String yaml, Set<String> discardedNames) {
     return planUpdate(
-        JobDefinition.parseYaml(currentYaml),
+        JobDefinition.parseText(currentYaml),
         current,
-        JobDefinition.parseYaml(yaml),
+        JobDefinition.parseText(yaml),
         discardedNames);
   }
 
@@ -91,7 +91,7 @@ public final class UpdatePlanner {
     if (current.source().allowsLateness()) {
       return Optional.empty();
     }
-    DefinitionValue source = JobDefinition.parseYaml(currentYaml).root().getChild("source");
+    DefinitionValue source = JobDefinition.parseText(currentYaml).root().getChild("source");
     return Optional.ofNullable(SourceSection.readLateness(source))
         .map(
             lateness ->

@@ -89,7 +89,8 @@ class JobDefinitionTest {
                 "error_budget",
                 errorBudget,
                 "queries",
-                Map.of("q0", Map.of("sql", sql)))));
+                Map.of("q0", Map.of("sql", sql)))),
+        List.of());
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobDefinition;
 import dev.ridethrough.sql.JobFileException;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.PlanExplainer;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,16 +30,30 @@ import tools.jackson.databind.JsonNode;
 public final class JobCommand {
   private static final ClusterSize DEFAULT_CLUSTER_SIZE = new ClusterSize(3, 3);
   private static final Duration TOPIC_CHANGE_TIMEOUT = Duration.ofSeconds(15);
-  private static final String FILE_DESCRIPTION = "The job file, or - for standard input.";
+  private static final String FILE_DESCRIPTION =
+      "The job file or SQL script, or - for standard input.";
 
   private final PrintWriter output = TextTable.openStandardOutput();
 
-  /** Plans a job for the default cluster. {@code origin} names the text in an error message. */
-  static JobPlan planJob(String origin, String jobFileText) {
+  /** {@code text} is that of the file, with the name that a script may lack. */
+  private record PlannedFile(String text, JobPlan plan) {}
+
+  /** Plans a job for the default cluster, and prints its warnings. */
+  private static PlannedFile planFile(Path file, boolean isUpdate) {
     try {
-      return JobPlanner.planJob(jobFileText, DEFAULT_CLUSTER_SIZE);
+      JobDefinition definition = JobDefinition.parseText(GatewayOptions.readTextFile(file));
+      if (!file.toString().equals("-")) {
+        definition = definition.withDefaultName(PathUtils.getBaseName(file));
+      }
+      JobPlan plan = JobPlanner.planJob(definition, DEFAULT_CLUSTER_SIZE);
+      // An update keeps the partition key, whatever this plan has chosen.
+      for (String warning :
+          isUpdate ? definition.warnings() : JobPlanner.listWarnings(definition, plan)) {
+        System.err.println(TextTable.escapeText("Warning: " + warning));
+      }
+      return new PlannedFile(definition.sourceText(), plan);
     } catch (JobFileException cause) {
-      throw new ConfigurationException(origin + ": " + cause.getMessage(), cause);
+      throw new ConfigurationException(file + ": " + cause.getMessage(), cause);
     }
   }
 
@@ -45,9 +61,9 @@ public final class JobCommand {
   void submitJob(
       @Parameters(paramLabel = "FILE", description = FILE_DESCRIPTION) Path file,
       @Mixin GatewayOptions gateways) {
-    String text = GatewayOptions.readTextFile(file);
-    String name = planJob(file.toString(), text).name();
-    createTopicClient(gateways).submitJob(name, text);
+    PlannedFile planned = planFile(file, false);
+    String name = planned.plan.name();
+    createTopicClient(gateways).submitJob(name, planned.text);
     printLine("Submitted job " + name + ".");
   }
 
@@ -68,12 +84,15 @@ public final class JobCommand {
                   "Accept that a record far ahead delays the update until this ISO 8601 time.")
           @Nullable Instant effectiveAt,
       @Mixin GatewayOptions gateways) {
-    String text = GatewayOptions.readTextFile(file);
-    String name = planJob(file.toString(), text).name();
+    PlannedFile planned = planFile(file, true);
+    String name = planned.plan.name();
     JsonNode reply =
         createTopicClient(gateways)
             .updateJob(
-                name, text, Objects.requireNonNullElse(discardedQueries, List.of()), effectiveAt);
+                name,
+                planned.text,
+                Objects.requireNonNullElse(discardedQueries, List.of()),
+                effectiveAt);
     printLine(
         (reply.path("updates").isEmpty()
                 ? "Job %s already runs this file, as version %s."
@@ -84,7 +103,7 @@ public final class JobCommand {
 
   @Command(name = "explain", description = "Check a job file, and print its operator graph.")
   void explainJob(@Parameters(paramLabel = "FILE", description = FILE_DESCRIPTION) Path file) {
-    JobPlan plan = planJob(file.toString(), GatewayOptions.readTextFile(file));
+    JobPlan plan = planFile(file, false).plan;
     printLine(PlanExplainer.explainPlan(plan).stripTrailing());
   }
 

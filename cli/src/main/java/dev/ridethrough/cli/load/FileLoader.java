@@ -14,7 +14,6 @@ import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,9 +79,10 @@ public final class FileLoader {
     LoadProgress stored = earlierLoads.get(contentId);
     producerId =
         stored == null
-            ? StoredLoad.PRODUCER_PREFIX + input.getIdentity().contentId()
+            ? new ProducerIdSelector(client, job).selectProducerId(input)
             : Objects.requireNonNullElse(
                 stored.producerId(), StoredLoad.PRODUCER_PREFIX + contentId);
+    input.setBatchSize(BatchSize.fromProducerId(producerId));
     progress =
         LoadProgress.createInitial(
             files.stream()
@@ -276,8 +276,7 @@ public final class FileLoader {
   }
 
   private StoredLoad fetchStoredLoad() {
-    return StoredLoad.decodeLoad(
-        Base64.getDecoder().decode(client.getStoredLoad(job, producerId).path("load").asString()));
+    return new ProducerIdSelector(client, job).fetchStoredLoad(producerId);
   }
 
   /** A group that was refused as a whole may be sent again with an added column. */

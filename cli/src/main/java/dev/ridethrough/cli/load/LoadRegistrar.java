@@ -41,7 +41,7 @@ record LoadRegistrar(
     ByteWriter body = new ByteWriter();
     summary.writeTo(body);
     Set<LoadSummary> checkedLoads = new HashSet<>();
-    RegisteredLoads loads = fetchLoads();
+    RegisteredLoads loads = fetchLoads(client, job);
     while (!isRegistered(summary, loads) && loads.finalMillis() < eventTimes.endMillis()) {
       for (LoadSummary other : loads.summaries()) {
         boolean isSameLoad =
@@ -54,14 +54,14 @@ record LoadRegistrar(
         }
       }
       client.registerLoad(job, loads.registrationCount(), body.toByteArray());
-      loads = fetchLoads();
+      loads = fetchLoads(client, job);
     }
   }
 
   /** Lets later loads with this progress directory be compared with every accepted record. */
   void storeHashes(TimeRange acceptedRange) throws IOException {
     Set<String> expiredIds = directory.listHashFileIds();
-    RegisteredLoads loads = fetchLoads();
+    RegisteredLoads loads = fetchLoads(client, job);
     loads.listProducerIds().forEach(expiredIds::remove);
     for (String id : expiredIds) {
       directory.deleteHashFile(id);
@@ -115,7 +115,7 @@ record LoadRegistrar(
     return Optional.empty();
   }
 
-  private RegisteredLoads fetchLoads() {
+  static RegisteredLoads fetchLoads(RidethroughClient client, String job) {
     return RegisteredLoads.decodeLoads(
         Base64.getDecoder().decode(client.getRegisteredLoads(job).path("loads").asString()));
   }

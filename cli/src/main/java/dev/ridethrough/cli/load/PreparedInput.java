@@ -35,12 +35,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Input files that have been read, checked and sorted by event time. Its batches are a function of
- * the records and the submitted job alone, so every run, also after an update, sends the same
- * sequences with the same bodies.
+ * the records, the submitted job and the {@link BatchSize} alone, so every run, also after an
+ * update, sends the same sequences with the same bodies.
  */
 public final class PreparedInput implements Closeable {
   private static final long SORT_MEMORY_BYTES = 32L << 20;
-  private static final int BATCH_BYTES = 4 << 20;
 
   /** Each pane of a batch costs one append to each log partition. */
   private static final int MAX_BATCH_PANES = 256;
@@ -65,6 +64,8 @@ public final class PreparedInput implements Closeable {
   private final LongSummaryStatistics eventTimes = new LongSummaryStatistics();
   private InputFormat format = InputFormat.NDJSON;
   private byte[] header = new byte[0];
+  private BatchSize batchSize = BatchSize.REGULAR;
+  private long textByteCount;
   private boolean keepsRecords = true;
   private String contentId = "";
   private LoadIdentity identity = new LoadIdentity("", List.of(), List.of());
@@ -217,6 +218,14 @@ public final class PreparedInput implements Closeable {
     return contentId;
   }
 
+  long getTextByteCount() {
+    return textByteCount;
+  }
+
+  void setBatchSize(BatchSize batchSize) {
+    this.batchSize = batchSize;
+  }
+
   LoadIdentity getIdentity() {
     return identity;
   }
@@ -352,6 +361,7 @@ public final class PreparedInput implements Closeable {
         return;
       }
       eventTimes.accept(record.timeMillis());
+      textByteCount += record.textLength() + 1;
       order.addRecord(record);
       if (keepsRecords) {
         hashes.addRecord(record, batch, row);
@@ -367,7 +377,7 @@ public final class PreparedInput implements Closeable {
     invalidSummary.addRejection(record, RejectionSummary.INVALID, error);
     if (record.textLength() > 0
         && invalidSamples.size() < RejectionSummary.MAX_EXAMPLES
-        && invalidSamples.getTextByteCount() < BATCH_BYTES) {
+        && invalidSamples.getTextByteCount() < BatchSize.SMALL.getByteCount()) {
       invalidSamples.add(record);
     }
   }
@@ -396,7 +406,7 @@ public final class PreparedInput implements Closeable {
     long paneEndMillis = Long.MIN_VALUE;
     while (sorted.hasNext()
         && sorted.peekTimeMillis() <= limitMillis
-        && records.getTextByteCount() < BATCH_BYTES
+        && records.getTextByteCount() < batchSize.getByteCount()
         && paneCount < MAX_BATCH_PANES) {
       FileRecord record = sorted.next();
       if (record.timeMillis() >= paneEndMillis) {

@@ -2,8 +2,10 @@ package dev.ridethrough.cli.load;
 
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.InputFormat;
+import dev.ridethrough.formats.JsonEnvelope;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.formats.ParsedText;
 import java.io.ByteArrayOutputStream;
@@ -71,21 +73,26 @@ final class TextRecordReader {
         "the record at line %d exceeds %d bytes".formatted(line, CHUNK_BYTES));
   }
 
-  /** Reads a JSON array, or a sequence of objects, and passes each record on as one line. */
+  /** Reads a sequence of arrays, records or envelopes, and passes each record on as one line. */
   void readJson(InputStream input) {
     ByteArrayOutputStream chunk = new ByteArrayOutputStream();
     List<Long> lines = new ArrayList<>();
     try (JsonParser parser = MAPPER.createParser(input)) {
+      SourcePlan source = validator.plan().source();
+      Runnable arrayReader =
+          () -> {
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+              readJsonRecord(parser, chunk, lines);
+            }
+          };
       while (parser.nextToken() != null) {
-        boolean isArray = parser.currentToken() == JsonToken.START_ARRAY;
-        if (parser.currentToken() == JsonToken.END_ARRAY
-            || (isArray && parser.streamReadContext().getParent().inRoot())) {
-          continue;
-        }
-        lines.add((long) parser.currentTokenLocation().getLineNr());
-        copyValue(parser, chunk);
-        if (chunk.size() >= CHUNK_BYTES) {
-          flushJsonRecords(chunk, lines);
+        if (parser.isExpectedStartArrayToken()) {
+          arrayReader.run();
+        } else if (parser.isExpectedStartObjectToken()
+            && source.textFormat().recordsKey() != null) {
+          JsonEnvelope.readRecords(parser, source, arrayReader);
+        } else {
+          readJsonRecord(parser, chunk, lines);
         }
       }
     } catch (JacksonException cause) {
@@ -96,6 +103,14 @@ final class TextRecordReader {
                   BatchParser.describeJsonError(cause)));
     }
     flushJsonRecords(chunk, lines);
+  }
+
+  private void readJsonRecord(JsonParser parser, ByteArrayOutputStream chunk, List<Long> lines) {
+    lines.add((long) parser.currentTokenLocation().getLineNr());
+    copyValue(parser, chunk);
+    if (chunk.size() >= CHUNK_BYTES) {
+      flushJsonRecords(chunk, lines);
+    }
   }
 
   /** Passes on the records that are certainly whole, and returns the index of the first other. */
@@ -144,7 +159,7 @@ final class TextRecordReader {
         }
         if (target.size() - startSize > CHUNK_BYTES) {
           throw new MalformedBatchException(
-              "a record exceeds %d bytes; the file must be an array of flat objects"
+              "a record exceeds %d bytes; the file must be an array of flat objects, or the job must set source.json_records_key"
                   .formatted(CHUNK_BYTES));
         }
       } while (!generator.streamWriteContext().inRoot() && parser.nextToken() != null);

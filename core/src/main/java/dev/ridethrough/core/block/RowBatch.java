@@ -159,7 +159,7 @@ public final class RowBatch {
     String nullTimeMessage = timeName + " is the event time and must not be NULL or missing";
     String negativeTimeMessage = timeName + " is the event time and must not be before 1970";
     for (int row = 0; row < rowCount; row++) {
-      if (hasNulls && keys.isNull(row)) {
+      if (hasNulls && keys.isNull(row) && !source.allowsNullKey()) {
         rejectRow(row, nullKeyMessage);
       } else if (hasNulls && eventTimes.isNull(row)) {
         rejectRow(row, nullTimeMessage);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param mode null if the first records decide it
  * @param optionalColumns the columns that a record may lack although it has undeclared keys. A
  *     parser takes them from the record's {@link InputEpoch}.
+ * @param allowsNullKey whether the planner has chosen the partition key, which may then be NULL
  */
 public record SourcePlan(
     String name,
@@ -25,10 +26,12 @@ public record SourcePlan(
     @Nullable KafkaEndpoint kafka,
     @Nullable LatenessPlan lateness,
     @Nullable SourceMode mode,
-    List<String> optionalColumns) {
-  /** A plan before format version 4 has no optionalColumns. */
+    List<String> optionalColumns,
+    Boolean allowsNullKey) {
+  /** A plan before format version 4 has no optionalColumns or allowsNullKey. */
   public SourcePlan {
     optionalColumns = Objects.requireNonNullElse(optionalColumns, List.of());
+    allowsNullKey = Objects.requireNonNullElse(allowsNullKey, false);
   }
 
   /** Creates a source without allowed lateness. */
@@ -54,11 +57,29 @@ public record SourcePlan(
         kafka,
         null,
         null,
-        List.of());
+        List.of(),
+        false);
   }
 
   public boolean allowsLateness() {
     return lateness != null;
+  }
+
+  public SourcePlan withPartitionKey(int keyIndex) {
+    return new SourcePlan(
+        name,
+        columns,
+        keyIndex,
+        eventTimeIndex,
+        watermarkDelayMillis,
+        producerTimeoutMillis,
+        maxLogBytes,
+        textFormat,
+        kafka,
+        lateness,
+        mode,
+        optionalColumns,
+        allowsNullKey);
   }
 
   public SourcePlan withKafka(@Nullable KafkaEndpoint endpoint) {
@@ -74,7 +95,8 @@ public record SourcePlan(
         endpoint,
         lateness,
         mode,
-        optionalColumns);
+        optionalColumns,
+        allowsNullKey);
   }
 
   public SourcePlan withLateness(@Nullable LatenessPlan newLateness) {
@@ -90,7 +112,8 @@ public record SourcePlan(
         kafka,
         newLateness,
         mode,
-        optionalColumns);
+        optionalColumns,
+        allowsNullKey);
   }
 
   /** Returns this source with those settings of {@code updated} that an update may change. */
@@ -107,7 +130,8 @@ public record SourcePlan(
         kafka == null || updated.kafka == null ? kafka : kafka.withUpdatableSettings(updated.kafka),
         updated.lateness,
         mode,
-        updated.optionalColumns);
+        updated.optionalColumns,
+        allowsNullKey);
   }
 
   /** Returns this source with only its first {@code columnCount} columns. */
@@ -125,6 +149,7 @@ public record SourcePlan(
         kafka,
         lateness,
         mode,
-        selected.stream().map(Column::name).filter(optionalColumns::contains).toList());
+        selected.stream().map(Column::name).filter(optionalColumns::contains).toList(),
+        allowsNullKey);
   }
 }

@@ -76,6 +76,7 @@ public record TablePlan(
         kafka,
         null,
         null,
-        optionalColumns);
+        optionalColumns,
+        false);
   }
 }

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param eventTimeFields the CSV fields that, joined by spaces, form the event time; if empty, it
  *     is read from the field with its column's name
  * @param roundedColumns the DECIMAL columns whose input, in any format, is rounded to their scale
+ * @param nullValues the CSV fields that mean NULL, beside the empty one
+ * @param currencySymbol removed from numbers in CSV
+ * @param hasRowNames whether each CSV record starts with a field that the header omits
+ * @param recordsKey the key of the array of records in a JSON body that is an object
  */
 public record TextFormat(
     char separator,
@@ -21,7 +25,11 @@ public record TextFormat(
     @Nullable String timeZone,
     Character decimalSeparator,
     List<String> eventTimeFields,
-    List<String> roundedColumns) {
+    List<String> roundedColumns,
+    List<String> nullValues,
+    @Nullable String currencySymbol,
+    Boolean hasRowNames,
+    @Nullable String recordsKey) {
   public static final TextFormat DEFAULT = new TextFormat(',', null, null);
 
   /** Applies the defaults of the fields that are optional in a stored plan. */
@@ -29,6 +37,28 @@ public record TextFormat(
     decimalSeparator = Objects.requireNonNullElse(decimalSeparator, '.');
     eventTimeFields = Objects.requireNonNullElse(eventTimeFields, List.of());
     roundedColumns = Objects.requireNonNullElse(roundedColumns, List.of());
+    nullValues = Objects.requireNonNullElse(nullValues, List.of());
+    hasRowNames = Objects.requireNonNullElse(hasRowNames, false);
+  }
+
+  public TextFormat(
+      char separator,
+      @Nullable String timestampFormat,
+      @Nullable String timeZone,
+      char decimalSeparator,
+      List<String> eventTimeFields,
+      List<String> roundedColumns) {
+    this(
+        separator,
+        timestampFormat,
+        timeZone,
+        decimalSeparator,
+        eventTimeFields,
+        roundedColumns,
+        List.of(),
+        null,
+        false,
+        null);
   }
 
   public TextFormat(char separator, @Nullable String timestampFormat, @Nullable String timeZone) {
@@ -40,6 +70,15 @@ public record TextFormat(
     List<String> rounded =
         columns.stream().map(Column::name).filter(roundedColumns::contains).toList();
     return new TextFormat(
-        separator, timestampFormat, timeZone, decimalSeparator, eventTimeFields, rounded);
+        separator,
+        timestampFormat,
+        timeZone,
+        decimalSeparator,
+        eventTimeFields,
+        rounded,
+        nullValues,
+        currencySymbol,
+        hasRowNames,
+        recordsKey);
   }
 }

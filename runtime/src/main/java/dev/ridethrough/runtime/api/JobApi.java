@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.api;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.JobPlan;
@@ -12,7 +13,9 @@ import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.api.view.UpdateView;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.security.AccessRight;
+import dev.ridethrough.sql.JobDefinition;
 import dev.ridethrough.sql.JobFileException;
+import dev.ridethrough.sql.PlanExplainer;
 import dev.ridethrough.sql.UpdatePlanner;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +32,11 @@ public final class JobApi {
    *
    * @param pendingReason null, or why the client must not yet treat the submission as complete
    */
-  public record Submission(String name, UUID id, @Nullable String pendingReason) {}
+  public record Submission(
+      String name, UUID id, @Nullable String pendingReason, List<String> warnings) {}
+
+  /** The plan of a job file, as {@code job explain} prints it. */
+  public record Explanation(String name, String plan, List<String> warnings) {}
 
   /**
    * A new job file for a running job.
@@ -44,7 +51,12 @@ public final class JobApi {
       long acceptedBoundaryMillis) {}
 
   /** {@code updates} are those since the version that the request started from. */
-  public record UpdateResponse(String name, UUID id, int version, List<UpdateView> updates) {}
+  public record UpdateResponse(
+      String name,
+      UUID id,
+      int version,
+      List<UpdateView> updates,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {}
 
   /** One version of a job, with the job as it was submitted. */
   public record Definition(
@@ -76,6 +88,13 @@ public final class JobApi {
     return submitter.submitJob(sourceText, identityCheck);
   }
 
+  public Explanation explainJob(Principal principal, String sourceText) {
+    principal.checkRight(AccessRight.ADMIN);
+    JobPlan plan = submitter.planJob(sourceText);
+    return new Explanation(
+        plan.name(), PlanExplainer.explainPlan(plan), JobSubmitter.listWarnings(sourceText, plan));
+  }
+
   public UpdateResponse updateJob(
       Principal principal, String jobName, UpdateRequest request, JobIdentityCheck identityCheck) {
     principal.checkRight(AccessRight.ADMIN);
@@ -94,7 +113,12 @@ public final class JobApi {
         UpdateView.listUpdates(definition.plan).stream()
             .filter(each -> each.version() > expectedVersion)
             .toList();
-    return new UpdateResponse(jobName, definition.id, definition.plan.getVersion(), updates);
+    return new UpdateResponse(
+        jobName,
+        definition.id,
+        definition.plan.getVersion(),
+        updates,
+        JobDefinition.parseText(request.sourceText).warnings());
   }
 
   public void deleteJob(Principal principal, String jobName, JobIdentityCheck identityCheck) {

@@ -16,10 +16,12 @@ import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobDefinition;
 import dev.ridethrough.sql.JobFileException;
 import dev.ridethrough.sql.JobPlanner;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -46,7 +48,7 @@ record JobSubmitter(
             "job=%s with Job-Id=%s and this job file does not exist; omit Job-Id to create a job"
                 .formatted(plan.name(), jobId));
       }
-      return waitForSourceStart(jobId, plan, REPEATED_SOURCE_START_TIMEOUT);
+      return waitForSourceStart(jobId, sourceText, plan, REPEATED_SOURCE_START_TIMEOUT);
     }
     identityCheck.checkConnection(
         caller.callAndRead(
@@ -54,7 +56,11 @@ record JobSubmitter(
     return createJob(sourceText, plan);
   }
 
-  private JobPlan planJob(String sourceText) {
+  static List<String> listWarnings(String sourceText, JobPlan plan) {
+    return JobPlanner.listWarnings(JobDefinition.parseText(sourceText), plan);
+  }
+
+  JobPlan planJob(String sourceText) {
     int workerCount = caller.callAndRead(gateway::readClusterState, JobSubmitter::countWorkers);
     int brokerCount = caller.callAgent(TOPIC_CHANGE_TIMEOUT, log::getBrokerCount);
     try {
@@ -91,14 +97,14 @@ record JobSubmitter(
       if (e.getCode() == ErrorCode.JOB_EXISTS
           && findSubmittedJobId(plan, sourceText) instanceof UUID existingId) {
         JobApi.Submission existing =
-            waitForSourceStart(existingId, plan, REPEATED_SOURCE_START_TIMEOUT);
+            waitForSourceStart(existingId, sourceText, plan, REPEATED_SOURCE_START_TIMEOUT);
         if (existing.pendingReason() != null) {
           return existing;
         }
       }
       throw e;
     }
-    return waitForSourceStart(jobId, plan, SOURCE_START_TIMEOUT);
+    return waitForSourceStart(jobId, sourceText, plan, SOURCE_START_TIMEOUT);
   }
 
   /** Returns null unless the job of that name was submitted or updated with {@code sourceText}. */
@@ -117,8 +123,10 @@ record JobSubmitter(
   }
 
   /** With {@code start: latest}, a message that is produced after the submission must be read. */
-  private JobApi.Submission waitForSourceStart(UUID jobId, JobPlan plan, Duration timeout) {
-    JobApi.Submission started = new JobApi.Submission(plan.name(), jobId, null);
+  private JobApi.Submission waitForSourceStart(
+      UUID jobId, String sourceText, JobPlan plan, Duration timeout) {
+    List<String> warnings = listWarnings(sourceText, plan);
+    JobApi.Submission started = new JobApi.Submission(plan.name(), jobId, null, warnings);
     KafkaEndpoint endpoint = plan.source().kafka();
     if (endpoint == null || (endpoint.start() == null && endpoint.end() == null)) {
       return started;
@@ -141,7 +149,8 @@ record JobSubmitter(
             ("job=%s exists, but has not fetched the end offsets of topic=%s, so start: latest may"
                     + " skip messages that are produced now; see source_error in its status, and"
                     + " repeat the submission or cancel the job")
-                .formatted(plan.name(), endpoint.topic()));
+                .formatted(plan.name(), endpoint.topic()),
+            warnings);
   }
 
   private static int countWorkers(ClusterState state) {

@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ridethrough.core.plan.InputPlans;
 import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.runtime.api.JobApi;
@@ -28,16 +29,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Submits, updates, lists, describes and deletes jobs, under {@code /v1/jobs}. */
 public record JobRoutes(JobApi jobs, StatusApi status) {
   private static final int MAX_JOB_FILE_BYTES = 256 << 10;
 
+  private record SubmissionBody(
+      String name, UUID id, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {}
+
   public void addRoutes(Router router) {
     router
         .addRoute(POST, "/v1/jobs", this::submitJob)
         .addRoute(POST, "/v1/jobs/", this::submitJob)
+        .addRoute(POST, "/v1/plans", this::explainJob)
         .addRoute(GET, "/v1/jobs", this::listJobs)
         .addRoute(GET, "/v1/jobs/", this::listJobs)
         .addRoute(GET, "/v1/jobs/{job}", this::sendStatus)
@@ -60,7 +66,16 @@ public record JobRoutes(JobApi jobs, StatusApi status) {
     }
     response.setHeader("Location", "/v1/jobs/" + job.name());
     JsonResponses.sendJson(
-        response, HttpResponseStatus.CREATED, Map.of("name", job.name(), "id", job.id()));
+        response,
+        HttpResponseStatus.CREATED,
+        new SubmissionBody(job.name(), job.id(), job.warnings()));
+  }
+
+  private void explainJob(ServerRequest request, ServerResponse response) throws IOException {
+    JsonResponses.sendJson(
+        response,
+        HttpResponseStatus.OK,
+        jobs.explainJob(getPrincipal(request), readJobFile(request, response)));
   }
 
   private void updateJob(ServerRequest request, ServerResponse response) throws IOException {
