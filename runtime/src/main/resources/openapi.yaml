@@ -36,15 +36,27 @@ paths:
       summary: Submit a job file
       requestBody:
         required: true
-        content: {application/yaml: {schema: {type: string}}}
+        content: {application/yaml: {schema: {type: string}}, application/sql: {schema: {type: string}}}
       responses:
         "201":
           description: Every gateway accepts the job's records.
           content:
             application/json:
-              schema: {type: object, properties: {name: {type: string}, id: {type: string, format: uuid}}}
+              schema: {type: object, properties: {name: {type: string}, id: {type: string, format: uuid}, warnings: {type: array, items: {type: string}}}}
         "400": {$ref: "#/components/responses/Problem"}
         "409": {$ref: "#/components/responses/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/plans:
+    post:
+      operationId: explainJob
+      summary: Check a job file or SQL script, and submit nothing
+      requestBody: {required: true, content: {application/yaml: {schema: {type: string}}, application/sql: {schema: {type: string}}}}
+      responses:
+        "200":
+          description: The plan as text.
+          content:
+            application/json:
+              schema: {type: object, properties: {name: {type: string}, plan: {type: string}, warnings: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/jobs/{job}:
     parameters: [{$ref: "#/components/parameters/Job"}]
@@ -64,7 +76,7 @@ paths:
         - {name: expected_version, in: query, schema: {type: integer}, description: Answer 409 if the job has another version and another file.}
         - {name: effective_at, in: query, schema: {type: string}, description: "Accepts that a record far ahead delays the update until this time, which the 409 names."}
         - {name: discard, in: query, schema: {type: array, items: {type: string}}, description: Removed or redefined queries to stop at once. Their results are deleted.}
-      requestBody: {required: true, content: {application/yaml: {schema: {type: string}}}}
+      requestBody: {required: true, content: {application/yaml: {schema: {type: string}}, application/sql: {schema: {type: string}}}}
       responses:
         "200":
           description: The job runs the file. `updates` are those after the expected version, and none if nothing changed.
