@@ -129,15 +129,11 @@ final class AggregationCatalog {
         text.length() <= MAX_DERIVED_NAME_LENGTH
             ? text
             : text.substring(0, text.offsetByCodePoints(MAX_DERIVED_NAME_LENGTH, -1)) + "...";
-    Expression guarded =
-        filterIndex == null
-                || expression instanceof ColumnReference
-                || Lookup.fromExpression(expression) != null
-            ? expression
-            : Expressions.createGuard(
-                new ColumnReference(toBatchIndex(filterIndex), Expressions.BOOLEAN), expression);
-    DerivedColumn column =
-        new DerivedColumn(new Column(name, expression.type()), storeInputsIfJoined(guarded));
+    Expression computed =
+        Lookup.containsLookup(expression)
+            ? storeAddedInputs(expression)
+            : guardExpression(expression, filterIndex);
+    DerivedColumn column = new DerivedColumn(new Column(name, expression.type()), computed);
     int index = internElement(derivedColumns, closedColumns, column);
     // The file of an update has been checked by itself.
     if (runningCount == 0 && derivedColumns.size() > Limits.MAX_COLUMN_COUNT) {
@@ -178,16 +174,31 @@ final class AggregationCatalog {
         key.filterIndex, key.groupIndexes, key.memberIndexes, List.copyOf(measures.get(index)));
   }
 
-  /** A worker can read a column that an update has added only through a derived column. */
-  private Expression storeInputsIfJoined(Expression expression) {
-    int sourceCount = source.columns().size();
-    if (!DerivedColumns.isJoined(
-        expression, DerivedColumns.findJoinedColumns(derivedColumns, sourceCount), sourceCount)) {
+  /** The gateway computes an expression without lookups, so only such conditions can guard it. */
+  private Expression guardExpression(Expression expression, @Nullable Integer filterIndex) {
+    if (filterIndex == null || expression instanceof ColumnReference) {
       return expression;
     }
+    Expression guard = new ColumnReference(toBatchIndex(filterIndex), Expressions.BOOLEAN);
+    Expression filter =
+        filterIndex < loggedColumnCount
+            ? guard
+            : derivedColumns.get(filterIndex - loggedColumnCount).expression();
+    if (Lookup.containsLookup(filter)) {
+      guard =
+          Expressions.combineConditions(
+              TableJoin.streamConjuncts(filter)
+                  .filter(each -> !Lookup.containsLookup(each))
+                  .toList());
+    }
+    return guard == null ? expression : Expressions.createGuard(guard, expression);
+  }
+
+  /** A worker can read a column that an update has added only through a derived column. */
+  private Expression storeAddedInputs(Expression expression) {
     return expression.replaceSubtrees(
         subtree ->
-            subtree instanceof ColumnReference column && column.index() < sourceCount
+            subtree instanceof ColumnReference column
                 ? new ColumnReference(toBatchIndex(internColumn(column, null)), column.type())
                 : null);
   }

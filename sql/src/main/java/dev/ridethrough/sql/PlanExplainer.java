@@ -15,6 +15,7 @@ import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.plan.SortKey;
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.util.List;
 import java.util.function.Function;
@@ -70,7 +71,7 @@ public final class PlanExplainer {
 
     @Override
     public String describeExpression(Expression expression, List<String> inputColumns) {
-      return ExpressionFormatter.formatExpression(expression, inputColumns::get);
+      return ExpressionFormatter.formatExpression(expression, inputColumns::get, plan.tables());
     }
   }
 
@@ -83,6 +84,7 @@ public final class PlanExplainer {
   public static String explainPlan(JobPlan plan) {
     PlanExplainer explainer = new PlanExplainer(plan);
     explainer.explainSource();
+    plan.tables().stream().filter(table -> !table.removed()).forEach(explainer::explainTable);
     for (int index = 0; index < plan.aggregations().size(); index++) {
       explainer.explainAggregation(index);
     }
@@ -128,6 +130,19 @@ public final class PlanExplainer {
                 getColumnName(source.partitionKeyIndex()),
                 plan.layout().partitionCount(),
                 plan.layout().logPartitionCount()));
+  }
+
+  private void explainTable(TablePlan table) {
+    addHeading("Table " + table.name());
+    addProperty("input", table.kafka() == null ? "" : "Kafka topic " + table.kafka().topic());
+    addProperty(
+        "columns", joinItems(table.columns(), column -> column.name() + " " + column.type()));
+    addProperty("key", table.getKeyColumn().name());
+    addProperty(
+        "valid from",
+        table.validFromIndex() == null ? "" : table.columns().get(table.validFromIndex()).name());
+    addProperty(
+        "stored", table.partitioned() ? "partitioned like the source" : "copied to every worker");
   }
 
   private void explainAggregation(int index) {

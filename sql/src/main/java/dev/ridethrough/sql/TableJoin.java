@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
@@ -92,9 +93,11 @@ record TableJoin(
             new Variable.SourceColumn("the key of " + table.name()), table.getKeyColumn().type());
     Relation unresolved =
         rows.appendColumns(createColumns(placeholder, time, UnaryOperator.identity()));
-    List<Expression> conditions = new ArrayList<>();
-    addConjuncts(
-        createBinder(state, unresolved).bindCondition(on, ExpressionBinder.Scope.ROW), conditions);
+    List<Expression> conditions =
+        new ArrayList<>(
+            streamConjuncts(
+                    createBinder(state, unresolved).bindCondition(on, ExpressionBinder.Scope.ROW))
+                .toList());
     Expression key = takeKey(on, conditions, placeholder);
     if (!state.isGrouped()) {
       state.checkRowExpression(on, key, "ON");
@@ -179,12 +182,10 @@ record TableJoin(
     return key;
   }
 
-  private static void addConjuncts(Expression condition, List<Expression> conjuncts) {
-    if (condition instanceof Expression.Call call && call.operator() == Operator.AND) {
-      call.operands().forEach(operand -> addConjuncts(operand, conjuncts));
-    } else {
-      conjuncts.add(condition);
-    }
+  static Stream<Expression> streamConjuncts(Expression condition) {
+    return condition instanceof Expression.Call call && call.operator() == Operator.AND
+        ? call.operands().stream().flatMap(TableJoin::streamConjuncts)
+        : Stream.of(condition);
   }
 
   private static ExpressionBinder createBinder(QueryState state, Relation input) {

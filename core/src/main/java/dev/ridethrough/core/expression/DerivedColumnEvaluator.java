@@ -96,8 +96,7 @@ public final class DerivedColumnEvaluator {
 
   public DerivedColumnEvaluator(JobPlan plan) {
     TimeRanges[] activeTimes = DerivedColumns.findActiveTimes(plan);
-    BitSet joinedColumns =
-        DerivedColumns.findJoinedColumns(plan.derivedColumns(), plan.source().columns().size());
+    BitSet joinedColumns = DerivedColumns.findJoinedColumns(plan.derivedColumns());
     int submittedCount = plan.history().epochs().getFirst().derivedColumnCount();
     for (int index = 0; index < activeTimes.length; index++) {
       Column column = plan.derivedColumns().get(index).column();

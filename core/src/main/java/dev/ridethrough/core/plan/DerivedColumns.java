@@ -12,23 +12,15 @@ public final class DerivedColumns {
   private DerivedColumns() {}
 
   /**
-   * Returns the indexes of the <em>joined</em> columns: those with a lookup, or with a reference to
-   * another joined column. Workers compute them, and blocks store a constant in their place.
+   * Returns the indexes of the <em>joined</em> columns, which are those with a lookup. Workers
+   * compute them, blocks store a constant in their place, and no other column refers to them.
    */
-  public static BitSet findJoinedColumns(List<DerivedColumn> columns, int sourceColumnCount) {
+  public static BitSet findJoinedColumns(List<DerivedColumn> columns) {
     BitSet joinedColumns = new BitSet();
-    for (int index = 0; index < columns.size(); index++) {
-      joinedColumns.set(
-          index, isJoined(columns.get(index).expression(), joinedColumns, sourceColumnCount));
-    }
+    IntStream.range(0, columns.size())
+        .filter(index -> Lookup.containsLookup(columns.get(index).expression()))
+        .forEach(joinedColumns::set);
     return joinedColumns;
-  }
-
-  /** Returns whether a derived column with {@code expression} is joined. */
-  public static boolean isJoined(
-      Expression expression, BitSet joinedColumns, int sourceColumnCount) {
-    return Lookup.containsLookup(expression)
-        || streamDerivedInputs(expression, sourceColumnCount).anyMatch(joinedColumns::get);
   }
 
   /** Returns the indexes of the derived columns that a query reads, directly or through others. */

@@ -13,7 +13,6 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Lookup;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +58,6 @@ final class BlockJoiner {
 
   private final JobPlan plan;
   private final TableFinder tables;
-  private final BitSet joinedColumns;
 
   /** The log columns, and then the computed keys. */
   private final List<Column> schema;
@@ -76,10 +74,9 @@ final class BlockJoiner {
     this.plan = plan;
     this.tables = tables;
     schema = new ArrayList<>(plan.listLogColumns());
-    joinedColumns =
-        DerivedColumns.findJoinedColumns(plan.derivedColumns(), plan.source().columns().size());
+
     TimeRanges[] activeTimes = DerivedColumns.findActiveTimes(plan);
-    joinedColumns.stream()
+    DerivedColumns.findJoinedColumns(plan.derivedColumns()).stream()
         .forEach(
             index ->
                 outputs.add(
@@ -122,12 +119,8 @@ final class BlockJoiner {
   private Node<ColumnVector> createColumnNode(Expression expression) {
     if (expression instanceof Expression.ColumnReference reference) {
       int column = findStoredColumn(reference);
-      return column >= 0
-          ? new Node<>(() -> PlainBlocks.copyColumn(getView(), column, reference.type(), partition))
-          : compileColumn(
-              plan.derivedColumns()
-                  .get(reference.index() - plan.source().columns().size())
-                  .expression());
+      return new Node<>(
+          () -> PlainBlocks.copyColumn(getView(), column, reference.type(), partition));
     }
     if (Lookup.fromExpression(expression) instanceof Lookup lookup) {
       Node<Matches> matches = compileMatches(new JoinKey(lookup.tableIndex(), lookup.key()));
@@ -209,7 +202,7 @@ final class BlockJoiner {
       // The planner reads a column that an update has added through a derived column.
       return Objects.checkIndex(reference.index(), plan.getSubmittedColumnCount());
     }
-    return joinedColumns.get(derivedIndex) ? -1 : plan.getSubmittedColumnCount() + derivedIndex;
+    return plan.getSubmittedColumnCount() + derivedIndex;
   }
 
   private Block getView() {
