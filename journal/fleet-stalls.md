@@ -83,7 +83,7 @@ Each row is one run with over 10 minutes of backlog.
 | restarted; no hedging while two thirds of the partitions are starting | 65 s; placed after 33 s | 99 s | Replay saturated machines whose last workers were still starting. |
 | restarted; replay waits up to 20 s for the live windows | 65 s; placed after 29 s | 111 s | The late windows took 11, 5 and 4 s instead of 32, 14 and 5 s. One machine lost about a tenth of its CPU to its host, and needed 58 s to start its 20 workers. |
 
-A resumed fleet's partitions still count as ready, so it was not recognized until [a later fix](recovery-stalls.md). The second run's schedule ended its load 5 s before
+A resumed fleet's partitions still count as ready, so it was not recognized until [a later fix](bugs/recovery-stalls.md). The second run's schedule ended its load 5 s before
 the checker's last window, so that one window was reported as wrong. The third run's only violations were the delays of the six windows that ended before its last worker joined.
 In both restarts each machine also polled `cluster status`, which starts a JVM.
 

@@ -48,4 +48,4 @@ for each connection before any reservation. So a filter decodes the chunks, and 
 The Kafka log's buffers and the transport's queues have their own limits. Send queues stop at a quarter of the heap, within the 30% that the pool leaves, and a connection stops reading at 1 to 4 MiB.
 The ledger's tables had only a count for each job, whatever the heap. They are now counted in the pool, so requests get 429 as they fill it (`LedgerMemoryTest`).
 A live job's result index is counted
-but never refused, because every gateway must compute the same index. [Its ingest is refused instead.](results-expire-early.md)
+but never refused, because every gateway must compute the same index. [Its ingest is refused instead.](bugs/results-expire-early.md)

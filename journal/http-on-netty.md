@@ -19,6 +19,6 @@ it had no HEAD, no write or read timeout, and no way to see a client's close. It
 - The minimum upload rate now covers every body. It counts checks, so a pause of the process is no stall of the client.
 - A streamed response waits while two chunks are unsent. Chunks and the send buffer grow only as the client reads, [as before](subscribers.md).
 - Without chunks, an orderly close would mark a truncated HTTP/1.0 response as complete, so that connection is reset.
-- The JDK's gzip stream ignores a truncated second member, so bodies use the reader of [`ingest`](gzip-members.md).
+- The JDK's gzip stream ignores a truncated second member, so bodies use the reader of [`ingest`](bugs/gzip-members.md).
 
 Two behaviours changed. Chunk extensions and trailers are accepted. A request with `Expect: 100-continue` that is refused closes its connection, because the server cannot know whether its body follows.

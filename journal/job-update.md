@@ -47,6 +47,6 @@ Only the chosen ones were built.
 
 - A stored record far ahead of the others moves the boundary past it.
 - After a column has been added, a request with an invalid record is parsed twice.
-- An added expression that overflows rejects the record for all queries; [a division by zero does not](added-expression-rejects-records.md).
+- An added expression that overflows rejects the record for all queries; [a division by zero does not](bugs/added-expression-rejects-records.md).
 
 [Results](../docs/results.md#updating-a-job) has the timings.

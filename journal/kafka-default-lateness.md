@@ -3,7 +3,7 @@
 ## Problem
 
 With `allowed_lateness: 0s`, the estimate that closes a window also makes it final, and a Kafka producer never learns of a rejection. The reader therefore
-[tracked fast clocks](fast-clocks-in-a-source.md), [deferred the first read after a pause](unknown-fast-clock-after-pause.md), and predicted the next message of a periodic sender.
+[tracked fast clocks](bugs/fast-clocks-in-a-source.md), [deferred the first read after a pause](bugs/unknown-fast-clock-after-pause.md), and predicted the next message of a periodic sender.
 Three tests were still expected to fail: a rare partition's delayed message and a backlog 3 s after a fast clock were rejected, and a periodic sender that stopped delayed all results by 10 minutes.
 
 ## Decision
@@ -28,7 +28,7 @@ At first a running job kept `0s`, and so rejected more than before the upgrade. 
 
 ## The end of a backfill
 
-A finished load [equals a paused one](idle-timeout-in-backfill.md), so only the user can tell. `source.kafka.end` stores a stop offset for each partition, and all windows become final
+A finished load [equals a paused one](bugs/idle-timeout-in-backfill.md), so only the user can tell. `source.kafka.end` stores a stop offset for each partition, and all windows become final
 once they are committed. The offsets are fixed when the job starts. So a future time is refused, and a topic that is created later pauses the job: in both, the offsets would cut the load at an arbitrary point.
 
 ## Check

@@ -4,7 +4,7 @@
 
 The watermark heuristics ran inside the ledger's state machine, and gateways apply at least 10 minutes of stored entries again at each start.
 So every tuned constant was a new stored format. The ledger went from version 2 to 5 between two releases, its package had 39 version comparisons, and one
-missed version [lost acknowledged records](ledger-replayed-by-newer-rules.md).
+missed version [lost acknowledged records](bugs/ledger-replayed-by-newer-rules.md).
 
 ## Design
 

@@ -1,6 +1,6 @@
 # Kafka no longer holds the log, and an import replaces it
 
-**Problem.** A client cannot tell that Kafka has lost an acknowledged append from all topics ([the argument](lost-commit-on-kafka.md)), so an exact result could be too low. Kafka as the log caused ten of the
+**Problem.** A client cannot tell that Kafka has lost an acknowledged append from all topics ([the argument](bugs/lost-commit-on-kafka.md)), so an exact result could be too low. Kafka as the log caused ten of the
 README's known issues, and needed about 4,000 lines: its own fetch client, replica moves, a ledger audit, offset padding and a second clock protocol.
 
 **Decision.** Delete all of that. A node that is pointed at Kafka exits, and names `ridethrough log import`. `cluster start` and `join` refuse before they rewrite `cluster.json`, so the earlier release can still open it.

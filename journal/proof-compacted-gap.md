@@ -11,7 +11,7 @@ Compaction may remove a whole batch, and leaves the partition's start offset unc
 - In run B, B0 has a key of its own, and a flipped bit has made its base offset negative.
 
 In both, the metadata, the configuration, the start offset 0 and the end offset 4 are equal. A fetch at 0 or 1 returns B1 to B3, and later fetches are equal too.
-No fetch reaches B0, because a negative offset is out of range. A lookup by timestamp gave offset 1 in both, [on Kafka 4.4](corrupt-source-header.md).
+No fetch reaches B0, because a negative offset is out of range. A lookup by timestamp gave offset 1 in both, [on Kafka 4.4](bugs/corrupt-source-header.md).
 
 So the reader acts alike in both runs. In A it must continue, or no compacted topic could be read. In B it then omits a message that Kafka had acknowledged.
 

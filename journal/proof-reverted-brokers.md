@@ -19,7 +19,7 @@ and three old disks would defeat it in the same way. A node that keeps running d
 2. The same cluster grows to three and stops. The first broker gets back its disk and its `--bootstrap-servers` from before the growth, and the gateways their old list. The two others stay down.
 
 No running process has anything that was written during or after the growth. The same holds for an empty disk, with a new cluster of one as the first run.
-A broker that [kept its options](first-broker-leads-alone.md#growth-needs-the-options-first) waits for the others, and so does a gateway.
+A broker that [kept its options](bugs/first-broker-leads-alone.md#growth-needs-the-options-first) waits for the others, and so does a gateway.
 
 ## A disk that was discarded without term IDs
 
@@ -30,7 +30,7 @@ their logs past i, with those records trimmed.
 2. D is of a history that a restore discarded, and the restored cluster passed index i before it was upgraded.
 
 The other brokers have kept nothing of index i, so they can have equal disks in both runs. While they still have the entry, its content could be compared; that covers
-at most the last 1,024 or so entries, which is seconds under load, and is not built. Restores under later releases are [detected](disk-from-before-restore.md).
+at most the last 1,024 or so entries, which is seconds under load, and is not built. Restores under later releases are [detected](bugs/disk-from-before-restore.md).
 
 ## Independent check by a model
 

@@ -26,7 +26,7 @@ A live producer without `Producer-Watermark` has sent sequence 1, with a record 
 - In run A it started at sequence 1, which [is allowed](../docs/ingest.md#producers). Its input keeps up, so P4 requires the result of `W` within 2 s of its end.
 - In run B it also sent sequence 0, with a record in `W`, and no byte of that request reaches a gateway until later.
 
-Waiting for sequence 0 delays the results of run A by a whole `producer_timeout`, each time that such a producer joins. Gateways [already wait](first-batch-overtaken.md) 1 s, for any request whose headers have arrived, and in a new job until its first result is due.
+Waiting for sequence 0 delays the results of run A by a whole `producer_timeout`, each time that such a producer joins. Gateways [already wait](bugs/first-batch-overtaken.md) 1 s, for any request whose headers have arrived, and in a new job until its first result is due.
 A producer prevents run B if it awaits its first response, as the Java client does, or sends `Producer-Watermark`.
 
 `RunStartTest` has both runs.
@@ -40,7 +40,7 @@ A producer's last request was committed at time `t`.
 
 The remaining nodes see a silent producer, and perhaps a silent gateway, in both runs. A producer prevents run B with a request timeout below `producer_timeout`, after which it uses another gateway.
 
-This does not cover a gateway that still writes a ledger entry in each `producer_timeout`. That one knows of its waiting requests, and [must keep their holds](starved-gateway-loses-hold.md).
+This does not cover a gateway that still writes a ledger entry in each `producer_timeout`. That one knows of its waiting requests, and [must keep their holds](bugs/starved-gateway-loses-hold.md).
 
 ## Independent check by a model
 

@@ -2,9 +2,9 @@
 
 **Problem.** Three cases gave a repeat a wrong response, or none.
 
-1. Beyond 32,768 later batches with invalid rows, a repeat after a discard was [acknowledged and not counted](old-repeat-after-discard-is-lost.md).
-2. A forgotten batch's counted records were [reported as late](repeat-after-ten-minutes.md).
-3. A repeat was parsed with the newest plan, and [got 409](repeat-with-corrected-content-type.md) if the rejected list could not explain the difference.
+1. Beyond 32,768 later batches with invalid rows, a repeat after a discard was [acknowledged and not counted](bugs/old-repeat-after-discard-is-lost.md).
+2. A forgotten batch's counted records were [reported as late](bugs/repeat-after-ten-minutes.md).
+3. A repeat was parsed with the newest plan, and [got 409](bugs/repeat-with-corrected-content-type.md) if the rejected list could not explain the difference.
 
 ## Options
 
@@ -14,7 +14,7 @@ The figures are estimates for 1,000 batches a second.
 | --- | --- |
 | Keep every response and ledger entry until final, as jobs with lateness did | 429 at 6 million batches, which is 69 a second with daily windows. A starting gateway reads a day of entries. |
 | One table, wholly in snapshots | It would replace `FirstCommitTable`, which old entries need anyway. Every job would write 8 MB a snapshot. |
-| Only sequence ranges | A restarted producer reuses its sequences, as the Java client does. [Refusing those failed](restarted-producer-refused.md). |
+| Only sequence ranges | A restarted producer reuses its sequences, as the Java client does. [Refusing those failed](bugs/restarted-producer-refused.md). |
 | Invalid row indexes in the commit | Up to 4 MB for one batch, more than a ledger record. |
 | An index of responses on disk | Exact without a bound, but needs a new topic with compaction by hash. Not built. |
 | **Keep only the responses that a repeat cannot reproduce** | Chosen. |

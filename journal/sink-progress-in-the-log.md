@@ -2,9 +2,9 @@
 
 **Problem.** Only the user's Kafka stored a sink's positions, one consumer group for each query. Three faults followed.
 
-- After a restore, the sink [wrote `unavailable` after `exact`](sink-versions-after-restore.md), since a version is an offset, which a restore reuses.
-- After Kafka had [expired the groups](sink-position-expiry.md), it wrote every retained result again.
-- Each query's position took its own round trips, so [64 queries lagged by seconds](sink-with-many-queries.md).
+- After a restore, the sink [wrote `unavailable` after `exact`](bugs/sink-versions-after-restore.md), since a version is an offset, which a restore reuses.
+- After Kafka had [expired the groups](bugs/sink-position-expiry.md), it wrote every retained result again.
+- Each query's position took its own round trips, so [64 queries lagged by seconds](bugs/sink-with-many-queries.md).
 
 ## Design
 
@@ -45,7 +45,7 @@ Offsets in the log would shorten the search, but a backup from before the first 
 
 | option | why not |
 | --- | --- |
-| A record with every query's position, and the last message's offset | It exceeds the 128 bytes that a full disk accepts. The sink could then not commit, results would not expire, and [the disk would stay full](sink-outage-fills-disk.md). |
+| A record with every query's position, and the last message's offset | It exceeds the 128 bytes that a full disk accepts. The sink could then not commit, results would not expire, and [the disk would stay full](bugs/sink-outage-fills-disk.md). |
 | Numbered transactions with random IDs, or the brokers' `HistoryPosition` | The first needs a conditional append against fenced sessions, and the second ties the gateway to Raft's terms. The reservation needs neither. |
 | A header with the transaction's number | `query_id` and the value already give the position. |
 | Continuing after a restore | The topic has final results of a discarded history, so no continuation is right. |

@@ -11,8 +11,8 @@ The reader guessed at each discontinuity, and a wrong guess gave an exact, final
 | The offsets have a gap. | Compaction, if no follower fills it in 5 s; then no check for a minute. | A corrupt first batch was skipped. |
 | A schema ID has another definition. | The new one applies to all unread messages. | Not run. |
 
-Each guess had been refined after a find: [mirrors](source-mirror-counts-twice.md), [a rebuilt Kafka](rebuilt-kafka-stalls-source.md),
-[corrupt headers](corrupt-source-header.md). The last two entries end with cases that give the reader the same responses, so no refinement could be the last.
+Each guess had been refined after a find: [mirrors](bugs/source-mirror-counts-twice.md), [a rebuilt Kafka](bugs/rebuilt-kafka-stalls-source.md),
+[corrupt headers](bugs/corrupt-source-header.md). The last two entries end with cases that give the reader the same responses, so no refinement could be the last.
 
 ## Decision
 

@@ -10,7 +10,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects peers that have committed other entries than this broker, as on a disk from before a
  * restore. Raft cannot, because a restore uses terms and indexes a second time. {@link
- * UncommittedTerms} covers the rest of the log. See {@code journal/disk-from-before-restore.md}.
+ * UncommittedTerms} covers the rest of the log. See {@code
+ * journal/bugs/disk-from-before-restore.md}.
  */
 final class HistoryComparison {
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryComparison.class);

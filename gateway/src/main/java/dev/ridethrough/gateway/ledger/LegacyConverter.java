@@ -22,7 +22,7 @@ import java.util.Objects;
  * their watermarks, so it computes them by the rules of the release that wrote each entry.
  *
  * <p>Frozen, with the package {@code legacy}: a changed rule would reopen closed windows, or drop
- * acknowledged commits. See journal/ledger-replayed-by-newer-rules.md.
+ * acknowledged commits. See journal/bugs/ledger-replayed-by-newer-rules.md.
  */
 final class LegacyConverter {
   /** In version 2, the revision interval doubles this many times as positions use up a pane. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * batch support, or that crosses a gap in the input and has the support of one batch only. Without
  * a gap, the first time of a job is a jump only if it matches the clock. A jump is confirmed after
  * {@link #CONFIRMATION_DELAY_MILLIS}, unless a later batch of the same producer returns to earlier
- * times first. See journal/wrong-clocks.md and journal/records-stamped-on-arrival.md.
+ * times first. See journal/wrong-clocks.md and journal/bugs/records-stamped-on-arrival.md.
  */
 final class EventTimeProgress {
   /** Short enough that a live job's first window is still served within 2 s of its end. */

@@ -22,7 +22,7 @@ After a write that failed late, the next session has four times the timeouts, up
 
 The test later failed once in CI, and took 158 s of its 180 s in a rerun. The first transaction failed after 37 s. Kafka then had no position, so the next session searched the topic,
 and read the aborted messages twice over the slow link before it wrote them again. A second failure would also have passed the sink to a gateway that started at 30 s again.
-The [reservation](sink-progress-in-the-log.md#kafka-also-stores-a-reservation) now stores a position before the first message, so a retry reads nothing, and the assignment to the next gateway carries the timeout.
+The [reservation](../sink-progress-in-the-log.md#kafka-also-stores-a-reservation) now stores a position before the first message, so a retry reads nothing, and the assignment to the next gateway carries the timeout.
 
 ## Rejected options and cost
 

@@ -20,7 +20,7 @@ start an empty broker at its address. The test is `VoterChangeTest.resumesWhenTh
 ## After reboots, the log needs all three voters
 
 **Found by** reading the manual. B and C commit a record that A lacks. All reboot, B on an old disk, and C stays down. A and B cannot tell this from
-a run without that record. Release 0.1.0 trusted a witness file on the same machine, which [missed a rollback of under 200 ms](broker-disk-rollback.md#limits), and which a snapshot of the machine
+a run without that record. Release 0.1.0 trusted a witness file on the same machine, which [missed a rollback of under 200 ms](../broker-disk-rollback.md#limits), and which a snapshot of the machine
 rolls back too. An empty broker at C's address resumes the log. The test is `VoterChangeTest.resumesWithTwoVotersAfterReboots`.
 
 ## Two old disks

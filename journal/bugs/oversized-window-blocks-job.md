@@ -1,6 +1,6 @@
 # A window too large for the root blocked later ones, and a revision was dropped silently
 
-**Found by** reading [oversized-results.md](oversized-results.md), and by the independent tester of client histories, who made a window too large with late records.
+**Found by** reading [oversized-results.md](../oversized-results.md), and by the independent tester of client histories, who made a window too large with late records.
 
 **Cause.** Only the root knew. The other workers kept the window's partials until flow control paused them at that window. The index drops an `unavailable` revision, so that had no trace.
 

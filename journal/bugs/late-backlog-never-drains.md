@@ -1,6 +1,6 @@
 # A late backlog was rejected more slowly than new records arose
 
-**Found by:** the independent tester of overload, who reduced [a known collapse](pipeline-rooflines.md#method) to a script.
+**Found by:** the independent tester of overload, who reduced [a known collapse](../pipeline-rooflines.md#method) to a script.
 
 **How it showed:** after a 20 s pause of the generator at 2M readings/s on four cores, about 1.1M records/s were rejected. The lag grew, and nothing was acknowledged again.
 

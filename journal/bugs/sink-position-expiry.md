@@ -22,4 +22,4 @@ The sink stores all positions again every 20 s.
 
 It costs one small transaction for each sink in that time. A position still expires if no gateway reaches Kafka for the whole retention, which is 7 days by default.
 
-Since [the log has the sink's progress](sink-progress-in-the-log.md), that expiry repeats nothing.
+Since [the log has the sink's progress](../sink-progress-in-the-log.md), that expiry repeats nothing.

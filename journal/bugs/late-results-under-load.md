@@ -34,14 +34,14 @@ The cap stays: it is a documented limit, and the delay is within the promised 15
 | `trade --modes duplicate --rate 12000000 --losses 4 --loss-pause 15s --long-window 40s --warm-up 20s --data-dir /dev/shm` | 8 | 27, 2.7, 9.1 | 0.4 to 1.0 cores were idle in those windows. |
 
 - **24M readings/s.** Every window in the streams had a version within 14.4 s, mostly `unavailable` and still open. The runs were stopped after 160 s, so they have no final check.
-  The disk is the probable limit, as [the log in memory keeps up](pipeline-rooflines.md#24m-readings-a-second). It did take 1.4 GB/s for 6 s of one run, and why it then slowed down is unknown.
+  The disk is the probable limit, as [the log in memory keeps up](../pipeline-rooflines.md#24m-readings-a-second). It did take 1.4 GB/s for 6 s of one run, and why it then slowed down is unknown.
 - **2M groups.** In thread dumps, a worker's one background thread sorts and encodes the result for several seconds. All three workers were building results, since a window that is unfinished after 1 s
-  [is hedged](../docs/cluster.md#mergers). That multiplies the work where they share cores.
+  [is hedged](../../docs/cluster.md#mergers). That multiplies the work where they share cores.
 - **A stream can miss 15 s there.** A gateway renders every group of a version even for a subscriber that selects one, and later versions wait behind it.
   On 4 cores, a stream showed the third window first after 32 to 40 s in three of five runs. A GET after 14 s returned it as `unavailable` in all three runs that sent one.
   A later run showed that such a stream [timed out and reconnected](silent-filtered-stream.md), which is fixed.
 - **`duplicate`.** The 27 s came before any loss, while the VM waited for the host, and that window was `unavailable` after 13.1 s. The other two delays followed the second loss, and their cause was not isolated.
-  Only the second run ended within its 340 s. It had three `NORMAL_DELAY` violations, and its fourth loss, which [once took 23 s](summaries.md), took 0.7 s.
+  Only the second run ended within its 340 s. It had three `NORMAL_DELAY` violations, and its fourth loss, which [once took 23 s](../summaries.md), took 0.7 s.
 
 ## Cases that did not repeat
 
@@ -49,11 +49,11 @@ Most of the earlier delays were on slower cores, so these runs do not show that 
 
 | case | cores | earlier delay, s | worst delay now, s |
 | --- | --- | --- | --- |
-| `gridwell --rate 8000000 --long-window 40s --warm-up 20s`, on disk | 16 | [7](block-store.md#measurements) | 0.93, 0.92, 0.76, with the disk 77 to 93% busy in those windows |
-| `trade --modes adaptive --rate 8500000 --losses 3 --long-window 40s --warm-up 20s --data-dir /dev/shm` | 8 | [25](results-page.md) | 1.1, 1.0, 1.2; the first run was stopped before its final check |
+| `gridwell --rate 8000000 --long-window 40s --warm-up 20s`, on disk | 16 | [7](../block-store.md#measurements) | 0.93, 0.92, 0.76, with the disk 77 to 93% busy in those windows |
+| `trade --modes adaptive --rate 8500000 --losses 3 --long-window 40s --warm-up 20s --data-dir /dev/shm` | 8 | [25](../results-page.md) | 1.1, 1.0, 1.2; the first run was stopped before its final check |
 | a rack's return in `rack-loss-all-roles --long-window 20s --warm-up 20s --losses 3 --data-dir /dev/shm` | 8 | 7 | 0.79, 1.7, 0.99 |
-| `interfaces --sections stalled_subscribers --data-dir /dev/shm` | 8 | [3.8](subscribers.md#what-remains) | **2.6**, 1.7, 1.3; the VM waited 143 s for the host in the first round |
-| `cluster start --skip-warm-up --workers 6`, then 1M readings/s of 9M meters | 4 | [7.9](cold-start.md#tls-on-four-cores), with TLS | 1.2, 1.1, 1.9, without TLS |
+| `interfaces --sections stalled_subscribers --data-dir /dev/shm` | 8 | [3.8](../subscribers.md#what-remains) | **2.6**, 1.7, 1.3; the VM waited 143 s for the host in the first round |
+| `cluster start --skip-warm-up --workers 6`, then 1M readings/s of 9M meters | 4 | [7.9](../cold-start.md#tls-on-four-cores), with TLS | 1.2, 1.1, 1.9, without TLS |
 | one rack's nodes are paused for 35 ms of every 100, at 1M readings/s | 4 | 3 | 1.2, 1.6, 1.5 |
 | one rack's nodes share a core with two busy loops, at 500,000 readings/s | 4 | 3 | 0.7, 0.7, 0.7 |
 

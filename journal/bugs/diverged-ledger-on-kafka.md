@@ -1,6 +1,6 @@
 # Kafka can serve a former leader's records below a trim of the ledger
 
-**Found by** a review of the [two faults of Kafka](stopped-replica.md) that 0.1.0 patched in its own brokers.
+**Found by** a review of the [two faults of Kafka](../stopped-replica.md) that 0.1.0 patched in its own brokers.
 
 | fault | on an unmodified Kafka |
 | --- | --- |

@@ -77,7 +77,7 @@ An independent check by a model that wrote none of the changes. It read the diff
 | `KafkaSourceIT.countsWhatRemainsOfABatchThatIsCompactedBeforeItsCommit` | Slightly weaker. The whole log is down instead of only the input, and an added wait of 11 s lets the earlier append expire. |
 | `SourceWatermarkTest`, `SourceBacklogTest` | Weaker on purpose. Cases with fast clocks or rare partitions assert no rejection instead of no late message. Jobs of earlier releases keep a lateness of 0, so they lose that protection. |
 | `SourceIngestTest.closesTheLastWindowsOfAFinishedBackfillByDefault` | Deleted, with an unchanged default. [Its argument](idle-timeout-in-backfill.md) holds. |
-| The expected failures of `KnownUpgradeBugsTest` | They now assert the 409, which is [a decision and no proof](proof-repeated-requests.md#independent-check-by-a-model). |
+| The expected failures of `KnownUpgradeBugsTest` | They now assert the 409, which is [a decision and no proof](../proof-repeated-requests.md#independent-check-by-a-model). |
 | The other removed expected failures | Each passes, has a replacement that asserts the new behaviour, has a proof, or needed Kafka as the log. |
 | `KafkaMirrorIT`, `KafkaSinkIT`, `SchemaRegistryTest`, `SourceStateTest`, `JobUpdateTest`, `ClusterIdentityTest` | They assert the new pauses, refusals and takeovers, as strictly. |
 | `SimulationTest`, `QueryHistory` | Stricter. The 200 seeds run on both logs, and a window without groups needs a result. Each regression seed keeps its log, but `SimulatedProducer` draws more random numbers, so its schedule may differ. |

@@ -33,7 +33,7 @@ Two of the later commit's runs served the long windows as approximate first, and
 
 ## After the cap in a surge and the limit of received bytes
 
-The commits ran in turn, with the commands of [the results page](../docs/results.md). `surge` and then `new-job` had 16 cores, and `rack-loss-all-roles` and then `gridwell` the other 16. No run had a violation.
+The commits ran in turn, with the commands of [the results page](../../docs/results.md). `surge` and then `new-job` had 16 cores, and `rack-loss-all-roles` and then `gridwell` the other 16. No run had a violation.
 
 | | 37541fa | 998d1fd |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 | case | why it stays | test that is expected to fail |
 | --- | --- | --- |
-| A forgotten batch's rejections are counted again. | [The table of counted batches is bounded.](rejection-counts.md#counting-a-retry-once) | `ExpiredAnswerTest.countsRejectionOfForgottenBatchOnce` |
+| A forgotten batch's rejections are counted again. | [The table of counted batches is bounded.](../rejection-counts.md#counting-a-retry-once) | `ExpiredAnswerTest.countsRejectionOfForgottenBatchOnce` |
 | Two readers of a Kafka partition both list a rejected message. | [Copies are omitted](counted-record-listed-as-future.md) only if they are equal and have a sequence. | `SourceIngestTest.listsAnInvalidMessageOnceIfTwoGatewaysReadIt` |
 | A repeat across a job update gets 409. | [No hash covers late and future rows.](repeat-with-corrected-content-type.md) | `KnownIngestBugsTest.repeatsAnswerAfterUpdateHasMadeFutureRecordInvalid` |
 | An Arrow load with a batch in flight cannot resume after an added column. | [It would count twice.](arrow-resume-counts-twice.md) | `RepeatedLoadTest.resumesArrowBatchInFlightWhoseRecordsGainColumn` |

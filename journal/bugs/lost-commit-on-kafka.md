@@ -1,6 +1,6 @@
 # A commit that Kafka lost went undetected if all gateways restarted
 
-**Found by** a review of the limits in [an earlier entry](manifests.md#left). The window then had a low count that was labeled exact.
+**Found by** a review of the limits in [an earlier entry](../manifests.md#left). The window then had a low count that was labeled exact.
 
 **Cause.** At the time of the answer, only the ledger proved the commit: its notices followed up to 250 ms later. Even those were only compared by a worker that happened to read them.
 

@@ -1,6 +1,6 @@
 # A schema registry that lagged for 10 s made the source reject valid messages
 
-**Found by** a review of the limits in [an earlier entry](registry-formats.md).
+**Found by** a review of the limits in [an earlier entry](../registry-formats.md).
 
 **Cause.** A lagging registry and one that never had the ID give the same answer. The reader believed the first URL that answered, waited 10 s, and after one unknown ID did not wait at all for a minute.
 

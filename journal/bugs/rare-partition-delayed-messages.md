@@ -1,6 +1,6 @@
 # A rare partition's delayed messages are late (open)
 
-**Found by** a review of the limits in [an earlier entry](source-idleness.md).
+**Found by** a review of the limits in [an earlier entry](../source-idleness.md).
 
 **Cause.** A partition that was not busy stopped holding windows after 1 s of silence, whatever else the reader knew.
 

@@ -1,6 +1,6 @@
 # A step of the wall clock could stall Kafka's clients again
 
-**Found by** a comparison with 0.1.0, which [prevented it](wall-clock-steps.md). The stall was not reproduced this time.
+**Found by** a comparison with 0.1.0, which [prevented it](../wall-clock-steps.md). The stall was not reproduced this time.
 
 **Cause.** Kafka's clients keep their deadlines in wall-clock time. The class that gave them a clock without steps was removed together with the embedded Kafka.
 

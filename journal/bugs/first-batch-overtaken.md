@@ -4,7 +4,7 @@
 
 **How it showed:** In a simulation, sequence 0 of a backfill came 8 s after sequence 1, and was late.
 
-**Cause:** A producer may start at any sequence, so [its run started 1 s after the lowest answer](first-sequence.md).
+**Cause:** A producer may start at any sequence, so [its run started 1 s after the lowest answer](../first-sequence.md).
 
 **Fix:** That second protects the 2 s deadline of live results. Records over a minute behind the clock have no such deadline, so their run now waits 10 s. The Java producer sends its first batch alone, unless it declares a watermark.
 

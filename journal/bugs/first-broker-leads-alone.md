@@ -32,4 +32,4 @@ members on its disk refuses a list of only itself. `cluster start` restarts the 
 
 `clusterDoesNotGrowWhileTheFirstBrokerListsOnlyItself` and `brokerOfAGrownClusterRefusesToListOnlyItself` failed without it. The tests that grow a cluster now restart
 the first broker beforehand, and keep their limits. The reproduction script `durability/first-broker-leads-alone` grows without that restart, so it stops at its precondition.
-Reverting the disk and the options together [has no fix](proof-reverted-brokers.md), and its expected failure is deleted.
+Reverting the disk and the options together [has no fix](../proof-reverted-brokers.md), and its expected failure is deleted.

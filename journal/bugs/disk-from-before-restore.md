@@ -23,7 +23,7 @@ That comparison missed three cases. `DiscardedDiskTest` reproduced the first two
 | Over 1,024 terms follow the backup, so the ID at the shared index is gone. | An unknown ID counted as a match, and the brokers elected a leader with that disk. | An expired ID is a mismatch unless both disks are known to be current. The history has 16,384 terms, about 200 KB at most, so that this is rare for a disk that is merely old. |
 | Only one side has a term ID, because the other entry is of format version 1. | A match. | A mismatch: one entry has one ID. |
 
-If neither has an ID, [nothing can be compared](proof-reverted-brokers.md#a-disk-that-was-discarded-without-term-ids).
+If neither has an ID, [nothing can be compared](../proof-reverted-brokers.md#a-disk-that-was-discarded-without-term-ids).
 
 **Rejected.**
 

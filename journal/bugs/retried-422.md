@@ -17,7 +17,7 @@ Such a batch gets an ID from its body and `Producer-Id`, and then takes the path
 - A body that is rejected whole gets no ID, so it can still be accepted later.
 - Oversized rows were rejected only while blocks were encoded, after the ID was chosen. `RowSizes` now finds them before admission.
 
-An agent that rebuilds its body between attempts [cannot be recognized](proof-repeated-requests.md#a-422-without-a-sequence). `?rejection_status=200` keeps it from retrying.
+An agent that rebuilds its body between attempts [cannot be recognized](../proof-repeated-requests.md#a-422-without-a-sequence). `?rejection_status=200` keeps it from retrying.
 It also unblocks an agent that would retry one body forever.
 
 **Tests.** `PartialAcceptanceTest`, `ProducerRequestsIT`. The simulation's anonymous producers now repeat some partly accepted batches. The `curl` case gives 1.125.

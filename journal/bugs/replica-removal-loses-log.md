@@ -3,7 +3,7 @@
 **Found by** an independent tester of Kafka as the log. One broker was slow for a few seconds, a second crashed, and the third lost its disk. Afterwards no job was left.
 The same faults lost nothing when `Alter` was denied.
 
-**Cause.** Gateways reassigned every partition from the slow broker to its other two replicas ([why](slow-kafka-broker.md)). Kafka then deleted a complete copy.
+**Cause.** Gateways reassigned every partition from the slow broker to its other two replicas ([why](../slow-kafka-broker.md)). Kafka then deleted a complete copy.
 
 **Fix.** A slow replica is only ever replaced, by one on a further healthy broker, and Kafka deletes it after the new one is in sync. No option brings the removal back.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The first answer had expired, so the repeat was stored like a new batch. Its block had the first one's ID and more rows, and the worker dropped it as a copy.
 
-**Fix.** `AnswerArchive` keeps an answer with invalid rows until the panes that its batch stored are final. The repeat then gets that answer, or [409](../docs/ingest.md#repeats), whatever has changed its parse.
+**Fix.** `AnswerArchive` keeps an answer with invalid rows until the panes that its batch stored are final. The repeat then gets that answer, or [409](../../docs/ingest.md#repeats), whatever has changed its parse.
 By the code, other answers need no such rule: workers add formerly future rows from a later copy, and a row that has become invalid is already stored.
 
 **Cost.** A snapshot of ledger version 5 has a time for each such answer. A job keeps up to 32,768 more answers: by estimate 1 MB of each snapshot, and 6 MB of heap outside the memory pool.

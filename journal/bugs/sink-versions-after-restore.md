@@ -16,4 +16,4 @@
 
 **Test.** `RestoredSinkTest`, which was expected to fail.
 
-**Fixed** by [keeping the sink's progress in the log](sink-progress-in-the-log.md).
+**Fixed** by [keeping the sink's progress in the log](../sink-progress-in-the-log.md).

@@ -5,7 +5,7 @@ Found by reading the journal, and reproduced in tests.
 **Symptom.** Beyond 1,000,000 windows, a live job's oldest results expired before their retention. Below that count, its index could
 still outgrow a small gateway's memory pool, because only a backfill was ever refused.
 
-**Cause.** [The first design](oversized-results.md#many-windows) preferred current results to old ones, and bounded the index by a fixed count.
+**Cause.** [The first design](../oversized-results.md#many-windows) preferred current results to old ones, and bounded the index by a fixed count.
 
 **Fix.** The index expires nothing early. A live job gets 429 once its index exceeds its share of the pool while all indexes hold over half of the pool.
 The second condition keeps a short peak of request bodies from pausing a job with a small index. While a job is refused, its held windows get no

@@ -2,7 +2,7 @@
 
 **How it showed:** A backfill had one record a day ahead of the others. An added query was accepted, but had no result until the input reached that day.
 
-**Cause:** An update's boundary [follows every stored row](job-update.md), because stored blocks lack the added columns and have the old panes.
+**Cause:** An update's boundary [follows every stored row](../job-update.md), because stored blocks lack the added columns and have the old panes.
 
 | option | outcome |
 | --- | --- |

@@ -11,7 +11,7 @@ With 24 queries of 1 s and one broker at a round-trip time of 150 ms, the topic 
 
 **Test.** `KafkaSinkIT.writesResultsOf64QueriesWithinTwoSeconds` was expected to fail.
 
-**Fixed** by [keeping the sink's progress in the log](sink-progress-in-the-log.md).
+**Fixed** by [keeping the sink's progress in the log](../sink-progress-in-the-log.md).
 
 **Again.** The test failed once under load, and always once the sink also reserved its versions in Kafka. A trace of the proxy showed 11 to 13 requests of 200 ms each, one after another:
 three metadata refreshes, three or four batches of 16 kB, and a second transaction for the results that had come a moment after the first. Five closes took 1.8 to 2.6 s.

@@ -37,4 +37,4 @@ Reading the code showed three more causes. Each has a case in `OverloadedGateway
 | Restart them while the virtual threads' run queue is never empty. | A backfill that saturates a gateway would keep the dead producers of live jobs. |
 | Read the accept queue's length from `/proc/net/tcp`. | Only Linux has it, and it omits connections that are accepted but unread. |
 
-**Cost:** a dead producer holds windows for as long as any gateway accepts no connection, also at its connection limit. A gateway that writes no entry at all [equals a failed one](proof-watermarks.md#a-request-that-no-working-gateway-sees).
+**Cost:** a dead producer holds windows for as long as any gateway accepts no connection, also at its connection limit. A gateway that writes no entry at all [equals a failed one](../proof-watermarks.md#a-request-that-no-working-gateway-sees).

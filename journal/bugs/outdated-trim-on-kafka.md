@@ -1,6 +1,6 @@
 # After Kafka restarted its offsets, a paused gateway's old trim could delete new blocks
 
-**Found by** a review of the limits in [an earlier entry](manifests.md#offsets-that-restart).
+**Found by** a review of the limits in [an earlier entry](../manifests.md#offsets-that-restart).
 
 **Cause.** A trim named only an offset, which the regrown log had given to newer records.
 
