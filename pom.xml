@@ -23,6 +23,7 @@
     <module>formats</module>
     <module>broker</module>
     <module>runtime</module>
+    <module>postgres</module>
     <module>migration</module>
     <module>client</module>
     <module>generator</module>

@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.ridethrough</groupId>
+      <artifactId>ridethrough-postgres</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ridethrough</groupId>
       <artifactId>ridethrough-migration</artifactId>
       <version>${project.version}</version>
     </dependency>

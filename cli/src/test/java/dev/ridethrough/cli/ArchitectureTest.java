@@ -44,7 +44,7 @@ class ArchitectureTest {
             .consideringOnlyDependenciesInLayers()
             .withOptionalLayers(true);
     for (String module :
-        "core gateway worker sql formats broker runtime migration client generator cli"
+        "core gateway worker sql formats broker runtime postgres migration client generator cli"
             .split(" ")) {
       architecture.layer(module).definedBy("dev.ridethrough." + module + "..");
     }
@@ -62,6 +62,7 @@ class ArchitectureTest {
     architecture
         .whereLayer("migration")
         .mayOnlyAccessLayers("core", "gateway", "broker", "runtime");
+    architecture.whereLayer("postgres").mayOnlyAccessLayers("core", "gateway", "sql", "runtime");
     architecture.check(CLASSES);
   }
 

@@ -81,7 +81,8 @@ public final class ClusterDirectory {
                             stored
                                 .filter(cluster -> cluster.nodes().isEmpty())
                                 .map(cluster -> requireEmptyNewBrokers(cluster, creator.get())))
-                    .orElseGet(creator)));
+                    .map(PostgresPorts::assignPorts)
+                    .orElseGet(() -> PostgresPorts.assignPorts(creator.get()))));
   }
 
   /** Returns {@code updated}. A running node would read a wrong option only at its next start. */

@@ -68,6 +68,9 @@ final class ClusterStartCommand implements Callable<Integer> {
     for (NodeEntry gateway : cluster.listNodes(NodeRole.GATEWAY)) {
       System.out.printf("%s: %s%n", gateway.id(), gateway.url());
     }
+    for (NodeEntry gateway : cluster.listNodes(NodeRole.GATEWAY)) {
+      System.out.printf("PostgreSQL clients of %s: %s%n", gateway.id(), gateway.postgresUrl());
+    }
     return ExitCode.OK;
   }
 

@@ -246,6 +246,7 @@ final class NodeProcesses {
     addOption(command, "--kafka-config", settings.kafkaConfigFile());
     if (node.role() == NodeRole.GATEWAY) {
       addOption(command, "--external-kafka-config", settings.externalKafkaConfigFiles());
+      addOption(command, "--postgres-port", node.findPostgresPort());
     }
     if (node.role() != NodeRole.BROKER) {
       addOption(command, "--transport-port", node.getTransportPort());

@@ -4,7 +4,6 @@ import dev.ridethrough.runtime.config.Endpoint;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.List;
 import java.util.Optional;
 
 /** Probes the ports of this machine's nodes. */
@@ -18,8 +17,7 @@ public final class Ports {
    * migration port is left out, because a user's Kafka may have taken it over.
    */
   public static Optional<String> findConflict(NodeEntry node, LaunchSettings settings) {
-    for (Endpoint endpoint :
-        List.of(node.getEndpoint(), node.getEndpoint().withPort(node.getTransportPort()))) {
+    for (Endpoint endpoint : node.listBoundEndpoints()) {
       Endpoint listen = endpoint.withHost(settings.listenHost());
       try (ServerSocket socket = new ServerSocket()) {
         socket.bind(listen.resolveAddress());

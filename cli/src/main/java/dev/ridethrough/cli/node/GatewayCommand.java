@@ -1,11 +1,20 @@
 package dev.ridethrough.cli.node;
 
 import dev.ridethrough.cli.config.ExternalKafkaOption;
+import dev.ridethrough.postgres.PostgresServer;
+import dev.ridethrough.postgres.QueryLimits;
+import dev.ridethrough.runtime.api.GatewayApi;
+import dev.ridethrough.runtime.api.Principal;
+import dev.ridethrough.runtime.node.NodeConfig;
+import dev.ridethrough.runtime.security.AccessRight;
 import dev.ridethrough.runtime.server.GatewayServer;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The gateway role. */
 @Command(name = "gateway", description = "Runs one gateway in the foreground. SIGTERM drains it.")
@@ -14,12 +23,32 @@ public final class GatewayCommand implements Callable<Integer> {
 
   @Mixin private ExternalKafkaOption externalKafka;
 
+  @Option(
+      names = "--postgres-port",
+      paramLabel = "PORT",
+      description = "Port of the PostgreSQL protocol; 0 is any free port, which the log names.")
+  private int postgresPort;
+
   @Override
   public Integer call() throws InterruptedException {
+    NodeConfig config = options.createClientConfig();
     GatewayServer.startGateway(
-        options.createClientConfig(),
+        config,
         externalKafka.listFiles(),
-        CompletableFuture.runAsync(GatewayWarmUp::runWarmUp));
+        CompletableFuture.runAsync(GatewayWarmUp::runWarmUp),
+        api -> startPostgresServer(config, api));
     return Foreground.waitForSignal();
+  }
+
+  private void startPostgresServer(NodeConfig config, GatewayApi api) {
+    PostgresServer server =
+        new PostgresServer(
+            config.listen().withPort(postgresPort),
+            config.credentials(),
+            api.results().openSource(new Principal(Set.of(AccessRight.READ))),
+            QueryLimits.fromRuntime());
+    LoggerFactory.getLogger(GatewayCommand.class)
+        .info(
+            "Serving the PostgreSQL protocol on {}", config.advertise().withPort(server.getPort()));
   }
 }

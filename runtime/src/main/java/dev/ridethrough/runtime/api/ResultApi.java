@@ -1,8 +1,6 @@
 package dev.ridethrough.runtime.api;
 
-import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
-import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.QueryHandle;
@@ -15,17 +13,14 @@ import dev.ridethrough.runtime.result.RowCursor;
 import dev.ridethrough.runtime.result.RowDecoder;
 import dev.ridethrough.runtime.security.AccessRight;
 import java.time.Duration;
-import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 
 /**
  * Opens reads and streams of a query's results, within the gateway's memory. See {@link
  * GatewayApi}.
  */
-public final class ResultApi implements RowApi {
+public final class ResultApi {
   public static final double STREAM_POOL_SHARE = 0.5;
 
   /** A cursor of rows holds a page's versions, two records of one version, and one fragment. */
@@ -51,7 +46,7 @@ public final class ResultApi implements RowApi {
     this.pool = pool;
     this.streams = new RequestMemory("result streams", STREAM_POOL_SHARE, limits.idleStreamBytes);
     this.maxStreamCount = limits.maxStreamCount;
-    this.rowDecoder = new RowDecoder(pool, this::createRecordSource);
+    this.rowDecoder = new RowDecoder(pool);
   }
 
   /** Holds the memory of one page while {@code reader} runs, so it must also write its response. */
@@ -85,62 +80,22 @@ public final class ResultApi implements RowApi {
     return new RecordLoader(caller, gateway.getResultService(), result);
   }
 
-  @Override
-  public List<QueryHandle> listQueries(Principal principal) {
+  public ResultSource openSource(Principal principal) {
     principal.checkRight(AccessRight.READ);
-    return caller.callAndRead(
-        gateway::readClusterState,
-        state -> state.listUserJobs().stream().flatMap(ResultApi::streamQueries).toList());
+    return new LocalResultSource(caller, gateway, pool);
   }
 
-  @Override
-  public RowCursor openScan(
-      Principal principal, QueryHandle query, RowSelection selection, Runnable cancellationCheck) {
-    return openCursor(
-        principal,
-        query,
-        (context, memory) ->
-            new RowScan(new ResultRead(context), rowDecoder, selection, cancellationCheck, memory));
-  }
-
-  @Override
-  public RowFeed openFeed(Principal principal, QueryHandle query) {
-    return openCursor(
-        principal,
-        query,
-        (context, memory) -> new RowSubscription(new ResultStream(context), rowDecoder, memory));
+  /** Holds the memory of one scan while {@code reader} runs. */
+  public void runScan(
+      Principal principal, QueryHandle query, RowSelection selection, Consumer<RowCursor> reader) {
+    ResultSource source = openSource(principal);
+    try (MemoryPool.Reservation _ = ROW_MEMORY.reserveMemory(pool)) {
+      reader.accept(new RowScan(source, rowDecoder, query, selection, () -> {}));
+    }
   }
 
   public int getStreamCount() {
     return streams.countRequests(pool);
-  }
-
-  private static Stream<QueryHandle> streamQueries(JobState job) {
-    JobPlan plan = job.getPlan();
-    return Stream.concat(
-            plan.listCurrentQueryIndexes().stream(), plan.listRemovedQueryIndexes().stream())
-        .map(queryIndex -> new QueryHandle(job.getId(), plan, queryIndex));
-  }
-
-  private <T> T openCursor(
-      Principal principal,
-      QueryHandle query,
-      BiFunction<QueryContext, MemoryPool.Reservation, T> factory) {
-    principal.checkRight(AccessRight.READ);
-    MemoryPool.Reservation memory = ROW_MEMORY.reserveMemory(pool);
-    try {
-      return factory.apply(
-          new QueryContext(
-              caller,
-              gateway.getResultService(),
-              pool,
-              query,
-              ResultService.BARRIER_TIMEOUT_MILLIS),
-          memory);
-    } catch (RuntimeException e) {
-      memory.close();
-      throw e;
-    }
   }
 
   private QueryContext resolveQuery(String jobName, String queryName) {

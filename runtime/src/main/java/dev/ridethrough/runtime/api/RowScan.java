@@ -1,7 +1,6 @@
 package dev.ridethrough.runtime.api;
 
-import dev.ridethrough.core.node.MemoryPool;
-import dev.ridethrough.gateway.serving.ResultPage;
+import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.runtime.result.RowCursor;
 import dev.ridethrough.runtime.result.RowDecoder;
@@ -12,37 +11,38 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of whole versions, oldest window first. It holds one page and one fragment. */
-final class RowScan implements RowCursor {
-  private final ResultRead read;
+public final class RowScan implements RowCursor {
+  private final ResultSource source;
   private final RowDecoder decoder;
+  private final QueryHandle query;
   private final RowLayout layout;
   private final RowSelection selection;
   private final Runnable cancellationCheck;
-  private final MemoryPool.Reservation memory;
   private final Queue<ServedResult> versions = new ArrayDeque<>();
   private RowCursor rows = RowCursor.fromRows(List.of());
   private long nextEndMillis;
 
-  /** Reads the first page, so that a gateway that is not current fails before any output. */
-  RowScan(
-      ResultRead read,
+  /**
+   * Reads the first page, so that a gateway that is not current fails before any output.
+   *
+   * @param cancellationCheck runs between versions, and throws to end the scan
+   */
+  public RowScan(
+      ResultSource source,
       RowDecoder decoder,
+      QueryHandle query,
       RowSelection selection,
-      Runnable cancellationCheck,
-      MemoryPool.Reservation memory) {
-    this.memory = memory;
-    this.read = read;
+      Runnable cancellationCheck) {
+    this.source = source;
     this.decoder = decoder;
-    this.layout = RowLayout.fromQuery(read.getQuery());
+    this.query = query;
+    this.layout = RowLayout.fromQuery(query);
     this.selection = selection;
     this.cancellationCheck = cancellationCheck;
-    if (selection.isLatestOnly()) {
-      read.readLatest().ifPresent(versions::add);
-      nextEndMillis = Long.MAX_VALUE;
-    } else {
-      nextEndMillis = selection.fromEndMillis();
-      readNextPage();
-    }
+    addPage(
+        selection.isLatestOnly()
+            ? source.readLatest(query)
+            : source.readPage(query, selection.fromEndMillis(), selection.toEndMillis()));
   }
 
   @Override
@@ -53,30 +53,21 @@ final class RowScan implements RowCursor {
         return row;
       }
       cancellationCheck.run();
-      if (versions.isEmpty()) {
-        readNextPage();
+      if (versions.isEmpty() && nextEndMillis < selection.toEndMillis()) {
+        addPage(source.readPage(query, nextEndMillis, selection.toEndMillis()));
       }
-      if (versions.isEmpty()) {
+      ServedResult version = versions.poll();
+      if (version == null) {
         return null;
       }
-      rows = decoder.openRows(layout, versions.remove(), selection.keys());
+      rows =
+          decoder.openRows(layout, version, source.createRecordSource(version), selection.keys());
     }
   }
 
-  @Override
-  public void close() {
-    memory.close();
-  }
-
-  private void readNextPage() {
-    if (nextEndMillis < selection.toEndMillis()) {
-      ResultPage page =
-          read.readPageByEnd(nextEndMillis, selection.toEndMillis(), WindowSelection.MAX_LIMIT);
-      versions.addAll(page.results());
-      nextEndMillis =
-          page.nextFromMillis() == null
-              ? Long.MAX_VALUE
-              : page.results().getLast().version().windowEndMillis() + 1;
-    }
+  private void addPage(ResultSource.Page page) {
+    versions.addAll(page.results());
+    nextEndMillis =
+        page.isLast() ? Long.MAX_VALUE : page.results().getLast().version().windowEndMillis() + 1;
   }
 }

@@ -5,7 +5,6 @@ import dev.ridethrough.core.node.PooledCache;
 import dev.ridethrough.gateway.serving.PayloadReader;
 import dev.ridethrough.gateway.serving.ServedResult;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** Opens versions as rows, with a cache of {@link KeyRangeIndex}es that all readers share. */
@@ -15,17 +14,14 @@ public final class RowDecoder {
 
   private record VersionKey(UUID jobId, int queryIndex, long windowEndMillis, long version) {}
 
-  private final Function<ServedResult, IntFunction<byte[]>> recordSourceFactory;
   private final PooledCache<VersionKey, KeyRangeIndex> indexes;
 
-  public RowDecoder(
-      MemoryPool pool, Function<ServedResult, IntFunction<byte[]>> recordSourceFactory) {
-    this.recordSourceFactory = recordSourceFactory;
+  public RowDecoder(MemoryPool pool) {
     this.indexes = new PooledCache<>(pool, "result key indexes", KeyRangeIndex::retainedBytes);
   }
 
-  public RowCursor openRows(RowLayout layout, ServedResult result, KeyFilter filter) {
-    IntFunction<byte[]> records = recordSourceFactory.apply(result);
+  public RowCursor openRows(
+      RowLayout layout, ServedResult result, IntFunction<byte[]> records, KeyFilter filter) {
     if (filter.acceptsEveryKey() || result.version().byteCount() < MIN_INDEXED_BYTES) {
       return new VersionRows(layout, result, records, filter, null);
     }

@@ -27,6 +27,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 
 /** Runs a {@link GatewayNode} and serves the HTTP API. */
 public final class GatewayServer {
@@ -65,13 +66,18 @@ public final class GatewayServer {
   /**
    * Returns once the server is listening. The gateway then runs until the process exits, and is not
    * ready before {@code warmUp} is done.
+   *
+   * @param adapterStarter starts the servers of further protocols
    */
   public static void startGateway(
-      NodeConfig config, List<Path> externalKafkaConfigFiles, Future<?> warmUp) {
-    new GatewayServer(config, externalKafkaConfigFiles, warmUp).startServer();
+      NodeConfig config,
+      List<Path> externalKafkaConfigFiles,
+      Future<?> warmUp,
+      Consumer<GatewayApi> adapterStarter) {
+    new GatewayServer(config, externalKafkaConfigFiles, warmUp).startServer(adapterStarter);
   }
 
-  private void startServer() {
+  private void startServer(Consumer<GatewayApi> adapterStarter) {
     NodeRouting routing = new NodeRouting(config, this::checkReadiness, this::listGatewayUrls);
     IngestRoutes ingestRoutes =
         new IngestRoutes(
@@ -79,10 +85,12 @@ public final class GatewayServer {
             endpointSettings,
             gateway.getIngestService(),
             name -> caller.callAgent(callback -> gateway.findJob(name, callback)));
+    GatewayApi api = createApi();
+    adapterStarter.accept(api);
     int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_HTTP_THREAD_COUNT);
     NettyHttpServer server =
         routing.startServer(
-            createRouter(ingestRoutes), new Limits(threadCount, getMaxConnectionCount()));
+            createRouter(api, ingestRoutes), new Limits(threadCount, getMaxConnectionCount()));
     ingestRoutes.startTasks();
     runtime.startAgent(gateway);
     AcceptQueueMonitor.startMonitor(config.listen().resolveAddress(), this::renewAllProducers);
@@ -105,16 +113,18 @@ public final class GatewayServer {
             });
   }
 
-  private Router createRouter(IngestRoutes ingestRoutes) {
+  private GatewayApi createApi() {
     int maxStreamCount =
         (int) (getMaxConnectionCount() * ResultApi.STREAM_POOL_SHARE / CONNECTION_POOL_SHARE);
-    GatewayApi api =
-        GatewayApi.createApi(
-            config,
-            runtime,
-            gateway,
-            endpointSettings,
-            new ResultApi.StreamLimits(getConnectionBytes(), maxStreamCount));
+    return GatewayApi.createApi(
+        config,
+        runtime,
+        gateway,
+        endpointSettings,
+        new ResultApi.StreamLimits(getConnectionBytes(), maxStreamCount));
+  }
+
+  private Router createRouter(GatewayApi api, IngestRoutes ingestRoutes) {
     ResultStreamer streamer =
         new ResultStreamer(runtime.getEnvironment().memory(), api.results()::createRecordSource);
     PrometheusRegistry.defaultRegistry.register(

@@ -20,7 +20,6 @@ import dev.ridethrough.runtime.http.Router;
 import dev.ridethrough.runtime.result.CsvWriter;
 import dev.ridethrough.runtime.result.KeyFilter;
 import dev.ridethrough.runtime.result.ResultStreamer;
-import dev.ridethrough.runtime.result.RowCursor;
 import dev.ridethrough.runtime.result.RowLayout;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Objects;
@@ -52,14 +51,17 @@ public record ResultRoutes(ResultApi api, ResultStreamer streamer) {
                   QueryHandle query = read.getQuery();
                   RowSelection selection =
                       CsvRequest.parseSelection(query.getQuery(), parameters, isLatestOnly);
-                  try (RowCursor rows =
-                      api.openScan(getPrincipal(request), query, selection, () -> {})) {
-                    ResultResponses.sendBody(
-                        response,
-                        read::isNearMemoryLimit,
-                        CsvRequest.CONTENT_TYPE,
-                        output -> CsvWriter.writeRows(output, RowLayout.fromQuery(query), rows));
-                  }
+                  api.runScan(
+                      getPrincipal(request),
+                      query,
+                      selection,
+                      rows ->
+                          ResultResponses.sendBody(
+                              response,
+                              read::isNearMemoryLimit,
+                              CsvRequest.CONTENT_TYPE,
+                              output ->
+                                  CsvWriter.writeRows(output, RowLayout.fromQuery(query), rows)));
                   return;
                 }
                 var writer = reader.apply(read, parameters);

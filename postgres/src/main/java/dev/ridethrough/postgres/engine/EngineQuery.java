@@ -1,0 +1,114 @@
+package dev.ridethrough.postgres.engine;
+
+import dev.ridethrough.postgres.statement.Token;
+import dev.ridethrough.postgres.type.Field;
+import dev.ridethrough.postgres.type.PostgresType;
+import dev.ridethrough.runtime.result.RowCursor;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A SELECT that is planned in the {@link Engine}. It starts to run when its first row is read. */
+public final class EngineQuery implements RowCursor {
+  private static final int MAX_BATCH_VALUE_COUNT = 8 << 10;
+
+  private final EngineConnection connection;
+  private final QueryRewriter rewriter;
+  private final PreparedStatement statement;
+  private final List<Field> fields;
+  private final Queue<@Nullable Object[]> batch = new ArrayDeque<>();
+  private @Nullable ResultSet results;
+  private boolean isAtEnd;
+
+  /** {@code parameters} has the SQL that replaces each parameter. */
+  public EngineQuery(
+      Engine engine, StatementContext context, List<Token> tokens, List<String> parameters) {
+    connection = new EngineConnection(engine, context.cancellation());
+    try {
+      connection.setTimeZone(context.settings().getValue("TimeZone"));
+      ObjectNode query = connection.parseQuery(QueryText.formatQuery(tokens, parameters));
+      rewriter = new QueryRewriter(connection, context);
+      rewriter.rewriteQuery(query);
+      statement = connection.prepareQuery(query);
+      fields = connection.callEngine(() -> listFields(statement.getMetaData()));
+    } catch (RuntimeException | StackOverflowError e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  public List<Field> getFields() {
+    return fields;
+  }
+
+  /** Returns the types that the context implies for the parameters left in the text; else text. */
+  public List<PostgresType> inferParameterTypes() {
+    return connection.callEngine(
+        () -> {
+          var metadata = statement.getParameterMetaData();
+          List<PostgresType> types = new ArrayList<>();
+          for (int number = 1; number <= metadata.getParameterCount(); number++) {
+            types.add(PostgresType.fromEngineName(metadata.getParameterTypeName(number)));
+          }
+          return types;
+        });
+  }
+
+  /** Returns whether the output so far may depend on inexact rows without showing their status. */
+  public boolean hasHiddenInexactRows() {
+    return rewriter.hasHiddenInexactRows();
+  }
+
+  @Override
+  public @Nullable Object @Nullable [] readRow() {
+    if (batch.isEmpty() && !isAtEnd) {
+      isAtEnd = connection.callEngine(this::readBatch);
+    }
+    return batch.poll();
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+
+  /** Returns whether it has reached the end. */
+  private boolean readBatch() throws SQLException {
+    if (results == null) {
+      results = statement.executeQuery();
+    }
+    while (batch.size() * fields.size() < MAX_BATCH_VALUE_COUNT) {
+      if (!results.next()) {
+        return true;
+      }
+      @Nullable Object[] row = new Object[fields.size()];
+      for (int index = 0; index < row.length; index++) {
+        row[index] =
+            fields.get(index).type() == PostgresType.TIMESTAMP
+                ? results.getObject(index + 1, LocalDateTime.class)
+                : EngineConnection.convertValue(results.getObject(index + 1));
+      }
+      batch.add(row);
+    }
+    return false;
+  }
+
+  private static List<Field> listFields(ResultSetMetaData metadata) throws SQLException {
+    List<Field> fields = new ArrayList<>();
+    for (int number = 1; number <= metadata.getColumnCount(); number++) {
+      fields.add(
+          new Field(
+              metadata.getColumnLabel(number),
+              PostgresType.fromEngineName(metadata.getColumnTypeName(number))));
+    }
+    return fields;
+  }
+}

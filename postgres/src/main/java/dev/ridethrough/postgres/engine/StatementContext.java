@@ -1,0 +1,7 @@
+package dev.ridethrough.postgres.engine;
+
+import java.time.Instant;
+
+/** What one statement reads besides its text. {@code time} is the value of {@code now()}. */
+public record StatementContext(
+    Catalog catalog, Settings settings, Cancellation cancellation, Instant time) {}

@@ -1,0 +1,110 @@
+package dev.ridethrough.postgres.remote;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.ServingException;
+import dev.ridethrough.gateway.serving.Subscription;
+import dev.ridethrough.postgres.remote.SourceProtocol.Operation;
+import dev.ridethrough.runtime.api.ResultSource;
+import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.List;
+import java.util.UUID;
+
+/** The gateway's end of one {@link RemoteResultSource}. */
+public final class SourceServer {
+  private final ResultSource source;
+
+  /** As of the connection's last statement, which is the only way in which it learns of a job. */
+  private List<QueryHandle> queries = List.of();
+
+  private SourceServer(ResultSource source) {
+    this.source = source;
+  }
+
+  /** Serves each connection on a virtual thread, until {@code listener} is closed. */
+  public static void acceptConnections(ServerSocketChannel listener, ResultSource source) {
+    try {
+      while (true) {
+        SocketChannel channel = listener.accept();
+        Thread.startVirtualThread(() -> new SourceServer(source).serveConnection(channel));
+      }
+    } catch (IOException _) {
+      // The query process has ended.
+    }
+  }
+
+  private void serveConnection(SocketChannel channel) {
+    try (channel) {
+      while (true) {
+        ByteReader request = SourceProtocol.readFrame(channel);
+        ByteWriter response = new ByteWriter().writeBoolean(true);
+        try {
+          handleRequest(request, response);
+        } catch (ServingException e) {
+          response = new ByteWriter().writeBoolean(false);
+          response.writeString(e.getCode().name()).writeString(String.valueOf(e.getMessage()));
+        }
+        SourceProtocol.writeFrame(channel, response);
+      }
+    } catch (IOException _) {
+      // The session has ended.
+    }
+  }
+
+  private void handleRequest(ByteReader request, ByteWriter response) {
+    switch (Operation.values()[request.readByte()]) {
+      case LIST_QUERIES -> {
+        queries = source.listQueries();
+        response.writeList(
+            queries,
+            query ->
+                response
+                    .writeUuid(query.jobId())
+                    .writeVarLong(query.plan().getVersion())
+                    .writeVarLong(query.queryIndex()));
+      }
+      case READ_PLAN ->
+          response.writeBytes(
+              JsonCodec.encodeValue(SourceProtocol.PLAN_FORMAT_VERSION, readQuery(request).plan()));
+      case READ_PAGE ->
+          writePage(
+              response,
+              source.readPage(readQuery(request), request.readLong(), request.readLong()));
+      case READ_LATEST -> writePage(response, source.readLatest(readQuery(request)));
+      case OPEN_SUBSCRIPTION ->
+          SourceProtocol.writeSubscription(response, source.openSubscription(readQuery(request)));
+      case POLL_BATCH -> {
+        Subscription.Batch batch =
+            source.pollBatch(SourceProtocol.readSubscription(request, readQuery(request)));
+        SourceProtocol.writeSubscription(writeResults(response, batch.results()), batch.next());
+      }
+      case READ_RECORD -> {
+        ServedResult result = SourceProtocol.readResult(request, readQuery(request));
+        response.writeBytes(source.createRecordSource(result).apply(request.readVarInt()));
+      }
+    }
+  }
+
+  private QueryHandle readQuery(ByteReader request) {
+    UUID jobId = request.readUuid();
+    int queryIndex = request.readVarInt();
+    return queries.stream()
+        .filter(query -> query.jobId().equals(jobId) && query.queryIndex() == queryIndex)
+        .findFirst()
+        .orElseThrow(() -> ServingException.ofUnknownJob(jobId.toString()));
+  }
+
+  private static void writePage(ByteWriter response, ResultSource.Page page) {
+    writeResults(response, page.results()).writeBoolean(page.isLast());
+  }
+
+  private static ByteWriter writeResults(ByteWriter response, List<ServedResult> results) {
+    return response.writeList(
+        results, result -> SourceProtocol.writeVersion(response, result.version()));
+  }
+}

@@ -1,0 +1,112 @@
+package dev.ridethrough.postgres;
+
+import static dev.ridethrough.postgres.SampleServer.queryRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.runtime.security.Credentials;
+import dev.ridethrough.runtime.security.CredentialsGenerator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/** Logins, subscriptions, cancellation, and the end of the query process. */
+class SessionLifetimeTest {
+  @Test
+  void requiresTlsAndTokenWithReadRight(@TempDir Path parent)
+      throws IOException, InterruptedException, SQLException {
+    Path directory = parent.resolve("credentials");
+    CredentialsGenerator.createCredentials(directory, List.of());
+    String tls = "sslmode=verify-full&sslrootcert=" + directory.resolve("ca.pem") + "&password=";
+    String readToken = Files.readString(directory.resolve("read.token")).strip();
+    String ingestToken = Files.readString(directory.resolve("ingest.token")).strip();
+    try (SampleServer server = SampleServer.startServer(Credentials.loadCredentials(directory))) {
+      checkRefusal(server, "sslmode=disable&password=" + readToken, "28000");
+      checkRefusal(server, tls + "unknown", "28P01");
+      checkRefusal(server, tls + ingestToken, "42501");
+
+      try (Connection connection = server.openConnection(tls + readToken)) {
+        assertThat(queryRows(connection, "SELECT * FROM grid.feeder_load")).hasSize(11_003);
+      }
+      assertThat(
+              SampleServer.runProgram(
+                  "psql", "-XAtc", "SELECT 1", server.getUrl() + "?" + tls + readToken))
+          .isEqualTo("1\n");
+    }
+  }
+
+  @Test
+  void streamsNewVersionsThroughCursorAndCopy() throws IOException, SQLException {
+    try (SampleServer server = SampleServer.startServer(null);
+        Connection connection = server.openConnection("");
+        Connection copyConnection = server.openConnection("")) {
+      connection.setAutoCommit(false);
+      connection.createStatement().execute("DECLARE c CURSOR FOR SUBSCRIBE grid.feeder_load");
+      CopyOut copy =
+          copyConnection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut("COPY (SUBSCRIBE grid.feeder_load) TO STDOUT");
+      assertThat(queryRows(connection, "FETCH ALL FROM c WITH (timeout = '100ms')")).isEmpty();
+
+      server.source().addVersion(SampleResults.createExactVersion(13, 3));
+      server.source().addVersion(SampleResults.createVersion(14, ResultStatus.EXACT, List.of()));
+
+      assertThat(queryRows(connection, "FETCH 1 c"))
+          .singleElement()
+          .asString()
+          .contains("|0|d0|13000|exact|113|");
+      assertThat(queryRows(connection, "FETCH ALL FROM c WITH (timeout = '1min')")).hasSize(2);
+      assertThat(queryRows(connection, "FETCH ALL c"))
+          .singleElement()
+          .asString()
+          .contains("|null|null|null|exact|114|");
+      assertThat(new String(copy.readFromCopy(), UTF_8))
+          .isEqualTo(
+              "2027-01-01 00:02:10+00\t2027-01-01 00:02:20+00\t0\td0\t13000\texact\t113\t\\N"
+                  + "\t\\N\n");
+
+      Statement statement = connection.createStatement();
+      statement.setQueryTimeout(1);
+      assertThatThrownBy(() -> statement.execute("FETCH ALL c"))
+          .hasMessageContaining("due to user request");
+    }
+  }
+
+  /** The engine's own limit does not count the text that an expression builds. */
+  @Test
+  void servesNewSessionAfterQueryExhaustsMemoryOfProcess() throws IOException, SQLException {
+    String text = "CAST(i AS text)";
+    for (int level = 0; level < 7; level++) {
+      text = "replace(" + text + ", '1', '1111111111')";
+    }
+    String sql = "SELECT max(length(" + text + ")) FROM generate_series(1, 2048) i";
+    try (SampleServer server = SampleServer.startServer(null)) {
+      try (Connection connection = server.openConnection("")) {
+        assertThatThrownBy(() -> queryRows(connection, sql))
+            .isInstanceOfSatisfying(
+                SQLException.class, e -> assertThat(e.getSQLState()).isIn("08006", "53200"));
+      }
+      try (Connection connection = server.openConnection("")) {
+        assertThat(queryRows(connection, "SELECT count(*) FROM feeder_load_latest"))
+            .containsExactly("1000");
+      }
+    }
+  }
+
+  private static void checkRefusal(SampleServer server, String parameters, String expectedState) {
+    assertThatThrownBy(() -> server.openConnection(parameters))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(expectedState));
+  }
+}

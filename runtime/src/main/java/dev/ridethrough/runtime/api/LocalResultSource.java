@@ -1,0 +1,85 @@
+package dev.ridethrough.runtime.api;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ResultPage;
+import dev.ridethrough.gateway.serving.ResultService;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.Subscription;
+import dev.ridethrough.runtime.node.AgentCaller;
+import dev.ridethrough.runtime.result.RecordLoader;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/** The results of this gateway. */
+record LocalResultSource(AgentCaller caller, GatewayNode gateway, MemoryPool pool)
+    implements ResultSource {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
+
+  /** Ends the wait for a poll. The subscription keeps its position, so no version is skipped. */
+  private static final class PollTimeoutException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  @Override
+  public List<QueryHandle> listQueries() {
+    return caller.callAndRead(
+        gateway::readClusterState,
+        state -> state.listUserJobs().stream().flatMap(LocalResultSource::streamQueries).toList());
+  }
+
+  @Override
+  public Page readPage(QueryHandle query, long fromEndMillis, long toEndMillis) {
+    ResultPage page =
+        new ResultRead(createContext(query))
+            .readPageByEnd(fromEndMillis, toEndMillis, WindowSelection.MAX_LIMIT);
+    return new Page(page.results(), page.nextFromMillis() == null);
+  }
+
+  @Override
+  public Page readLatest(QueryHandle query) {
+    return new Page(new ResultRead(createContext(query)).readLatest().stream().toList(), true);
+  }
+
+  @Override
+  public Subscription openSubscription(QueryHandle query) {
+    return new ResultStream(createContext(query)).openSubscription(null, null);
+  }
+
+  @Override
+  public Subscription.Batch pollBatch(Subscription subscription) {
+    try {
+      return new ResultStream(createContext(subscription.query()))
+          .pollBatch(
+              subscription,
+              POLL_TIMEOUT,
+              () -> {
+                throw new PollTimeoutException();
+              });
+    } catch (PollTimeoutException _) {
+      return new Subscription.Batch(List.of(), subscription);
+    }
+  }
+
+  @Override
+  public IntFunction<byte[]> createRecordSource(ServedResult result) {
+    return new RecordLoader(caller, gateway.getResultService(), result);
+  }
+
+  private QueryContext createContext(QueryHandle query) {
+    return new QueryContext(
+        caller, gateway.getResultService(), pool, query, ResultService.BARRIER_TIMEOUT_MILLIS);
+  }
+
+  private static Stream<QueryHandle> streamQueries(JobState job) {
+    JobPlan plan = job.getPlan();
+    return Stream.concat(
+            plan.listCurrentQueryIndexes().stream(), plan.listRemovedQueryIndexes().stream())
+        .map(queryIndex -> new QueryHandle(job.getId(), plan, queryIndex));
+  }
+}
