@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
+import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.Type;
@@ -70,7 +71,7 @@ final class ArrowColumn {
   void appendArray(ArrowArray array, int fromIndex, int toIndex) {
     boolean isPlain =
         field.dictionary() == null && !array.hasNulls() && toIndex - fromIndex == array.length();
-    if (isPlain && tryAppendIntegers(array)) {
+    if (isPlain && (tryAppendIntegers(array) || tryAppendDecimals(array))) {
       return;
     }
     vector.reserveRows(toIndex - fromIndex);
@@ -104,6 +105,36 @@ final class ArrowColumn {
         isValid(isNarrow ? INT_RANGE : LONG_RANGE) || isValid(vector.computeRange(firstRow));
     if (!valid) {
       vector.truncateRows(firstRow);
+    }
+    return valid;
+  }
+
+  /** The fast path: 128-bit decimals without NULL that have the column's scale. */
+  private boolean tryAppendDecimals(ArrowArray array) {
+    if (field.typeType() != Type.Decimal) {
+      return false;
+    }
+    Decimal type = (Decimal) field.type(new Decimal());
+    int scale = vector.getType().scale();
+    if (type.bitWidth() != 2 * Long.SIZE || type.scale() != scale) {
+      return false;
+    }
+    ByteBuffer values = array.buffers().get(1);
+    long overflowBits = 0;
+    long minimum = 0;
+    long maximum = 0;
+    for (int index = 0; index < array.length(); index++) {
+      long value = values.getLong(2 * Long.BYTES * index);
+      overflowBits |= value >> 63 ^ values.getLong(2 * Long.BYTES * index + Long.BYTES);
+      minimum = Math.min(minimum, value);
+      maximum = Math.max(maximum, value);
+    }
+    boolean valid =
+        overflowBits == 0
+            && parser.getNumbers().fitsValue(minimum, scale)
+            && parser.getNumbers().fitsValue(maximum, scale);
+    if (valid) {
+      vector.appendIntegers(values, 2 * Long.BYTES, array.length());
     }
     return valid;
   }

@@ -3,6 +3,7 @@ package dev.ridethrough.core.block;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.Column;
@@ -154,29 +155,17 @@ public final class Block implements InputRecord {
     return nullFlags != null && nullFlags.getValue(row) != 0;
   }
 
-  private byte[] getTextBytes(int column) {
-    return columns[column].values().bytes();
-  }
-
-  /** Returns the index in {@link #getTextBytes} of a VARCHAR value. */
-  private int getTextOffset(int column, int row) {
-    return columns[column].getTextOffset(row);
-  }
-
-  /** Returns the UTF-8 length of a VARCHAR value, which is 0 for NULL. */
-  private int getTextLength(int column, int row) {
-    return getTextOffset(column, row + 1) - getTextOffset(column, row);
-  }
-
   /** Returns null, a String for VARCHAR, or the stored form as a Long. */
   public @Nullable Object getValue(int column, int row) {
     if (isNull(column, row)) {
       return null;
     }
-    return isText(column)
-        ? new String(
-            getTextBytes(column), getTextOffset(column, row), getTextLength(column, row), UTF_8)
-        : getLong(column, row);
+    if (!isText(column)) {
+      return getLong(column, row);
+    }
+    ByteWriter text = new ByteWriter();
+    columns[column].copyText(row, row + 1, text);
+    return new String(text.getBuffer(), 0, text.getLength(), UTF_8);
   }
 
   /** Returns a copy, possibly empty, with the rows whose event time exceeds {@code timeMillis}. */
@@ -221,12 +210,17 @@ public final class Block implements InputRecord {
 
   /** Appends the values of the rows {@code [firstRow, endRow)} to {@code target}. */
   void copyValues(int column, int firstRow, int endRow, ColumnVector target) {
-    for (int row = firstRow; row < endRow; row++) {
+    ByteWriter text = new ByteWriter(0);
+    if (target.isText() && firstRow < endRow) {
+      columns[column].copyText(firstRow, endRow, text);
+    }
+    for (int row = firstRow, textOffset = 0; row < endRow; row++) {
       if (isNull(column, row)) {
         target.appendNull();
       } else if (target.isText()) {
-        target.appendText(
-            getTextBytes(column), getTextOffset(column, row), getTextLength(column, row));
+        int length = columns[column].getTextLength(row);
+        target.appendText(text.getBuffer(), textOffset, length);
+        textOffset += length;
       } else {
         target.appendLong(getLong(column, row));
       }

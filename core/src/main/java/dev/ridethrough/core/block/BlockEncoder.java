@@ -137,6 +137,7 @@ public final class BlockEncoder {
         columns.forEach(ColumnVector::prefetchValues);
       }
       writer = new BlockWriter(columns, order.partitions(), epoch.planVersion());
+      writer.findTextPatterns();
     }
 
     List<EncodedBlock> encodePanes(LongPredicate includesPane) {

@@ -2,12 +2,21 @@ package dev.ridethrough.core.block;
 
 import dev.ridethrough.core.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Serializes rows of some columns as the blocks that {@link Block} reads. */
 final class BlockWriter {
   /** The content of one block. {@code rows} are sorted by partition. */
   record Part(long blockId, long paneStartMillis, long admittedUntilMillis, int[] rows) {}
+
+  /** {@code vectors} are the lengths, unless all are equal, and the lanes. */
+  private record Compressed(TextPattern pattern, List<ColumnVector> vectors) {}
+
+  private static final int ESTIMATED_VALUE_BYTES = 3;
+  private static final int MIN_PATTERN_ROW_COUNT = 32;
 
   private final List<ColumnVector> columns;
   private final int[] partitions;
@@ -15,18 +24,43 @@ final class BlockWriter {
   /** Fills the padding at the end of a block. */
   private final int planVersion;
 
-  private final int estimatedRowBytes;
+  private int estimatedRowBytes;
 
-  // Both are reused by each call.
+  private final @Nullable Compressed[] patterns;
+
+  // These are reused by each call.
   private final List<ByteWriter> writers = new ArrayList<>();
   private long[] scratch = new long[0];
+
 
   /** {@code partitions} holds the partition of each row of {@code columns}. */
   BlockWriter(List<ColumnVector> columns, int[] partitions, int planVersion) {
     this.columns = columns;
     this.planVersion = planVersion;
     this.partitions = partitions;
-    estimatedRowBytes = columns.stream().mapToInt(BlockWriter::estimateValueBytes).sum();
+    patterns = new Compressed[columns.size()];
+    estimatedRowBytes = estimateRowBytes();
+  }
+
+  /** Lets later blocks store text with a {@link TextPattern}.  */
+  void findTextPatterns() {
+    for (int index = 0; index < patterns.length; index++) {
+      ColumnVector column = columns.get(index);
+      if (column.isText()
+          && column.getRowCount() >= MIN_PATTERN_ROW_COUNT
+          && TextPattern.fromColumn(column) instanceof TextPattern pattern
+          && pattern.computeMaxBytes(column.getRowCount(), true)
+              < column.getTextOffset(column.getRowCount())) {
+        List<ColumnVector> vectors = new ArrayList<>(pattern.compressColumn(column));
+        if (!column.hasUniformTextLength()) {
+          long[] lengths = new long[column.getRowCount()];
+          Arrays.setAll(lengths, column::getTextLength);
+          vectors.addFirst(ColumnVector.wrapLongs(lengths));
+        }
+        patterns[index] = new Compressed(pattern, vectors);
+      }
+    }
+    estimatedRowBytes = estimateRowBytes();
   }
 
   /**
@@ -51,17 +85,55 @@ final class BlockWriter {
       scratch = scratch.length > part.rows.length ? scratch : new long[rowCapacity];
       writeHeader(writers.get(index), part);
     }
-    for (ColumnVector column : columns) {
-      for (int index = 0; index < parts.size(); index++) {
-        int[] rows = parts.get(index).rows;
-        PackedColumn.writeRows(writers.get(index), column, rows, rows.length, scratch);
-      }
+    for (int column = 0; column < columns.size(); column++) {
+      writeColumn(parts, columns.get(column), patterns[column]);
     }
     List<byte[]> blocks = new ArrayList<>(parts.size());
     for (int index = 0; index < parts.size(); index++) {
       blocks.add(InputRecordCodec.finishRecord(writers.get(index).writeLong(planVersion)));
     }
     return blocks;
+  }
+
+  private void writeColumn(List<Part> parts, ColumnVector column, @Nullable Compressed compressed) {
+    boolean isPlainIntegers = !column.isText() && !column.hasNulls();
+    BitSet startedParts = new BitSet();
+    for (int index = 0; index < parts.size(); index++) {
+      ByteWriter writer = writers.get(index);
+      int[] rows = parts.get(index).rows;
+      if (isPlainIntegers) {
+        PackedColumn.startIntegers(writer);
+        startedParts.set(index);
+      } else if (compressed != null && PatternText.isSmaller(compressed.pattern, column, rows)) {
+        InputRecordCodec.markPatternBlock(writer);
+        PackedColumn.startPatternText(writer, compressed.pattern, column, rows, scratch);
+        startedParts.set(index);
+        if (column.hasUniformTextLength()) {
+          PackedLongs.writeValues(writer, new long[] {column.getMaxTextLength()}, 1);
+        }
+      } else {
+        PackedColumn.writeRows(writer, column, rows, rows.length, scratch);
+      }
+    }
+    if (isPlainIntegers) {
+      writeIntegers(parts, startedParts, column);
+    } else if (compressed != null && !startedParts.isEmpty()) {
+      compressed.vectors.forEach(vector -> writeIntegers(parts, startedParts, vector));
+    }
+  }
+
+  private void writeIntegers(List<Part> parts, BitSet selectedParts, ColumnVector values) {
+    // Parts that cover only a few of the rows would not repay it.
+    if (parts.size() > 1 && 4L * parts.size() * parts.getFirst().rows.length > partitions.length) {
+      values.prefetchValues();
+    }
+    for (int index = 0; index < parts.size(); index++) {
+      if (selectedParts.get(index)) {
+        int[] rows = parts.get(index).rows;
+        values.gatherLongs(rows, rows.length, scratch);
+        PackedLongs.writeValues(writers.get(index), scratch, rows.length);
+      }
+    }
   }
 
   private void writeHeader(ByteWriter writer, Part part) {
@@ -71,10 +143,18 @@ final class BlockWriter {
     writePartitionRowCounts(writer, part.rows, part.rows.length);
   }
 
-  private static int estimateValueBytes(ColumnVector column) {
-    int rowCount = column.getRowCount();
-    int meanTextBytes = column.isText() ? column.getTextOffset(rowCount) / (rowCount + 1) : 0;
-    return Integer.BYTES + Math.min(meanTextBytes, 64);
+  private int estimateRowBytes() {
+    int byteCount = 0;
+    for (int index = 0; index < patterns.length; index++) {
+      ColumnVector column = columns.get(index);
+      int rowCount = column.getRowCount();
+      long textBytes = column.isText() ? column.getTextOffset(rowCount) : 0;
+      if (patterns[index] instanceof Compressed compressed) {
+        textBytes = Math.min(textBytes, compressed.pattern.computeMaxBytes(rowCount, true));
+      }
+      byteCount += ESTIMATED_VALUE_BYTES + (int) Math.min(textBytes / (rowCount + 1), 64);
+    }
+    return byteCount;
   }
 
   private void writePartitionRowCounts(ByteWriter writer, int[] rows, int rowCount) {

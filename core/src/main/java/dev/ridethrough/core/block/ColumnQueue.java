@@ -1,5 +1,6 @@
 package dev.ridethrough.core.block;
 
+import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.core.plan.Column;
@@ -12,7 +13,7 @@ import java.util.List;
 /**
  * Copies of slices of one column of blocks, still packed, so that rows can wait at a fraction of
  * their unpacked size and without keeping the blocks alive. Slices and rows are numbered from 0 in
- * the order of appending. Nothing is allocated once the capacity suffices.
+ * the order of appending. Only strings with a {@link TextPattern} are unpacked at once.
  */
 public final class ColumnQueue {
   /** A header has a slice's base value, then its bit position, row count and bit width. */
@@ -44,14 +45,14 @@ public final class ColumnQueue {
 
   public void appendSlice(Block block, int firstRow, int count) {
     PackedColumn source = block.getPackedColumn(column);
-    if (text) {
-      int start = source.getTextOffset(firstRow);
+    if (source.patternText() instanceof PatternText patternText) {
+      appendPatternText(patternText, firstRow, count);
+    } else if (text) {
       long displacement = textBytes.getLength() - source.values().getValue(firstRow);
       appendValues(source.values(), firstRow + 1, count, displacement);
       textOffsets.add(textBytes.getLength());
       minTextLengths.add(source.minTextLength());
-      textBytes.writeRawBytes(
-          source.values().bytes(), start, source.getTextOffset(firstRow + count) - start);
+      source.copyText(firstRow, firstRow + count, textBytes);
     } else {
       appendValues(source.values(), firstRow, count, 0);
     }
@@ -139,6 +140,24 @@ public final class ColumnQueue {
         && width % Byte.SIZE == 0
         && width == ((int) headers[start + HEADER_LENGTH + 1] & WIDTH_MASK)
         && headers[start] == headers[start + HEADER_LENGTH];
+  }
+
+  private void appendPatternText(PatternText source, int firstRow, int count) {
+    PackedLongs lengths = source.lengths();
+    textOffsets.add(textBytes.getLength());
+    if (lengths.bitWidth() == 0 || count == 0) {
+      appendValues(lengths, firstRow, count, textBytes.getLength() - lengths.base());
+      minTextLengths.add((int) lengths.base());
+      source.expandRows(firstRow, count, textBytes, null);
+      return;
+    }
+    long[] ends = new long[count];
+    source.expandRows(firstRow, count, textBytes, ends);
+    ByteWriter packedEnds = new ByteWriter(PackedLongs.MAX_HEADER_BYTES + Integer.BYTES * count);
+    PackedLongs.writeValues(packedEnds, ends, count);
+    byte[] bytes = packedEnds.getBuffer();
+    appendValues(PackedLongs.readFrom(new ByteReader(bytes), bytes, count), 0, count, 0);
+    minTextLengths.add(0);
   }
 
   private void appendValues(PackedLongs source, int firstIndex, int count, long addend) {

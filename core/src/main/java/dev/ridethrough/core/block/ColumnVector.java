@@ -47,6 +47,14 @@ public final class ColumnVector {
     this.values = new long[initialCapacity];
   }
 
+  /** Takes ownership of {@code values}. */
+  static ColumnVector wrapLongs(long[] values) {
+    ColumnVector vector = new ColumnVector(ColumnType.of(ColumnType.Kind.BIGINT), 0);
+    vector.values = values;
+    vector.rowCount = values.length;
+    return vector;
+  }
+
   public ColumnType getType() {
     return type;
   }
@@ -68,7 +76,7 @@ public final class ColumnVector {
   }
 
   /**
-   * Appends {@code count} little-endian signed integers of 4 or 8 bytes from the position of {@code
+   * Appends {@code count} little-endian signed integers of 4, 8 or 16 bytes, which fit in a long, from the position of {@code
    * source}. An empty vector does not copy them, so the caller must not modify them afterwards.
    */
   public void appendIntegers(ByteBuffer source, int valueBytes, int count) {
@@ -150,10 +158,21 @@ public final class ColumnVector {
   public void appendTexts(byte[] source, int[] offsets) {
     int shift =
         copyText(source, offsets[0], offsets[offsets.length - 1] - offsets[0], 0) - offsets[0];
-    for (int index = 1; index < offsets.length; index++) {
-      appendLong(offsets[index] + shift);
-      recordTextLength(offsets[index] - offsets[index - 1]);
+    int count = offsets.length - 1;
+    reserveRows(count);
+    for (int index = 0; index < count; index++) {
+      values[rowCount + index] = offsets[index + 1] + shift;
     }
+    int minLength = minTextLength;
+    int maxLength = maxTextLength;
+    for (int index = 0; index < count; index++) {
+      int length = offsets[index + 1] - offsets[index];
+      minLength = Math.min(minLength, length);
+      maxLength = Math.max(maxLength, length);
+    }
+    minTextLength = minLength;
+    maxTextLength = maxLength;
+    rowCount += count;
   }
 
   private void recordTextLength(int length) {
@@ -165,8 +184,10 @@ public final class ColumnVector {
   private int copyText(byte[] source, int offset, int byteCount, int expectedBytes) {
     int start = getTextOffset(rowCount);
     int end = Math.addExact(start, byteCount);
-    if (end > textBytes.length) {
-      textBytes = Arrays.copyOf(textBytes, Math.max(end + start / 2, expectedBytes));
+    // A pattern reads whole words from the start of the last string.
+    if (end > textBytes.length - TextPattern.MAX_TEXT_BYTES) {
+      int capacity = Math.max(end + start / 2, expectedBytes) + TextPattern.MAX_TEXT_BYTES;
+      textBytes = Arrays.copyOf(textBytes, capacity);
     }
     System.arraycopy(source, offset, textBytes, start, byteCount);
     return start;
@@ -246,6 +267,15 @@ public final class ColumnVector {
       sum += values[row];
     }
     prefetchChecksum = sum;
+  }
+
+  /** Stores {@link #getLong} of {@code count} rows from {@code firstRow} on in {@code target}. */
+  void copyLongs(int firstRow, int count, long[] target) {
+    if (view != null) {
+      view.skipValues(firstRow).copyValues(count, target, 0);
+    } else {
+      System.arraycopy(values, firstRow, target, 0, count);
+    }
   }
 
   /** Stores {@link #getLong} of {@code rows[0..count)} in {@code target}. */

@@ -28,6 +28,9 @@ public final class InputRecordCodec {
   /** Of fragments, revision manifests that continue another, and positions with a step. */
   private static final int EXTENDED_VERSION = 3;
 
+  /** Of blocks with a {@link TextPattern}. */
+  private static final int PATTERN_VERSION = 4;
+
   private static final int BLOCK_TAG = 1;
   private static final int MANIFEST_TAG = 2;
   private static final int NOTICE_TAG = 3;
@@ -152,9 +155,9 @@ public final class InputRecordCodec {
 
   /** Labels a late block, whose sequence field has the step of its position in the upper half. */
   public static void labelBlock(byte[] block, Series series, long sequence, int lateStep) {
-    if (lateStep > 0) {
+    if (lateStep > 0 && block[0] < EXTENDED_VERSION) {
       ByteBuffer buffer = wrapBytes(block);
-      int versionChange = (EXTENDED_VERSION - block[0]) << Byte.SIZE;
+      int versionChange = (EXTENDED_VERSION - VERSION) << Byte.SIZE;
       buffer.putInt(CHECKSUM_INDEX, buffer.getInt(CHECKSUM_INDEX) ^ versionChange);
       block[0] = EXTENDED_VERSION;
     }
@@ -200,7 +203,7 @@ public final class InputRecordCodec {
    */
   public InputRecord decodeRecord(byte[] bytes, int startIndex, int byteCount) {
     ByteReader reader = new ByteReader(bytes, startIndex, byteCount);
-    if (reader.readVersion("input record", EXTENDED_VERSION) < VERSION) {
+    if (reader.readVersion("input record", PATTERN_VERSION) < VERSION) {
       throw new FormatException("input record has version=1, which a gateway must convert first");
     }
     int tag = reader.readByte();
@@ -253,6 +256,11 @@ public final class InputRecordCodec {
   static ByteWriter startBlock(ByteWriter writer) {
     writer.clearBytes();
     return writePrefix(writer, BLOCK_TAG).writeRawBytes(new byte[LABEL_BYTES], 0, LABEL_BYTES);
+  }
+
+  /** Raises the version of the block that {@code writer} has started. */
+  static void markPatternBlock(ByteWriter writer) {
+    writer.getBuffer()[0] = PATTERN_VERSION;
   }
 
   static byte[] finishRecord(ByteWriter writer) {

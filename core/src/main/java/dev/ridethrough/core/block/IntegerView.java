@@ -4,7 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Little-endian signed integers of 4 or 8 bytes each, from {@code offset} in {@code bytes}. */
+/** Little-endian signed integers of 4, 8 or 16 bytes each, from {@code offset} in {@code bytes}. Each fits in a long. */
 @SuppressWarnings("ArrayRecordComponent")
 record IntegerView(byte[] bytes, int offset, int valueBytes) {
   private static final VarHandle LONG_VIEW =
@@ -13,7 +13,7 @@ record IntegerView(byte[] bytes, int offset, int valueBytes) {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   long getValue(int index) {
-    return valueBytes == Long.BYTES ? getLong(index) : getInt(index);
+    return valueBytes == Integer.BYTES ? getInt(index) : getLong(index);
   }
 
   /** Stores the first {@code count} values in {@code target}, from {@code targetIndex} on. */
@@ -25,13 +25,14 @@ record IntegerView(byte[] bytes, int offset, int valueBytes) {
 
   /** Stores the values at {@code indexes[0..count)} in {@code target}. */
   void gatherValues(int[] indexes, int count, long[] target) {
-    if (valueBytes == Long.BYTES) {
-      for (int position = 0; position < count; position++) {
-        target[position] = getLong(indexes[position]);
-      }
-    } else {
+    if (valueBytes == Integer.BYTES) {
       for (int position = 0; position < count; position++) {
         target[position] = getInt(indexes[position]);
+      }
+    } else {
+      int stride = valueBytes;
+      for (int position = 0; position < count; position++) {
+        target[position] = loadLong(indexes[position] * stride);
       }
     }
   }
@@ -43,6 +44,10 @@ record IntegerView(byte[] bytes, int offset, int valueBytes) {
       sum += bytes[offset + index];
     }
     return sum;
+  }
+
+  IntegerView skipValues(int count) {
+    return new IntegerView(bytes, offset + count * valueBytes, valueBytes);
   }
 
   ValueRange computeRange(int fromIndex, int toIndex) {
@@ -57,7 +62,12 @@ record IntegerView(byte[] bytes, int offset, int valueBytes) {
   }
 
   private long getLong(int index) {
-    return (long) LONG_VIEW.get(bytes, offset + index * Long.BYTES);
+    // A constant stride lets the compiler vectorize the caller's loop.
+    return valueBytes == Long.BYTES ? loadLong(index * Long.BYTES) : loadLong(index * 2 * Long.BYTES);
+  }
+
+  private long loadLong(int position) {
+    return (long) LONG_VIEW.get(bytes, offset + position);
   }
 
   private int getInt(int index) {

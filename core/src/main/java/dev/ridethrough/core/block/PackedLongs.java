@@ -15,6 +15,10 @@ import java.util.Arrays;
  */
 record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
   static final int PADDING_BYTES = Long.BYTES;
+
+  /** The base and the width. */
+  static final int MAX_HEADER_BYTES = 11;
+
   private static final int MAX_UNALIGNED_WIDTH = 57;
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -112,6 +116,13 @@ record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
     } else {
       unpackBits(firstBit, target, fromIndex, toIndex);
     }
+  }
+
+  /** Stores {@code count} values from {@code firstIndex} on at the start of {@code target}. */
+  void unpackRange(int firstIndex, int count, long[] target) {
+    int firstBit = firstIndex * bitWidth;
+    new PackedLongs(bytes, offset + firstBit / Byte.SIZE, base, bitWidth)
+        .unpackValues(firstBit % Byte.SIZE, target, 0, count);
   }
 
   private void unpackBits(int firstBit, long[] target, int fromIndex, int toIndex) {

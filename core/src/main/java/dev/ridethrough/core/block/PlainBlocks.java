@@ -24,9 +24,7 @@ public final class PlainBlocks {
 
   /** Returns the partition of each key, which is that of the records with an equal key. */
   public static int[] computePartitions(ColumnVector keys, int partitionCount) {
-    int[] partitions = new int[keys.getRowCount()];
-    Arrays.setAll(partitions, row -> Partitioner.computePartition(keys, row, partitionCount));
-    return partitions;
+    return Partitioner.computePartitions(keys, partitionCount);
   }
 
   public static long estimateRowBytes(List<ColumnVector> columns, int row) {

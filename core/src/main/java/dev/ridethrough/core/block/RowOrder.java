@@ -18,17 +18,18 @@ record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
   static RowOrder sortRows(JobPlan plan, RowBatch batch, @Nullable LateRange late) {
     int partitionCount = plan.layout().partitionCount();
     ColumnVector keys = batch.getColumn(plan.source().partitionKeyIndex());
-    int[] validRows = batch.listValidRows();
-    int[] partitions = new int[batch.getRowCount()];
-    Partitioner.computePartitions(keys, validRows, partitionCount, partitions);
-    int[] byPartition = sortByBucket(validRows, partitions, new int[partitionCount]);
+    int[] partitions = Partitioner.computePartitions(keys, partitionCount);
+    int[] byPartition =
+        batch.getRejectedCount() == 0
+            ? sortByBucket(partitions, partitionCount)
+            : sortByBucket(batch.listValidRows(), partitions, new int[partitionCount]);
     ValueRange times = batch.computeEventTimeRange();
     PaneLayout panes = plan.createPaneLayout();
-    if (validRows.length > 0 && times.maximum() < panes.getPaneEnd(times.minimum())) {
-      return new RowOrder(byPartition, partitions, new int[] {validRows.length});
+    if (byPartition.length > 0 && times.maximum() < panes.getPaneEnd(times.minimum())) {
+      return new RowOrder(byPartition, partitions, new int[] {byPartition.length});
     }
     int[] paneIndexes = new int[batch.getRowCount()];
-    int[] paneEnds = new int[indexPanes(panes, late, batch, validRows, paneIndexes)];
+    int[] paneEnds = new int[indexPanes(panes, late, batch, batch.listValidRows(), paneIndexes)];
     return new RowOrder(sortByBucket(byPartition, paneIndexes, paneEnds), partitions, paneEnds);
   }
 
@@ -90,15 +91,33 @@ record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
     for (int row : rows) {
       bucketEnds[buckets[row]]++;
     }
-    for (int bucket = 0, start = 0; bucket < bucketEnds.length; bucket++) {
-      int size = bucketEnds[bucket];
-      bucketEnds[bucket] = start;
-      start += size;
-    }
+    convertToStarts(bucketEnds);
     int[] sortedRows = new int[rows.length];
     for (int row : rows) {
       sortedRows[bucketEnds[buckets[row]]++] = row;
     }
     return sortedRows;
+  }
+
+  /** Sorts all rows stably by {@code buckets[row]}. */
+  private static int[] sortByBucket(int[] buckets, int bucketCount) {
+    int[] bucketEnds = new int[bucketCount];
+    for (int bucket : buckets) {
+      bucketEnds[bucket]++;
+    }
+    convertToStarts(bucketEnds);
+    int[] sortedRows = new int[buckets.length];
+    for (int row = 0; row < buckets.length; row++) {
+      sortedRows[bucketEnds[buckets[row]]++] = row;
+    }
+    return sortedRows;
+  }
+
+  private static void convertToStarts(int[] sizes) {
+    for (int bucket = 0, start = 0; bucket < sizes.length; bucket++) {
+      int size = sizes[bucket];
+      sizes[bucket] = start;
+      start += size;
+    }
   }
 }
