@@ -2,6 +2,7 @@ package dev.ridethrough.formats;
 
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.ValueRange;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.formats.ArrowBatchCursor.ArrowArray;
 import dev.ridethrough.formats.ArrowValueDecoder.ValueReader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -111,7 +112,7 @@ final class ArrowColumn {
 
   /** The fast path: 128-bit decimals without NULL that have the column's scale. */
   private boolean tryAppendDecimals(ArrowArray array) {
-    if (field.typeType() != Type.Decimal) {
+    if (field.typeType() != Type.Decimal || vector.getType().kind() != ColumnType.Kind.DECIMAL) {
       return false;
     }
     Decimal type = (Decimal) field.type(new Decimal());

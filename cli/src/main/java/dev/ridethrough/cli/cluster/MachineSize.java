@@ -82,13 +82,13 @@ public record MachineSize(int coreCount, long memoryMib) {
     if (crowded && !usesTls && role == NodeRole.WORKER) {
       return List.of("-XX:TieredStopAtLevel=1");
     }
-    // With half a spare core per node, code reaches its optimized form early. Without, only loops
-    // do, and the compilation of the remaining code is spread over minutes.
-    return 2 * coreCount >= 3 * totalNodeCount
-        ? List.of(
-            "-XX:Tier4InvocationThreshold=600",
-            "-XX:Tier4MinInvocationThreshold=300",
-            "-XX:Tier4CompileThreshold=3000")
-        : List.of("-XX:Tier4InvocationThreshold=50000", "-XX:Tier4CompileThreshold=75000");
+    // With a core for each node, the launcher's low thresholds apply. Without, only loops are
+    // optimized early, and the compilation of the remaining code is spread over minutes.
+    return coreCount >= totalNodeCount
+        ? List.of()
+        : List.of(
+            "-XX:Tier4InvocationThreshold=50000",
+            "-XX:Tier4MinInvocationThreshold=600",
+            "-XX:Tier4CompileThreshold=75000");
   }
 }

@@ -94,11 +94,11 @@ class ClusterLayoutTest {
   }
 
   @Test
-  void compilesEarlyOnlyWithSpareCores() {
+  void compilesEarlyOnlyWithACoreForEachNode() {
     ClusterDescriptor cluster = createCluster(3, 6);
 
-    assertThat(new MachineSize(32, 128 << 10).chooseJavaOptions(NodeRole.GATEWAY, cluster))
-        .contains("-XX:Tier4InvocationThreshold=600");
+    assertThat(new MachineSize(12, 128 << 10).chooseJavaOptions(NodeRole.GATEWAY, cluster))
+        .noneMatch(option -> option.contains("Tier4"));
     assertThat(new MachineSize(8, 32 << 10).chooseJavaOptions(NodeRole.GATEWAY, cluster))
         .contains("-XX:Tier4InvocationThreshold=50000");
   }

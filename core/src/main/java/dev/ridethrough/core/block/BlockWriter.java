@@ -32,7 +32,6 @@ final class BlockWriter {
   private final List<ByteWriter> writers = new ArrayList<>();
   private long[] scratch = new long[0];
 
-
   /** {@code partitions} holds the partition of each row of {@code columns}. */
   BlockWriter(List<ColumnVector> columns, int[] partitions, int planVersion) {
     this.columns = columns;
@@ -42,7 +41,7 @@ final class BlockWriter {
     estimatedRowBytes = estimateRowBytes();
   }
 
-  /** Lets later blocks store text with a {@link TextPattern}.  */
+  /** Lets later blocks store text with a {@link TextPattern}. */
   void findTextPatterns() {
     for (int index = 0; index < patterns.length; index++) {
       ColumnVector column = columns.get(index);

@@ -49,10 +49,7 @@ public final class ColumnVector {
 
   /** Takes ownership of {@code values}. */
   static ColumnVector wrapLongs(long[] values) {
-    ColumnVector vector = new ColumnVector(ColumnType.of(ColumnType.Kind.BIGINT), 0);
-    vector.values = values;
-    vector.rowCount = values.length;
-    return vector;
+    return fromLongs(ColumnType.of(ColumnType.Kind.BIGINT), values, new BitSet());
   }
 
   public ColumnType getType() {
@@ -76,8 +73,9 @@ public final class ColumnVector {
   }
 
   /**
-   * Appends {@code count} little-endian signed integers of 4, 8 or 16 bytes, which fit in a long, from the position of {@code
-   * source}. An empty vector does not copy them, so the caller must not modify them afterwards.
+   * Appends {@code count} little-endian signed integers of 4, 8 or 16 bytes, which fit in a long,
+   * from the position of {@code source}. An empty vector does not copy them, so the caller must not
+   * modify them afterwards.
    */
   public void appendIntegers(ByteBuffer source, int valueBytes, int count) {
     Objects.checkFromIndexSize(0, (long) count * valueBytes, source.remaining());

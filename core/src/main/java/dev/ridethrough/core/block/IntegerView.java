@@ -4,7 +4,10 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Little-endian signed integers of 4, 8 or 16 bytes each, from {@code offset} in {@code bytes}. Each fits in a long. */
+/**
+ * Little-endian signed integers of 4, 8 or 16 bytes each, from {@code offset} in {@code bytes}.
+ * Each fits in a long.
+ */
 @SuppressWarnings("ArrayRecordComponent")
 record IntegerView(byte[] bytes, int offset, int valueBytes) {
   private static final VarHandle LONG_VIEW =
@@ -63,7 +66,9 @@ record IntegerView(byte[] bytes, int offset, int valueBytes) {
 
   private long getLong(int index) {
     // A constant stride lets the compiler vectorize the caller's loop.
-    return valueBytes == Long.BYTES ? loadLong(index * Long.BYTES) : loadLong(index * 2 * Long.BYTES);
+    return valueBytes == Long.BYTES
+        ? loadLong(index * Long.BYTES)
+        : loadLong(index * 2 * Long.BYTES);
   }
 
   private long loadLong(int position) {

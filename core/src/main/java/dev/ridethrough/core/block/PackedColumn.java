@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * patternText} is present, it has the strings instead, and {@code values} are their lengths.
  */
 record PackedColumn(
-    @Nullable PackedLongs nullFlags, PackedLongs values, int minTextLength, int textOffset, @Nullable PatternText patternText) {
+    @Nullable PackedLongs nullFlags,
+    PackedLongs values,
+    int minTextLength,
+    int textOffset,
+    @Nullable PatternText patternText) {
   private static final int NULLS_FLAG = 1;
   private static final int PATTERN_FLAG = 2;
 

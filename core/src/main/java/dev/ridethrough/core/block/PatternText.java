@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A view of the strings of a block's column that is stored with a {@link TextPattern}. The pattern is followed by the lengths, and then the lanes. */
+/**
+ * A view of the strings of a block's column that is stored with a {@link TextPattern}. The pattern
+ * is followed by the lengths, and then the lanes.
+ */
 record PatternText(TextPattern pattern, PackedLongs lengths, List<PackedLongs> lanes) {
   /** Returns whether the pattern saves a quarter or more of the bytes of {@code rows}. */
   static boolean isSmaller(TextPattern pattern, ColumnVector column, int[] rows) {

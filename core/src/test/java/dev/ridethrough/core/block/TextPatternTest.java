@@ -23,15 +23,27 @@ class TextPatternTest {
   private static final List<Column> SCHEMA = List.of(new Column("id", TEXT));
   private static final List<String> ALPHABETS =
       List.of(
-          "-", "x", "M", "01", "0123456789", "0123456789abcdef", "0123456789ABCDEF", "09afAF",
-          "0fg", "9:`a", "@AF", "äö", "\0\177 ");
+          "-",
+          "x",
+          "M",
+          "01",
+          "0123456789",
+          "0123456789abcdef",
+          "0123456789ABCDEF",
+          "09afAF",
+          "0fg",
+          "9:`a",
+          "@AF",
+          "äö",
+          "\0\177 ");
 
   /** A block with the strings FDR-00000 to FDR-00063. */
-  private static final String VERSION_4_SAMPLE = "040137f536c4000000000000000000000000000000000000000000000000000000000000000000000000"
-+ "0000000000000001400202000000000000000000000000000000074644522d3030303000000000000000"
-+ "000f00000000000000300000000000000012000008000810182028303840480109111921293139414902"
-+ "0a121a222a323a424a030b131b232b333b434b040c141c242c343c444c050d151d252d353d454d060e16"
-+ "1e0000000000000000";
+  private static final String VERSION_4_SAMPLE =
+      "040137f536c4000000000000000000000000000000000000000000000000000000000000000000000000"
+          + "0000000000000001400202000000000000000000000000000000074644522d3030303000000000000000"
+          + "000f00000000000000300000000000000012000008000810182028303840480109111921293139414902"
+          + "0a121a222a323a424a030b131b232b333b434b040c141c242c343c444c050d151d252d353d454d060e16"
+          + "1e0000000000000000";
 
   @Property(seed = "1", tries = 500)
   void restoresEveryString(@ForAll long seed) {
@@ -46,7 +58,8 @@ class TextPatternTest {
     List<String> values = new ArrayList<>();
     for (int count = random.nextInt(1, 1_500); values.size() < count; ) {
       StringBuilder text = new StringBuilder();
-      for (String alphabet : alphabets.subList(0, random.nextInt(minLength, alphabets.size() + 1))) {
+      for (String alphabet :
+          alphabets.subList(0, random.nextInt(minLength, alphabets.size() + 1))) {
         text.append(alphabet.charAt(random.nextInt(alphabet.length())));
       }
       values.add(hasNulls && random.nextInt(10) == 0 ? null : text.toString());
