@@ -183,9 +183,10 @@ final class TradeScenario extends Scenario {
   private void runLive(
       Testbed testbed, Mode mode, String name, Map<String, Map<String, @Nullable Object>> reports) {
     int coreCount = coreCountByMode.getOrDefault(mode, mode.coreFactor * workerCoreCount);
-    if (!reports.isEmpty() && lossCount > 0) {
-      // The previous mode's victims have restarted, and every mode must start equally warm.
-      confineWorkers(testbed.getCluster(), Integer.MAX_VALUE);
+    if (!reports.isEmpty() || calibratesRate || saturationSpan.isPositive()) {
+      // Compilers still improve code after minutes, so every mode gets new processes.
+      testbed.getCluster().stopAllNodes();
+      testbed.getCluster().startAllNodes();
       warmUpCluster(testbed);
     }
     reports.put(

@@ -1,6 +1,7 @@
 package dev.ridethrough.worker;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.worker.merge.EarlyMergeTree;
 import dev.ridethrough.worker.state.partition.Pane;
@@ -63,11 +64,18 @@ final class EarlyCloser {
       return 0;
     }
     for (PartitionState state : partitions) {
-      if (state.closeEarly(paneStartMillis, mergeTree::addBatch)) {
+      if (state.closeEarly(paneStartMillis, this::sendExactBatch)) {
         return 1;
       }
     }
     return mergeTree.sendBatches() ? 1 : 0;
+  }
+
+  /** An approximate batch stays in its partition, because replay may still replace it. */
+  private void sendExactBatch(PartialBatch batch, long digestTerm) {
+    if (batch.exact()) {
+      mergeTree.addBatch(batch, digestTerm);
+    }
   }
 
   private long countRows(Collection<PartitionState> partitions) {

@@ -2,6 +2,7 @@ package dev.ridethrough.worker;
 
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.worker.backup.BackupScheduler;
 import dev.ridethrough.worker.backup.StandbyStore;
 
 /**
@@ -19,6 +20,8 @@ final class HedgeComponent implements JobComponent {
   private final PartitionHost host;
   private final ReplayComponent replay;
   private final HedgePolicy hedges;
+  private final BackupScheduler backups;
+  private final PeerMonitor peers;
   private long nextHedgeMillis = Long.MIN_VALUE;
   private long onTimeAtMillis;
   private long overdueMillis;
@@ -31,6 +34,8 @@ final class HedgeComponent implements JobComponent {
     standbyStore = context.standbyStore();
     host = context.host();
     this.replay = replay;
+    this.peers = peers;
+    backups = context.backups();
     hedges = new HedgePolicy(context.environment(), peers, context.speed());
     onTimeAtMillis = clock.getMonotonicMillis();
   }
@@ -45,6 +50,13 @@ final class HedgeComponent implements JobComponent {
       nextHedgeMillis =
           nowMillis + (applied.isNearClose() ? HEDGE_INTERVAL_MILLIS : IDLE_HEDGE_INTERVAL_MILLIS);
       updateHedges(nowMillis);
+    }
+  }
+
+  @Override
+  public void runMaintenance() {
+    if (applied.getJob().isLive()) {
+      backups.probePeers(applied.getJob(), peers);
     }
   }
 

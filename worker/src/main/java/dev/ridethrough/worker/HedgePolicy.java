@@ -10,7 +10,6 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.time.TokenBucket;
 import dev.ridethrough.worker.backup.WorkerSpeed;
 import dev.ridethrough.worker.backup.policy.BackupPolicy;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,7 +47,6 @@ final class HedgePolicy {
 
   private static final double BUDGET_BURST_SECONDS = 12;
   private static final long MAX_LINGER_MILLIS = 3_000;
-  private static final int FALLBACK_ATTEMPT_COUNT = 32;
   private static final long MEMORY_BACKOFF_MILLIS = 30_000;
 
   /**
@@ -196,7 +194,7 @@ final class HedgePolicy {
           assignment.primary() != null
               && assignment.primary().equals(hedgedPrimaries.get(partition));
       if (assignment.primary() != null
-          && (isStandby || isHedged || identity.equals(findFallback(job, partition)))) {
+          && (isStandby || isHedged || identity.equals(assignment.reserve()))) {
         Target target = new Target(assignment.primary(), isStandby ? null : assignment.standby());
         partitionsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(partition);
         if (isHedged) {
@@ -205,25 +203,6 @@ final class HedgePolicy {
       }
     }
     hedgeEndMillis.keySet().retainAll(partitionsByTarget.keySet());
-  }
-
-  /**
-   * Returns the worker in a third rack that hedges, without backups, if the standby is missing or
-   * silent too. Returns null if none is among the primaries of a few pseudorandom partitions.
-   */
-  private static @Nullable NodeIdentity findFallback(JobState job, int partition) {
-    Assignment assignment = job.getAssignment(partition);
-    for (int attempt = 0; attempt < FALLBACK_ATTEMPT_COUNT; attempt++) {
-      int hash = HashCommon.murmurHash3(partition * FALLBACK_ATTEMPT_COUNT + attempt);
-      NodeIdentity candidate =
-          job.getAssignment(Math.floorMod(hash, job.getPlan().layout().partitionCount())).primary();
-      if (candidate != null
-          && !sharesRack(candidate, assignment.primary())
-          && !sharesRack(candidate, assignment.standby())) {
-        return candidate;
-      }
-    }
-    return null;
   }
 
   private static boolean sharesRack(NodeIdentity worker, @Nullable NodeIdentity other) {

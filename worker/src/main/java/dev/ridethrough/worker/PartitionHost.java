@@ -194,9 +194,7 @@ final class PartitionHost {
         continue;
       }
       lostPartitions.remove(partition);
-      if (hedgedPartitions.remove(partition) && partitions.containsKey(partition)) {
-        backups.addPartition(job, getPartition(partition));
-      }
+      hedgedPartitions.remove(partition);
       // A successor that is promoted before it has caught up is faster from its backups.
       if (primary
           && successorPartitions.remove(partition)
@@ -209,7 +207,7 @@ final class PartitionHost {
       } else if (!partitions.containsKey(partition)) {
         continue;
       } else if (primary) {
-        standbyStore.takeCopy(partition);
+        standbyStore.dropRestoredCopies(partition, assignment);
       } else {
         // One step may apply both the end of this worker's time as primary and a move back to it.
         successorPartitions.add(partition);
@@ -230,9 +228,7 @@ final class PartitionHost {
       stopPartition(partition);
     } else {
       successorPartitions.remove(partition);
-      if (hedgedPartitions.remove(partition)) {
-        backups.addPartition(job, state);
-      }
+      hedgedPartitions.remove(partition);
       lostPartitions.add(partition);
       replay.stopPartition(state);
     }
@@ -299,6 +295,7 @@ final class PartitionHost {
                 !job.isLive()
                     || state.getLiveAssembler().getSealedTimeMillis() >= job.getClosedTimeMillis())
         .map(PartitionState::getPartition)
+        .filter(index -> !successorPartitions.contains(index) || backups.allowsMove(job, index))
         .toList();
   }
 
@@ -416,7 +413,7 @@ final class PartitionHost {
             : copy.beginRestore(plan, partition, stateFactory);
     restore.state().dropFinishedWindows(finished.endsByOperator());
     if (copy != null && job.isLive()) {
-      backups.deferBackups();
+      backups.deferBackups(job);
     }
     return restore;
   }
@@ -431,13 +428,11 @@ final class PartitionHost {
     live.setPaused(state, false);
     replay.requestPlanning();
     if (primary) {
-      standbyStore.takeCopy(partition);
+      standbyStore.dropRestoredCopies(partition, job.getAssignment(partition));
     } else if (!isHedged(state)) {
       successorPartitions.add(partition);
     }
-    if (!isHedged(state)) {
-      backups.addPartition(job, state);
-    }
+    backups.addPartition(job, state);
     LOGGER.info(
         "Started job={} partition={} as {} from {} at startMillis={}, with missingMillis={}",
         job.getPlan().name(),

@@ -15,7 +15,8 @@ final class ReportingComponent implements JobComponent {
     this.merges = merges;
     applied = context.applied();
     host = context.host();
-    readinessReporter = new ReadinessReporter(context.environment(), controlClient, host);
+    readinessReporter =
+        new ReadinessReporter(context.environment(), controlClient, host, context.standbyStore());
     lossReporter = new LossReporter(context.environment(), controlClient);
   }
 

@@ -55,13 +55,20 @@ record ClusterSnapshot(
 
   /** An {@link Assignment} by node IDs, which suffice because only members are assigned. */
   record AssignmentSnapshot(
-      @Nullable String primary, @Nullable String standby, @Nullable String successor, long epoch) {
+      @Nullable String primary,
+      @Nullable String standby,
+      @Nullable String successor,
+      long epoch,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String reserve,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String nextStandby) {
     static AssignmentSnapshot fromAssignment(Assignment assignment) {
       return new AssignmentSnapshot(
           findId(assignment.primary()),
           findId(assignment.standby()),
           findId(assignment.successor()),
-          assignment.epoch());
+          assignment.epoch(),
+          findId(assignment.reserve()),
+          findId(assignment.nextStandby()));
     }
 
     Assignment toAssignment(Membership membership) {
@@ -69,7 +76,9 @@ record ClusterSnapshot(
           findIdentity(primary, membership),
           findIdentity(standby, membership),
           findIdentity(successor, membership),
-          epoch);
+          epoch,
+          findIdentity(reserve, membership),
+          findIdentity(nextStandby, membership));
     }
 
     private static @Nullable String findId(@Nullable NodeIdentity node) {

@@ -2,7 +2,6 @@ package dev.ridethrough.core.control;
 
 import dev.ridethrough.core.control.JobPlacement.Phase;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.plan.WindowSpec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,11 +18,6 @@ record Placement(
     long timeMillis) {
   /** A standby that joined more recently may have been assigned to a primary that was dead. */
   private static final long MIN_RESTORING_AGE_MILLIS = 5_000;
-
-  private static final long STANDBY_FREEZE_MILLIS = 90_000;
-
-  /** Covers the eviction of a primary that fell silent just before the result. */
-  private static final long RESULT_MARGIN_MILLIS = 5_000;
 
   private static final Comparator<WorkerLoad> PARTITION_PREFERENCE =
       Comparator.<WorkerLoad, Boolean>comparing(worker -> worker.atRisk)
@@ -43,29 +37,9 @@ record Placement(
     StandbySelector standbys = new StandbySelector(table);
     standbys.repairStandbys();
     placeMergers(table, allowsPlannedMoves);
-    if (!allowsPlannedMoves || isNearWindowEnd(job) || standbys.balanceStandbys()) {
+    if (!allowsPlannedMoves || standbys.balanceStandbys()) {
       schedule.requestRebalance();
     }
-  }
-
-  /**
-   * A new standby has no backups at first, which matters most from late in the longest window until
-   * its result.
-   */
-  private boolean isNearWindowEnd(JobState job) {
-    WindowSpec window = job.getPlan().findLongestWindow();
-    long sizeMillis = window.sizeMillis();
-    long sliceIndex = window.getSliceIndex(timeMillis);
-    long startMillis =
-        window.getSliceBoundary(sliceIndex - Math.floorMod(sliceIndex, window.getSliceCount()));
-    long resultMillis =
-        Math.min(
-            job.getPlan().source().watermarkDelayMillis() + RESULT_MARGIN_MILLIS, sizeMillis / 6);
-    return job.isLive()
-        && sizeMillis > job.getPlan().paneMillis()
-        && (timeMillis - startMillis < resultMillis
-            || window.getFirstEndStartingFrom(startMillis) - timeMillis
-                < Math.min(STANDBY_FREEZE_MILLIS, sizeMillis / 4));
   }
 
   /** Removes {@code node} if it is a member, and gives its partitions to their standbys. */
@@ -90,10 +64,15 @@ record Placement(
     for (int partition : report.partitions()) {
       Assignment assignment = job.getAssignment(partition);
       if (worker.equals(assignment.successor())) {
-        // A new primary sends a new key dictionary anyway, and the former primary had the capacity.
         job.getPlacement()
-            .setAssignment(partition, new Assignment(worker, assignment.primary(), null, offset));
+            .setAssignment(
+                partition,
+                new Assignment(
+                    worker, assignment.nextStandby(), null, offset, assignment.reserve(), null));
         job.getPlacement().setPhase(partition, Phase.RESTORED);
+        moved = true;
+      } else if (assignment.isReplacingStandby(worker)) {
+        job.getPlacement().setAssignment(partition, assignment.withStandby(worker));
         moved = true;
       }
       if (worker.equals(job.getAssignment(partition).primary())
@@ -109,7 +88,10 @@ record Placement(
     }
   }
 
-  /** Is on the path of a takeover, so it leaves new standbys to the rebalance that follows. */
+  /**
+   * Is on the path of a takeover, so it only promotes. It leaves new choices to the rebalance that
+   * follows.
+   */
   private void replaceWorker(JobState job, NodeIdentity departed) {
     List<Integer> lostPartitions = new ArrayList<>();
     for (int partition = 0; partition < job.getPartitionCount(); partition++) {
@@ -122,8 +104,17 @@ record Placement(
         promoteStandby(job, partition);
         continue;
       }
+      if (departed.equals(assignment.reserve())) {
+        assignment = assignment.withReserve(null);
+      }
+      if (departed.equals(assignment.nextStandby())) {
+        assignment = assignment.withNextStandby(null);
+      }
       if (departed.equals(assignment.standby())) {
-        assignment = assignment.withStandby(null);
+        NodeIdentity planned = assignment.findPlannedStandby();
+        assignment =
+            assignment.withStandby(
+                departed.equals(planned) ? findLiveReserve(assignment) : planned);
       }
       if (departed.equals(assignment.successor())) {
         assignment = assignment.withSuccessor(null);
@@ -146,10 +137,17 @@ record Placement(
     NodeIdentity successor = job.getAssignment(partition).successor();
     NodeIdentity primary = standby == null ? successor : standby;
     NodeIdentity remainingSuccessor = Objects.equals(primary, successor) ? null : successor;
+    NodeIdentity reserve = findLiveReserve(job.getAssignment(partition));
+    NodeIdentity newStandby = primary == null || primary.equals(reserve) ? null : reserve;
     job.getPlacement()
-        .setAssignment(partition, new Assignment(primary, null, remainingSuccessor, offset));
+        .setAssignment(partition, new Assignment(primary, newStandby, remainingSuccessor, offset));
     job.getPlacement()
         .setPhase(partition, mayHoldBackups(job, standby) ? Phase.RESTORED : Phase.COLD);
+  }
+
+  /** In an outage, a reserve is probably dead too, or one of the first workers that returned. */
+  private @Nullable NodeIdentity findLiveReserve(Assignment assignment) {
+    return schedule.isAwaitingWorkers() ? null : assignment.reserve();
   }
 
   private boolean mayHoldBackups(JobState job, @Nullable NodeIdentity standby) {

@@ -1,14 +1,16 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.node.NodeIdentity;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses standbys so that the partitions of any one rack spread over the other racks, each worker
  * up to its {@link TakeoverQuota}. A standby is replaced only if it is invalid or overloaded,
- * because a new one needs the whole key dictionary.
+ * because a new one needs the whole key dictionary. An overloaded one stays until that has arrived.
  */
 final class StandbySelector {
   private static final int COUNT_BITS = 20;
@@ -49,6 +51,27 @@ final class StandbySelector {
         setStandby(partition, null);
         setStandby(partition, findBestStandby(partition));
       }
+      repairNextStandby(partition);
+    }
+    new ReserveSelector(table).repairReserves();
+  }
+
+  /** After a move, the standby is preferably the former primary, which had the capacity. */
+  private void repairNextStandby(int partition) {
+    Assignment assignment = job.getAssignment(partition);
+    WorkerLoad owner = table.findWorker(assignment.findOwner());
+    if (owner == null || isValidStandby(assignment.nextStandby(), owner)) {
+      return;
+    }
+    if (assignment.successor() != null) {
+      NodeIdentity next =
+          Stream.of(assignment.primary(), assignment.standby(), assignment.reserve())
+              .filter(candidate -> isValidStandby(candidate, owner))
+              .findFirst()
+              .orElse(null);
+      table.setAssignment(partition, assignment.withNextStandby(next));
+    } else if (assignment.nextStandby() != null) {
+      setAssignment(partition, assignment.withNextStandby(null));
     }
   }
 
@@ -65,26 +88,33 @@ final class StandbySelector {
     Map<String, Integer> changeCounts = new HashMap<>();
     for (int partition = 0; partition < job.getPartitionCount(); partition++) {
       WorkerLoad standby = table.findWorker(job.getAssignment(partition).standby());
-      if (standby == null || !isOverloaded(standby, getPrimary(partition))) {
+      if (standby == null
+          || job.getAssignment(partition).nextStandby() != null
+          || !isOverloaded(standby, getPrimary(partition))) {
         continue;
       }
       WorkerLoad primary = getPrimary(partition);
       WorkerLoad best = findBestStandby(partition);
       if (best != null
+          && best != standby
           && exceedsMoveThreshold(standby, best, primary)
           && best.takeoverCounts.get(primary.rackIndex) < getTakeoverQuota(primary).getQuota(best)
           && changeCounts.merge(primary.identity.id(), 1, Integer::sum)
               <= Math.ceilDiv(primary.partitions.size(), 8)) {
-        setStandby(partition, best);
+        setAssignment(partition, job.getAssignment(partition).withNextStandby(best.identity));
       }
     }
     return !changeCounts.isEmpty();
   }
 
   private boolean hasValidStandby(int partition) {
-    WorkerLoad primary = getPrimary(partition);
-    WorkerLoad standby = table.findWorker(job.getAssignment(partition).standby());
+    return isValidStandby(job.getAssignment(partition).standby(), getPrimary(partition));
+  }
+
+  private boolean isValidStandby(@Nullable NodeIdentity identity, WorkerLoad primary) {
+    WorkerLoad standby = table.findWorker(identity);
     return standby != null
+        && standby != primary
         && !standby.draining
         && (standby.rackIndex != primary.rackIndex || countWorkersOutsideRack(primary) == 0);
   }
@@ -94,7 +124,7 @@ final class StandbySelector {
     return standby.takeoverCounts.get(primary.rackIndex) > quota + quota / 8;
   }
 
-  /** Equal workers can report loads a third apart, and a move discards the backups. */
+  /** Equal workers can report loads a third apart, and a move costs a dictionary. */
   private static boolean exceedsMoveThreshold(
       WorkerLoad standby, WorkerLoad target, WorkerLoad primary) {
     return standby.takeoverCounts.get(primary.rackIndex)
@@ -173,17 +203,22 @@ final class StandbySelector {
   }
 
   private void setStandby(int partition, @Nullable WorkerLoad standby) {
-    Assignment assignment = job.getAssignment(partition);
-    int rackIndex = getPrimary(partition).rackIndex;
-    WorkerLoad previous = table.findWorker(assignment.standby());
-    if (previous != null) {
-      previous.takeoverCounts.addTo(rackIndex, -1);
-    }
+    setAssignment(
+        partition,
+        job.getAssignment(partition).withStandby(standby == null ? null : standby.identity));
+  }
+
+  private void setAssignment(int partition, Assignment assignment) {
+    addTakeoverCount(partition, -1);
+    table.setAssignment(partition, assignment);
+    addTakeoverCount(partition, 1);
+  }
+
+  private void addTakeoverCount(int partition, int count) {
+    WorkerLoad standby = table.findWorker(job.getAssignment(partition).findPlannedStandby());
     if (standby != null) {
-      standby.takeoverCounts.addTo(rackIndex, 1);
+      standby.takeoverCounts.addTo(getPrimary(partition).rackIndex, count);
     }
-    table.setAssignment(
-        partition, assignment.withStandby(standby == null ? null : standby.identity));
   }
 
   private WorkerLoad getPrimary(int partition) {

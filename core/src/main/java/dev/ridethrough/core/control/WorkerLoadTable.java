@@ -83,7 +83,7 @@ final class WorkerLoadTable {
     if (owner != null) {
       owner.partitions.rem(partition);
     }
-    WorkerLoad standby = findWorker(job.getAssignment(partition).standby());
+    WorkerLoad standby = findWorker(job.getAssignment(partition).findPlannedStandby());
     if (standby != null) {
       standby.standbyPartitions.rem(partition);
     }
@@ -96,7 +96,7 @@ final class WorkerLoadTable {
     if (owner != null) {
       owner.partitions.add(partition);
     }
-    WorkerLoad standby = findWorker(job.getAssignment(partition).standby());
+    WorkerLoad standby = findWorker(job.getAssignment(partition).findPlannedStandby());
     if (standby != null) {
       standby.standbyPartitions.add(partition);
     }

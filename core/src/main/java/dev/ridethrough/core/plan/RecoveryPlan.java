@@ -18,10 +18,10 @@ public record RecoveryPlan(
     @Nullable Long maxReplayRowsPerSecond,
     List<ControllerInput> ignoredInputs,
     @Nullable Long delayTargetMillis) {
-  private static final long DEFAULT_DELAY_TARGET_MILLIS = 1_000;
+  private static final long DEFAULT_DELAY_TARGET_MILLIS = 800;
 
   /** The default target exceeds a long watermark delay by this much. */
-  private static final long MIN_DEFAULT_MARGIN_MILLIS = 500;
+  private static final long MIN_DEFAULT_MARGIN_MILLIS = 300;
 
   public RecoveryPlan withDelayTarget(@Nullable Long targetMillis) {
     return new RecoveryPlan(

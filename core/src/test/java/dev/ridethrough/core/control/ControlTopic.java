@@ -84,7 +84,7 @@ final class ControlTopic {
     appendRecord(new ControlRecord.Tick(records.size()));
   }
 
-  /** Reports for every successor, and for every primary that is not ready. */
+  /** Reports for every successor and next standby, and for every primary that is not ready. */
   void reportReady(JobState job) {
     Map<NodeIdentity, List<Integer>> reports = new LinkedHashMap<>();
     for (int partition = 0; partition < job.getPartitionCount(); partition++) {
@@ -92,6 +92,9 @@ final class ControlTopic {
       if (assignment.successor() != null
           || (assignment.primary() != null && !job.isPartitionReady(partition))) {
         reports.computeIfAbsent(assignment.findOwner(), _ -> new ArrayList<>()).add(partition);
+      }
+      if (assignment.successor() == null && assignment.nextStandby() != null) {
+        reports.computeIfAbsent(assignment.nextStandby(), _ -> new ArrayList<>()).add(partition);
       }
     }
     reports.forEach(

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,7 +125,10 @@ class PlacementTest {
     for (int partition = 0; partition < 60; partition++) {
       Assignment old = before.get(partition);
       if (!workers.get(0).equals(old.primary()) && !workers.get(0).equals(old.standby())) {
-        assertThat(job.getAssignment(partition)).isEqualTo(old);
+        Assignment assignment = job.getAssignment(partition);
+        assertThat(assignment)
+            .isEqualTo(
+                workers.get(0).equals(old.reserve()) ? old.withReserve(assignment.reserve()) : old);
       }
     }
   }
@@ -245,6 +249,50 @@ class PlacementTest {
     topic.runUntilBalanced();
     assertThat(job.getPlacement().hasPrimary(workers.getFirst())).isFalse();
     assertBalanced(job, 2);
+  }
+
+  @Test
+  void makesReserveTheStandbyWithTheEviction() {
+    List<NodeIdentity> workers = topic.joinWorkers(12, 4);
+    JobState job = topic.submitJob("job", 48, 4);
+    topic.runUntilBalanced();
+    List<Assignment> before = listAssignments(job);
+
+    workers.stream()
+        .filter(worker -> worker.rack().equals("rack-0"))
+        .forEach(worker -> topic.failWorker(worker, workers.get(1)));
+
+    for (int partition = 0; partition < 48; partition++) {
+      Assignment old = before.get(partition);
+      assertThat(Stream.of(old.primary(), old.standby(), old.reserve()).map(NodeIdentity::rack))
+          .doesNotHaveDuplicates();
+      boolean isAffected =
+          old.primary().rack().equals("rack-0") || old.standby().rack().equals("rack-0");
+      assertThat(job.getAssignment(partition).standby())
+          .isEqualTo(isAffected ? old.reserve() : old.standby());
+    }
+  }
+
+  @Test
+  void keepsStandbyUntilItsReplacementReportsACompleteCopy() {
+    topic.joinWorkers(6, 3);
+    JobState job = topic.submitJob("job", 48, 6);
+    topic.runUntilBalanced();
+    List<Assignment> before = listAssignments(job);
+
+    for (NodeIdentity worker : listMembers()) {
+      topic.appendRecord(
+          new ControlRecord.NodeLoad(worker, worker.id().equals("worker-0") ? 75_000 : 30_000));
+    }
+    IntStream.range(0, 10).forEach(_ -> topic.appendTick());
+    List<Assignment> planned = listAssignments(job);
+    topic.reportReady(job);
+
+    assertThat(planned).anyMatch(assignment -> assignment.nextStandby() != null);
+    assertThat(planned.stream().map(Assignment::standby))
+        .isEqualTo(before.stream().map(Assignment::standby).toList());
+    assertThat(listAssignments(job).stream().map(Assignment::standby))
+        .isEqualTo(planned.stream().map(Assignment::findPlannedStandby).toList());
   }
 
   @Test

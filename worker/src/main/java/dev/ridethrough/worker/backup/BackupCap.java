@@ -37,6 +37,11 @@ final class BackupCap {
   /** The cap without a surge, as a multiple of its base. */
   private static final double STEADY_FACTOR = 4;
 
+  /** The rate of optional bytes, as a share of the base, and in a surge. */
+  private static final double OPTIONAL_SHARE = 0.25;
+
+  private static final double SURGE_OPTIONAL_SHARE = 0.0625;
+
   /** The share of the burst that a task must leave unless it is due. */
   private static final double RESERVED_FRACTION = 0.9;
 
@@ -57,6 +62,7 @@ final class BackupCap {
   private final boolean replayLimited;
   private final boolean joinedLate;
   private final TokenBucket bytes;
+  private final TokenBucket optionalBytes;
   private final TokenBucket cpuSeconds;
   private final Deque<Double> samples = new ArrayDeque<>();
 
@@ -85,6 +91,7 @@ final class BackupCap {
     this.replayLimited = replayLimited;
     this.joinedLate = joinedLate;
     bytes = new TokenBucket(clock, getJobBytesPerSecond(), BYTE_BURST_SECONDS);
+    optionalBytes = new TokenBucket(clock, MIN_WORKER_BYTES_PER_SECOND, BYTE_BURST_SECONDS);
     cpuSeconds = new TokenBucket(clock, getMinCpuFraction(), CPU_BURST_SECONDS);
     sampleStartMillis = clock.getMonotonicMillis();
   }
@@ -153,6 +160,9 @@ final class BackupCap {
       sampleStartBytes = inputBytes;
     }
     bytes.setRate(Math.max(MIN_WORKER_BYTES_PER_SECOND, getJobBytesPerSecond() * jobShare));
+    optionalBytes.setRate(
+        (isSurge() ? SURGE_OPTIONAL_SHARE : OPTIONAL_SHARE)
+            * Math.max(MIN_WORKER_BYTES_PER_SECOND, getBaseBytesPerSecond() * jobShare));
   }
 
   /** Keeps the next samples, which include a new partition's earlier input, from being a surge. */
@@ -162,13 +172,23 @@ final class BackupCap {
 
   /** Returns whether the bytes of {@code task} are not limited or counted. None are in a surge. */
   boolean exemptsBytes(BackupTask task) {
-    return task.isUncapped() && getJobBytesPerSecond() > getBaseBytesPerSecond();
+    return task.isUncapped() && !isSurge();
+  }
+
+  /** Returns whether the input has lowered the cap to its base. */
+  boolean isSurge() {
+    return getJobBytesPerSecond() <= getBaseBytesPerSecond();
   }
 
   boolean admitsTask(BackupTask task) {
     double reservedFraction = task.isDue() ? 0 : RESERVED_FRACTION;
     return (exemptsBytes(task) || bytes.exceedsFraction(reservedFraction))
+        && (!task.isOptional() || optionalBytes.exceedsFraction(0))
         && cpuSeconds.exceedsFraction(reservedFraction);
+  }
+
+  void recordOptionalBytes(long byteCount) {
+    optionalBytes.takeTokens(byteCount);
   }
 
   /** Bytes that were not {@code due} are held to the base of the cap. */

@@ -55,8 +55,15 @@ final class BackupController {
   /** At this ratio, rounding saves nothing that matters beside the input. */
   private static final double EXACT_RATE_RATIO = 256;
 
-  /** From this risk of a whole pane on, the key dictionary is sent at the higher cap. */
-  private static final double URGENT_RISK = 8;
+  /**
+   * From this risk of a whole pane on, the key dictionary is due, and not only in the background.
+   */
+  private static final double NEEDED_RISK = 2;
+
+  /** From this risk of a whole pane on, it is due even in a surge. */
+  private static final double URGENT_RISK = 16;
+
+  private static final double RATE_MARGIN = 1.25;
 
   /** The rise in input for which the standby gets the key dictionary in advance. */
   private static final double SURGE_FACTOR = 4;
@@ -130,6 +137,22 @@ final class BackupController {
             : Double.POSITIVE_INFINITY);
   }
 
+  /**
+   * Returns a real time, up to {@code maxMillis}, before which no open-pane backup will be due,
+   * even if the input rises by {@link #RATE_MARGIN}.
+   */
+  long findOpenPaneDelayMillis(Load load, long unbackedRows, long remainingMillis, long maxMillis) {
+    for (long aheadMillis = BackupScheduler.PLANNING_INTERVAL_MILLIS;
+        aheadMillis < maxMillis;
+        aheadMillis += BackupScheduler.PLANNING_INTERVAL_MILLIS) {
+      long rowCount = unbackedRows + (long) (RATE_MARGIN * load.rowsPerMilli() * aheadMillis);
+      if (computeOpenPaneRisk(load, rowCount, remainingMillis - aheadMillis) >= 1) {
+        return aheadMillis;
+      }
+    }
+    return maxMillis;
+  }
+
   /** Returns whether a backup would ever be due, also after a surge. */
   boolean expectsBackups(Load load) {
     Load surge =
@@ -143,8 +166,8 @@ final class BackupController {
   }
 
   /** Returns whether a loss without any open-pane backup would miss the target widely. */
-  boolean dependsOnOpenPaneBackups(Load load) {
-    return computePaneRisk(load) >= URGENT_RISK;
+  boolean dependsOnOpenPaneBackups(Load load, boolean isSurge) {
+    return computePaneRisk(load) >= (isSurge ? URGENT_RISK : NEEDED_RISK);
   }
 
   boolean backsUpEveryPane(Load load) {

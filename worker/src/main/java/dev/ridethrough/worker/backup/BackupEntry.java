@@ -5,10 +5,12 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.state.partition.KeyPane;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One update of a standby's copy of a partition. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -23,6 +25,7 @@ sealed interface BackupEntry {
    * @param endMillis the end of the last window that contains the slice
    * @param incremental whether it adds to the slice's earlier entries, or replaces them
    * @param lateSegments the rows of other slices that arrived in {@code panes}
+   * @param keyPane null unless the segment is self-contained
    */
   record Window(
       int operatorIndex,
@@ -32,7 +35,8 @@ sealed interface BackupEntry {
       boolean incremental,
       int lossCount,
       byte[] segment,
-      List<LateBackup> lateSegments)
+      List<LateBackup> lateSegments,
+      @Nullable KeyPane keyPane)
       implements BackupEntry {
     /** A cumulative slice also replaces the later slices that were merged into it. */
     boolean replacesEntry(Window old) {
@@ -57,8 +61,10 @@ sealed interface BackupEntry {
    * Says that all backups that were due for the panes before {@code sealedTimeMillis} are sent.
    *
    * @param assumedUtilization the standby's live utilization with which the primary plans
+   * @param isComplete whether the session's copy can replace any earlier one
    */
-  record Position(long sealedTimeMillis, double rowsPerMilli, double assumedUtilization)
+  record Position(
+      long sealedTimeMillis, double rowsPerMilli, double assumedUtilization, boolean isComplete)
       implements BackupEntry {}
 
   /** A standby's correction of {@link Position#assumedUtilization}. */
@@ -90,7 +96,7 @@ sealed interface BackupEntry {
     int kind = reader.readByte();
     return switch (kind) {
       case 0 -> new Keys(reader.readVarInt(), reader.readBytes());
-      case 1, 6 ->
+      case 1 ->
           new Window(
               reader.readVarInt(),
               reader.readVarLong(),
@@ -99,14 +105,17 @@ sealed interface BackupEntry {
               reader.readBoolean(),
               reader.readVarInt(),
               reader.readBytes(),
-              kind == 1 ? List.of() : reader.readList(() -> LateBackup.readFrom(reader)));
+              reader.readList(() -> LateBackup.readFrom(reader)),
+              reader.readOptional(() -> new KeyPane(reader.readVarLong(), reader.readVarLong())));
       case 2 ->
           new OpenPanes(
               reader.readVarLong(),
               BlockSet.readFrom(reader),
               reader.readVarLong(),
               reader.readList(() -> readPane(reader)));
-      case 3 -> new Position(reader.readVarLong(), readDouble(reader), readDouble(reader));
+      case 3 ->
+          new Position(
+              reader.readVarLong(), readDouble(reader), readDouble(reader), reader.readBoolean());
       case 4 -> new InputBaseline(reader.readVarLong(), reader.readVarInt());
       case 5 -> new StandbyLoad(readDouble(reader));
       default -> throw new FormatException("backup entry has unknown kind=" + kind);
@@ -130,26 +139,23 @@ sealed interface BackupEntry {
         };
   }
 
-  default boolean isSliceWithLateRows() {
-    return this instanceof Window window && !window.lateSegments().isEmpty();
-  }
-
   default void writeTo(ByteWriter writer) {
     switch (this) {
       case Keys keys ->
           writer.writeByte(0).writeVarLong(keys.aggregationIndex()).writeBytes(keys.keys());
       case Window window -> {
         writer
-            .writeByte(isSliceWithLateRows() ? 6 : 1)
+            .writeByte(1)
             .writeVarLong(window.operatorIndex())
             .writeVarLong(window.startMillis())
             .writeVarLong(window.endMillis());
         window.panes().writeTo(writer);
         writer.writeBoolean(window.incremental()).writeVarLong(window.lossCount());
         writer.writeBytes(window.segment());
-        if (isSliceWithLateRows()) {
-          writer.writeList(window.lateSegments(), late -> late.writeTo(writer));
-        }
+        writer.writeList(window.lateSegments(), late -> late.writeTo(writer));
+        writer.writeOptional(
+            window.keyPane(),
+            pane -> writer.writeVarLong(pane.startMillis()).writeVarLong(pane.minRowCount()));
       }
       case OpenPanes openPaneBackup -> {
         openPaneBackup
@@ -169,7 +175,8 @@ sealed interface BackupEntry {
               .writeByte(3)
               .writeVarLong(position.sealedTimeMillis())
               .writeLong(Double.doubleToLongBits(position.rowsPerMilli()))
-              .writeLong(Double.doubleToLongBits(position.assumedUtilization()));
+              .writeLong(Double.doubleToLongBits(position.assumedUtilization()))
+              .writeBoolean(position.isComplete());
       case StandbyLoad load ->
           writer.writeByte(5).writeLong(Double.doubleToLongBits(load.utilization()));
     }

@@ -1,6 +1,8 @@
 package dev.ridethrough.worker.backup;
 
+import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -14,11 +16,13 @@ import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import dev.ridethrough.worker.state.segment.OmittedKeyStatistics;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -26,15 +30,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one worker's backups of one job, the most endangered state first, within the cap. */
 public final class BackupScheduler {
+  /** The shortest time between two plannings. They are rarer while nothing can become due. */
   static final long PLANNING_INTERVAL_MILLIS = 200;
+
+  /** How soon a task that the cap has refused is tried again. */
+  private static final long CAP_RETRY_MILLIS = 50;
 
   /** Backups wait for a close for at most the pane's length divided by this. */
   private static final int CLOSE_WAIT_DIVISOR = 10;
 
   private static final long MAX_CLOSE_WAIT_MILLIS = 1_000;
 
-  /** Covers the first result after a takeover, which needs the same thread. */
-  private static final long TAKEOVER_DEFERRAL_MILLIS = 3_000;
+  /** Covers a takeover's catch-up, or its first result, which need the same thread. */
+  private static final long TAKEOVER_DEFERRAL_MILLIS = 500;
+
+  /** A takeover this shortly before a close defers backups until after it. */
+  private static final long CLOSE_LEAD_MILLIS = 1_500;
+
+  /** After this silence of a primary or standby, the reserve gets backups. */
+  private static final long SILENCE_MILLIS = 700;
+
+  /** A planned move completes after this long, even if its next standby's copy is incomplete. */
+  private static final long MAX_MOVE_WAIT_MILLIS = 20_000;
 
   /** A standby reports its utilization if a primary assumes one that differs by more. */
   private static final double UTILIZATION_TOLERANCE = 0.1;
@@ -49,8 +66,13 @@ public final class BackupScheduler {
   private final Map<Integer, PartitionBackups> partitions = new TreeMap<>();
   private final Map<Integer, OmittedKeyStatistics> gainsByOperator = new TreeMap<>();
   private final Deque<BackupTask> tasks = new ArrayDeque<>();
+  private final Map<Integer, Long> moveDeadlinesMillis = new HashMap<>();
+  private Set<NodeIdentity> silentPeers = Set.of();
   private InputTotals input = new InputTotals(0, 0);
   private long nextPlanningMillis = Long.MIN_VALUE;
+  private long plannedAtMillis = Long.MIN_VALUE;
+  private long closedTimeMillis;
+  private long placementVersion;
   private long deferralEndMillis = Long.MIN_VALUE;
   private @Nullable BackupTask preparedTask;
   private List<OperatorPlan> runningOperators = List.of();
@@ -80,6 +102,7 @@ public final class BackupScheduler {
 
   public void addPartition(JobState job, PartitionState state) {
     cap.recordCatchUp();
+    requestPlanning();
     partitions.put(
         state.getPartition(),
         new PartitionBackups(
@@ -93,19 +116,76 @@ public final class BackupScheduler {
             sessionNumbers));
   }
 
-  /** Sends no backup for a few seconds, as this worker has just taken over a live partition. */
-  public void deferBackups() {
-    deferralEndMillis = environment.clock().getMonotonicMillis() + TAKEOVER_DEFERRAL_MILLIS;
+  /** Sends no backup for a moment, as this worker has just taken over a live partition. */
+  public void deferBackups(JobState job) {
+    long leadMillis =
+        job.getPlan().createPaneLayout().getPaneEnd(job.getClosedTimeMillis())
+            + job.getPlan().source().watermarkDelayMillis()
+            - environment.clock().getEpochMillis();
+    deferralEndMillis =
+        environment.clock().getMonotonicMillis()
+            + TAKEOVER_DEFERRAL_MILLIS
+            + (leadMillis < CLOSE_LEAD_MILLIS ? Math.max(0, leadMillis) : 0);
+  }
+
+  /** Probes the standbys of this worker's partitions, and the primaries that it hedges for. */
+  public void probePeers(JobState job, PeerMonitor peers) {
+    Set<NodeIdentity> silent = new HashSet<>();
+    for (int partition : partitions.keySet()) {
+      Assignment assignment = job.getAssignment(partition);
+      NodeIdentity peer =
+          environment.identity().equals(assignment.primary())
+              ? assignment.standby()
+              : assignment.primary();
+      if (peer != null
+          && assignment.reserve() != null
+          && peers.isSilent(peer, PeerMonitor.ProbeRate.SLOW)
+          && peers.getSilenceMillis(peer) >= SILENCE_MILLIS * peers.getIntervalFactor()) {
+        silent.add(peer);
+      }
+    }
+    if (!silent.equals(silentPeers)) {
+      silentPeers = silent;
+      requestPlanning();
+    }
+  }
+
+  /**
+   * Returns whether a successor that is ready otherwise may take over, because its next standby has
+   * a complete copy. The first call starts a timeout.
+   */
+  public boolean allowsMove(JobState job, int partition) {
+    NodeIdentity nextStandby = job.getAssignment(partition).nextStandby();
+    long nowMillis = environment.clock().getMonotonicMillis();
+    return nextStandby == null
+        || !capped
+        || !job.isLive()
+        || (Objects.requireNonNull(partitions.get(partition)).getStreams().findStream(nextStandby)
+                instanceof BackupStream stream
+            && stream.isComplete())
+        || nowMillis
+            >= moveDeadlinesMillis.computeIfAbsent(
+                partition, _ -> nowMillis + MAX_MOVE_WAIT_MILLIS);
+  }
+
+  /** Returns how many of the running partitions have a complete copy on a responsive worker. */
+  public int countProtectedPartitions() {
+    return (int)
+        partitions.values().stream()
+            .filter(partition -> partition.getStreams().isProtected())
+            .count();
   }
 
   public void removePartition(int partition) {
     partitions.remove(partition);
+    moveDeadlinesMillis.remove(partition);
     tasks.clear();
   }
 
   /** Follows an update, or the last window of a removed query. The partitions have the plan. */
   public void applyPlan(JobState job, List<OperatorPlan> operators) {
     runningOperators = operators;
+    requestPlanning();
     tasks.clear();
     partitions.forEach(
         (index, partition) ->
@@ -114,13 +194,20 @@ public final class BackupScheduler {
 
   public void handleJobChange(JobState job, FinishedWindows finished) {
     estimator.handleJobChange(job, finished.findFirstUnfinishedEndMillis());
+    if (closedTimeMillis != job.getClosedTimeMillis()
+        || placementVersion != job.getPlacement().getVersion()) {
+      closedTimeMillis = job.getClosedTimeMillis();
+      placementVersion = job.getPlacement().getVersion();
+      requestPlanning();
+    }
   }
 
   /** Handles a standby's message, or what concerns this worker's own backups in a primary's. */
   public void handleMessage(JobState job, String senderAddress, BackupMessage message) {
     PartitionBackups partition = partitions.get(message.partition());
     if (message.fromStandby() && message.entries().isEmpty() && partition != null) {
-      partition.handleResetRequest(message.session());
+      partition.getStreams().handleResetRequest(message.session());
+      requestPlanning();
     }
     NodeIdentity standby = job.getAssignment(message.partition()).standby();
     for (BackupEntry entry : message.entries()) {
@@ -144,6 +231,19 @@ public final class BackupScheduler {
     long byteCount = sentBytes + mergeService.takeHintBytes();
     sentBytes = 0;
     return byteCount;
+  }
+
+  /** Returns the monotonic time before which only an event can give this scheduler work. */
+  public long findDeadlineMillis() {
+    if (positionsPending || preparedTask != null) {
+      return Long.MIN_VALUE;
+    }
+    return tasks.isEmpty()
+        ? nextPlanningMillis
+        : Math.min(
+            nextPlanningMillis,
+            Math.max(
+                deferralEndMillis, environment.clock().getMonotonicMillis() + CAP_RETRY_MILLIS));
   }
 
   /** Aggregates the rows that the next {@link #doWork} will encode, and returns the work count. */
@@ -171,6 +271,7 @@ public final class BackupScheduler {
           cap.exemptsBytes(preparedTask) ? 0 : byteCount,
           clock.getNanos() - startNanos,
           preparedTask.isDue());
+      cap.recordOptionalBytes(preparedTask.isOptional() ? byteCount : 0);
       sentBytes += byteCount;
       preparedTask = null;
       if (clock.getMonotonicMillis() < nextPlanningMillis) {
@@ -182,20 +283,32 @@ public final class BackupScheduler {
       partitions.forEach(
           (index, partition) ->
               sentBytes +=
-                  partition.sendPosition(
+                  partition.sendPositions(
                       cap.getBaseline(),
                       estimator.getUtilization(job.getAssignment(index).standby())));
     }
     if (clock.getMonotonicMillis() >= nextPlanningMillis) {
-      nextPlanningMillis = clock.getMonotonicMillis() + PLANNING_INTERVAL_MILLIS;
+      plannedAtMillis = clock.getMonotonicMillis();
       long startNanos = clock.getNanos();
       input = inputTotals.get();
       planTasks(job);
+      long quietMillis =
+          tasks.stream().noneMatch(BackupTask::isDue)
+              ? partitions.values().stream()
+                  .mapToLong(PartitionBackups::getQuietMillis)
+                  .min()
+                  .orElse(0)
+              : 0;
+      nextPlanningMillis = plannedAtMillis + Math.max(PLANNING_INTERVAL_MILLIS, quietMillis);
       cap.recordCost(0, clock.getNanos() - startNanos, true);
       // A step precedes all busy tasks, so those of many finished backfills would starve live work.
       return job.isLive() || !tasks.isEmpty() ? 1 : 0;
     }
     return 0;
+  }
+
+  private void requestPlanning() {
+    nextPlanningMillis = Math.min(nextPlanningMillis, plannedAtMillis + PLANNING_INTERVAL_MILLIS);
   }
 
   private void planTasks(JobState job) {
@@ -213,8 +326,15 @@ public final class BackupScheduler {
     partitions.entrySet().stream()
         .flatMap(
             entry ->
-                entry.getValue().planTasks(job, estimateConditions(job, entry.getKey())).stream())
-        .sorted(Comparator.comparingDouble(BackupTask::risk).reversed())
+                entry
+                    .getValue()
+                    .planTasks(
+                        job,
+                        estimateConditions(job, entry.getKey()),
+                        silentPeers::contains,
+                        cap.isSurge())
+                    .stream())
+        .sorted(BackupTask.MOST_URGENT_FIRST)
         .forEachOrdered(tasks::add);
     long maxWaitMillis =
         Math.min(MAX_CLOSE_WAIT_MILLIS, job.getPlan().paneMillis() / CLOSE_WAIT_DIVISOR);

@@ -2,15 +2,12 @@ package dev.ridethrough.worker.backup;
 
 /**
  * Identifies one stream of backups. Each message of a session builds on all before it, and a later
- * session starts from nothing.
+ * session starts from nothing. A session outlasts a change of its sender's role.
  *
- * @param epoch the assignment epoch of the primary that sends it
+ * @param number grows with each session of one sender
  */
-record BackupSession(long epoch, int number) implements Comparable<BackupSession> {
-  @Override
-  public int compareTo(BackupSession other) {
-    return epoch == other.epoch
-        ? Integer.compare(number, other.number)
-        : Long.compare(epoch, other.epoch);
+record BackupSession(long senderIncarnation, int number) {
+  boolean isReplacedBy(BackupSession other) {
+    return senderIncarnation == other.senderIncarnation && number < other.number;
   }
 }

@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.backup;
 
-import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -12,6 +11,7 @@ import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.approximation.BackupHeader;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.partition.BlockDeduplicator;
+import dev.ridethrough.worker.state.partition.KeyPane;
 import dev.ridethrough.worker.state.partition.Pane;
 import dev.ridethrough.worker.state.partition.PaneAssembler;
 import dev.ridethrough.worker.state.partition.PartitionState;
@@ -31,7 +31,12 @@ import java.util.function.BiFunction;
 /** Sends one partition's backups to one standby, and tracks what that standby holds. */
 final class BackupStream {
   static final int KEYS_PER_MESSAGE = 16_384;
+
+  /** A message may overdraw the cap, so a larger one would delay the backups that are due. */
+  private static final long KEY_MESSAGE_BYTES = 128 << 10;
+
   private static final int MAX_INCREMENT_COUNT = 8;
+  private static final long POSITION_INTERVAL_MILLIS = 2_000;
 
   private record SliceKey(int operatorIndex, long startMillis, long lastEndMillis) {}
 
@@ -53,6 +58,10 @@ final class BackupStream {
   private long openPaneBackupSealedTimeMillis;
 
   private long nextSequence;
+  private int messageKeyCount = KEYS_PER_MESSAGE / 16;
+  private long backedTimeMillis;
+  private long nextPositionMillis = Long.MIN_VALUE;
+  private boolean isComplete;
 
   BackupStream(
       NodeEnvironment environment,
@@ -68,6 +77,7 @@ final class BackupStream {
 
     dictionaryVersion = state.getDictionaryVersion();
     heldKeyCounts = new int[state.listAggregations().size()];
+    backedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
   }
 
   BackupSession getSession() {
@@ -85,11 +95,33 @@ final class BackupStream {
     heldPanesByOperator.keySet().removeAll(changedOperators);
   }
 
-  /** Returns whether the stream can go on under {@code assignment}. */
-  boolean isValidFor(Assignment assignment) {
-    return session.epoch() == assignment.epoch()
-        && standby.equals(assignment.standby())
-        && hasCurrentDictionary();
+  NodeIdentity getStandby() {
+    return standby;
+  }
+
+  /** Returns whether the standby's copy has been as good as the controller can make it. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  void markComplete() {
+    nextPositionMillis = isComplete ? nextPositionMillis : Long.MIN_VALUE;
+    isComplete = true;
+  }
+
+  /** Records that every backup that is due for the panes before {@code timeMillis} is sent. */
+  void setBackedTime(long timeMillis) {
+    nextPositionMillis = timeMillis == backedTimeMillis ? nextPositionMillis : Long.MIN_VALUE;
+    backedTimeMillis = timeMillis;
+  }
+
+  long getNextPositionMillis() {
+    return nextPositionMillis;
+  }
+
+  /** Makes the next open-pane backup a whole one. */
+  void discardIncrementBases() {
+    heldPanes.values().forEach(HeldPane::discardBackups);
   }
 
   boolean hasCurrentDictionary() {
@@ -126,16 +158,23 @@ final class BackupStream {
     return held != null && holdsOpenPaneBackup() ? held.getRowCount() : 0;
   }
 
+  /** Returns about how many calls of {@link #addKeys} the standby needs. */
+  int countKeyMessages(int aggregationIndex) {
+    return Math.ceilDiv(countUnheldKeys(aggregationIndex), messageKeyCount);
+  }
+
   /** Adds the next keys that the standby lacks, and returns their size. */
   int addKeys(int aggregationIndex) {
     if (countUnheldKeys(aggregationIndex) == 0) {
       return 0;
     }
     int fromId = heldKeyCounts[aggregationIndex];
-    int toId = fromId + Math.min(KEYS_PER_MESSAGE, countUnheldKeys(aggregationIndex));
+    int toId = fromId + Math.min(messageKeyCount, countUnheldKeys(aggregationIndex));
     byte[] keys = state.listAggregations().get(aggregationIndex).encodeKeys(fromId, toId);
     pendingEntries.add(new BackupEntry.Keys(aggregationIndex, keys));
     heldKeyCounts[aggregationIndex] = toId;
+    messageKeyCount =
+        Math.clamp(KEY_MESSAGE_BYTES * (toId - fromId) / keys.length, 1, KEYS_PER_MESSAGE);
     return keys.length;
   }
 
@@ -183,10 +222,38 @@ final class BackupStream {
             incrementCount > 0,
             slice.lossCount() + 1,
             segment,
-            lateSegments));
+            lateSegments,
+            null));
+    recordSlice(
+        operator,
+        key,
+        new HeldSlice(slice.panes(), BackupHeader.fromBackup(segment).exact(), incrementCount));
+    return segment.length;
+  }
+
+  /** Adds a self-contained {@code backup} of {@code slice}, and returns its size. */
+  int addSelfContainedSlice(
+      OperatorPlan operator, SliceContent slice, Pane keyPane, byte[] backup) {
+    SliceKey key = createKey(operator, slice.startMillis());
+    pendingEntries.add(
+        new BackupEntry.Window(
+            operator.index(),
+            key.startMillis(),
+            key.lastEndMillis(),
+            slice.panes(),
+            false,
+            slice.lossCount() + 1,
+            backup,
+            List.of(),
+            new KeyPane(keyPane.getStartMillis(), keyPane.getRowCount())));
+    recordSlice(operator, key, new HeldSlice(slice.panes(), false, 0));
+    return backup.length;
+  }
+
+  private void recordSlice(OperatorPlan operator, SliceKey key, HeldSlice slice) {
     long sealedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
     heldSlices.keySet().removeIf(old -> old.lastEndMillis() <= sealedTimeMillis);
-    if (incrementCount == 0 && operator.window().isCumulative()) {
+    if (slice.incrementCount() == 0 && operator.window().isCumulative()) {
       heldSlices
           .keySet()
           .removeIf(
@@ -194,9 +261,7 @@ final class BackupStream {
                   old.operatorIndex() == operator.index()
                       && slice.panes().containsTime(old.startMillis()));
     }
-    heldSlices.put(
-        key,
-        new HeldSlice(slice.panes(), BackupHeader.fromBackup(segment).exact(), incrementCount));
+    heldSlices.put(key, slice);
     WindowSpec window = operator.window();
     TimeRanges expiredPanes =
         TimeRanges.of(0, window.getStart(window.getFirstEnd(sealedTimeMillis - 1)));
@@ -206,7 +271,6 @@ final class BackupStream {
             .addRanges(slice.panes())
             .subtractRanges(expiredPanes)
             .subtractRanges(findFragmentedPanes(operator)));
-    return segment.length;
   }
 
   /**
@@ -275,14 +339,21 @@ final class BackupStream {
     pendingEntries.add(entry);
   }
 
-  void addPosition(long backedTimeMillis, double standbyUtilization) {
+  void addPosition(double standbyUtilization) {
+    nextPositionMillis = environment.clock().getMonotonicMillis() + POSITION_INTERVAL_MILLIS;
     pendingEntries.add(
         new BackupEntry.Position(
-            backedTimeMillis, state.getInputRate().getRowsPerMilli(), standbyUtilization));
+            backedTimeMillis,
+            state.getInputRate().getRowsPerMilli(),
+            standbyUtilization,
+            isComplete));
   }
 
   /** Sends the added entries as one message, before the partition changes, and returns its size. */
   int sendEntries() {
+    if (pendingEntries.isEmpty()) {
+      return 0;
+    }
     byte[] bytes =
         new BackupMessage(
                 jobId,

@@ -9,6 +9,10 @@ import dev.ridethrough.worker.backup.policy.BackupPolicy;
 import dev.ridethrough.worker.merge.MergeService;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.approximation.Completeness;
+import dev.ridethrough.worker.state.approximation.OmissionPolicy;
+import dev.ridethrough.worker.state.approximation.SelfContainedBackup;
+import dev.ridethrough.worker.state.array.BitVector;
+import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.partition.InputRate;
 import dev.ridethrough.worker.state.partition.Pane;
 import dev.ridethrough.worker.state.partition.PartitionState;
@@ -28,6 +32,15 @@ final class OperatorBackups {
   /** How many separate steps of a cumulative window share the budget of one backup. */
   private static final int EXPECTED_STEP_BACKUP_COUNT = 8;
 
+  /** The share of the keys that the open pane may lack, before and from its last fifth on. */
+  private static final double EARLY_ABSENT_SHARE = 0.01;
+
+  private static final double LATE_ABSENT_SHARE = 0.25;
+  private static final double LATE_PANE_PHASE = 0.8;
+
+  /** A self-contained backup that lists more than this share of the keys only delays them. */
+  private static final double MAX_LISTED_SHARE = 0.4;
+
   private final Clock clock;
   private final WindowOperator operator;
 
@@ -39,6 +52,10 @@ final class OperatorBackups {
   private final MergeService mergeService;
   private final OmittedKeyStatistics gains;
   private BackupController.Load load;
+
+  /** The last key pane with which a self-contained backup would have been too large. */
+  private long declinedPaneMillis = Long.MIN_VALUE;
+
   private long backupCount;
   private long backupBytes;
   private long backupNanos;
@@ -113,8 +130,84 @@ final class OperatorBackups {
         : controller.computeOpenPaneRisk(load, unbackedRows, getNextEnd() - eventTimeMillis);
   }
 
-  boolean dependsOnOpenPaneBackups() {
-    return controller.dependsOnOpenPaneBackups(load);
+  long findOpenPaneDelayMillis(BackupStream stream, long eventTimeMillis, long maxMillis) {
+    return controller.findOpenPaneDelayMillis(
+        load, countUnbackedRows(stream), getNextEnd() - eventTimeMillis, maxMillis);
+  }
+
+  boolean dependsOnOpenPaneBackups(boolean isSurge) {
+    return controller.dependsOnOpenPaneBackups(load, isSurge);
+  }
+
+  /** Returns false if the query has no self-contained backup, or the last pane allowed none. */
+  boolean allowsSelfContainedBackup(BackupPolicy policy) {
+    long previousPaneMillis =
+        state.getPaneLayout().getPaneStart(Math.max(0, getSealedTimeMillis() - 1));
+    return declinedPaneMillis < previousPaneMillis && supportsSelfContainedBackup(policy);
+  }
+
+  /** Also requires a row for each key in a pane, without which no pane can have most keys. */
+  boolean expectsSelfContainedBackups(BackupPolicy policy) {
+    return controller.getRateRatio(load) >= 1 && allowsSelfContainedBackup(policy);
+  }
+
+  /** Returns whether the open pane has enough of the keys for a self-contained backup. */
+  boolean isKeyPaneReady(BackupPolicy policy, long eventTimeMillis) {
+    long startMillis = getSealedTimeMillis();
+    Pane pane = state.getLiveAssembler().findOpenPane(startMillis);
+    if (pane == null || declinedPaneMillis == startMillis || !supportsSelfContainedBackup(policy)) {
+      return false;
+    }
+    double phase =
+        (double) (eventTimeMillis - startMillis) / state.getPaneLayout().getPaneMillis(startMillis);
+    if (phase < LATE_PANE_PHASE && pane.getRowCount() < load.keyCount()) {
+      return false;
+    }
+    BitVector keys = new BitVector();
+    Segment segment = pane.getSegment(getPlan().aggregationIndex());
+    segment.flushRows();
+    segment.collectAggregatedKeys(keys);
+    double absentShare = 1 - (double) keys.countBits() / Math.max(1, load.keyCount());
+    if (phase >= 1 && absentShare > LATE_ABSENT_SHARE) {
+      declinedPaneMillis = startMillis;
+    }
+    return absentShare <= (phase < LATE_PANE_PHASE ? EARLY_ABSENT_SHARE : LATE_ABSENT_SHARE);
+  }
+
+  /** Adds the slice of the open pane, unless the standby has it or it would be too large. */
+  void addSelfContainedSlice(BackupPolicy policy, BackupStream stream) {
+    long startMillis = getSealedTimeMillis();
+    Pane pane = state.getLiveAssembler().findOpenPane(startMillis);
+    SliceContent slice = findUnheldSlice(stream, operator.findSliceStart(startMillis)).orElse(null);
+    if (pane == null || slice == null) {
+      return;
+    }
+    measureBackup(
+        () -> {
+          Optional<byte[]> backup =
+              SelfContainedBackup.encodeBackup(
+                  getAggregation(),
+                  slice.segments(),
+                  chooseSliceCompleteness(policy, slice.panes().sumLengths(), slice.lossCount()),
+                  pane.getSegment(getPlan().aggregationIndex()),
+                  (int) (MAX_LISTED_SHARE * load.keyCount()));
+          declinedPaneMillis = backup.isEmpty() ? startMillis : declinedPaneMillis;
+          return backup
+              .map(bytes -> stream.addSelfContainedSlice(getPlan(), slice, pane, bytes))
+              .orElse(0);
+        });
+  }
+
+  /** The slices of a hopping window end before the open pane, so that it cannot hold their keys. */
+  private boolean supportsSelfContainedBackup(BackupPolicy policy) {
+    return policy.allowsOmission()
+        && !getPlan().window().isHopping()
+        && OmissionPolicy.allowsOmission(
+            getAggregation().getSchema(), chooseCompleteness(1, 0, true));
+  }
+
+  private AggregationState getAggregation() {
+    return state.listAggregations().get(getPlan().aggregationIndex());
   }
 
   boolean expectsBackups() {

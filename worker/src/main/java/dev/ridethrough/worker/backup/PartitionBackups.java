@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.backup;
 
-import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -22,12 +21,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the backup policy and the controllers' decisions for one partition into backup tasks. */
 final class PartitionBackups {
-  private static final long POSITION_INTERVAL_MILLIS = 2_000;
+  /** The longest time between two plannings, which also send the positions. */
+  private static final long MAX_QUIET_MILLIS = 2_000;
+
   private static final int MAX_OPEN_PANE_COUNT = 8;
 
   /** Bounds one planning of an operator, whose new standby may lack thousands of slices. */
@@ -36,11 +38,11 @@ final class PartitionBackups {
   /** A backup waits for the key dictionary while the standby lacks more keys than this. */
   private static final int MAX_UNHELD_KEYS = BackupStream.KEYS_PER_MESSAGE;
 
-  /** A result waits for every partition, so one's keys precede the others' repeated backups. */
+  /** A result waits for every partition, so one's keys precede the others' open-pane backups. */
   private static final double NEEDED_KEYS_RISK = Double.MAX_VALUE;
 
-  /** After a move there is no backup without the keys, so needed ones are uncapped this long. */
-  private static final long NEW_STANDBY_MILLIS = 60_000;
+  /** Keys without which a later backup would be impossible. Any others are optional. */
+  private static final double EXPECTED_KEYS_RISK = 0.5;
 
   /**
    * How long the open-pane backup of a sealed pane is kept while that pane's results are pending.
@@ -58,21 +60,21 @@ final class PartitionBackups {
   private final List<OperatorBackups> operators = new ArrayList<>();
   private final MergeService mergeService;
   private final IntFunction<OmittedKeyStatistics> gainsByOperator;
-  private final IntSupplier sessionNumbers;
   private JobPlan plan;
   private OpenPaneEncoder paneEncoder;
-  private @Nullable BackupStream stream;
-  private @Nullable NodeIdentity standby;
-  private long uncappedUntilMillis = Long.MIN_VALUE;
+  private final BackupStreams streams;
+
+  /** An increment extends the previous open-pane backup, to whichever standby that went. */
+  private @Nullable BackupStream openPaneStream;
+
   private long sealedTimeMillis;
   private long sealedAtMillis;
-  private long backedTimeMillis;
   private long eventTimeMillis;
   private long liveRowCount;
   private long inputAtMillis;
-  private long nextPositionMillis = Long.MIN_VALUE;
   private double standbyUtilization;
   private boolean isLive;
+  private long quietMillis;
 
   PartitionBackups(
       NodeEnvironment environment,
@@ -84,14 +86,13 @@ final class PartitionBackups {
       RecoveryConditions conditions,
       IntSupplier sessionNumbers) {
     this.environment = environment;
-    this.sessionNumbers = sessionNumbers;
+    streams = new BackupStreams(environment, state, sessionNumbers);
     this.mergeService = mergeService;
     this.gainsByOperator = gainsByOperator;
     this.state = state;
     policy = BackupPolicy.fromPlan(plan);
 
     loadPlan(plan, runningOperators, conditions);
-    backedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
     sealedAtMillis = environment.clock().getMonotonicMillis();
     inputAtMillis = sealedAtMillis;
     fixedSchedule = new FixedBackupSchedule(environment, plan, state);
@@ -100,7 +101,7 @@ final class PartitionBackups {
   /** Replaces the controllers, and keeps the session, so that the standby keeps its copy. */
   void applyPlan(
       JobPlan updatedPlan, List<OperatorPlan> runningOperators, RecoveryConditions conditions) {
-    if (stream != null) {
+    for (BackupStream stream : streams.listStreams()) {
       stream.applyPlan(
           operators.stream()
               .map(OperatorBackups::getPlan)
@@ -111,55 +112,63 @@ final class PartitionBackups {
     loadPlan(updatedPlan, runningOperators, conditions);
   }
 
-  void handleResetRequest(BackupSession session) {
-    if (stream != null && stream.getSession().equals(session)) {
-      stream = null;
-    }
+  BackupStreams getStreams() {
+    return streams;
   }
 
   /** Returns the tasks that are due. They stay valid until the partition's next seal. */
-  List<BackupTask> planTasks(JobState job, RecoveryConditions conditions) {
+  List<BackupTask> planTasks(
+      JobState job,
+      RecoveryConditions conditions,
+      Predicate<NodeIdentity> isSilent,
+      boolean isSurge) {
     updateLoads(job, conditions);
-    Assignment assignment = job.getAssignment(state.getPartition());
-    if (stream == null || !stream.isValidFor(assignment)) {
-      stream = openStream(job);
-    }
-    if (stream == null) {
-      return List.of();
-    }
-    List<BackupTask> tasks =
-        switch (policy.trigger()) {
-          case CONTROLLER -> planAdaptiveTasks(job, stream);
-          case NEVER -> List.of();
-          case INTERVAL, ROW_COUNT ->
-              fixedSchedule.isDue()
-                  ? List.of(new BackupTask(1, this::aggregateOpenPanes, () -> sendFixedBackup(job)))
-                  : List.of();
-        };
-    // Where replay is limited, a standby does better to read the panes of a pending backup live.
-    boolean holdsPosition =
-        conditions.isReplayLimited() && tasks.stream().anyMatch(BackupTask::isDue);
-    if (!holdsPosition && backedTimeMillis != sealedTimeMillis) {
-      backedTimeMillis = sealedTimeMillis;
-      nextPositionMillis = Long.MIN_VALUE;
+    streams.updateStreams(job, isSilent);
+    boolean isSealDue = sealedTimeMillis < job.getClosedTimeMillis();
+    quietMillis = policy.usesController() && job.isLive() && !isSealDue ? MAX_QUIET_MILLIS : 0;
+    boolean isFixedBackupDue =
+        policy.sendsBackups() && !policy.usesController() && fixedSchedule.isDue();
+    List<BackupTask> tasks = new ArrayList<>();
+    for (BackupStream stream : streams.listStreams()) {
+      List<BackupTask> streamTasks = List.of();
+      if (policy.usesController()) {
+        streamTasks = planAdaptiveTasks(job, stream, isSurge);
+      } else if (isFixedBackupDue) {
+        streamTasks =
+            List.of(
+                new BackupTask(1, this::aggregateOpenPanes, () -> sendFixedBackup(job, stream)));
+      }
+      // Where replay is limited, a standby does better to read the panes of a pending backup live.
+      if (!conditions.isReplayLimited() || streamTasks.stream().noneMatch(BackupTask::isDue)) {
+        stream.setBackedTime(sealedTimeMillis);
+      }
+      tasks.addAll(streamTasks);
     }
     return tasks;
   }
 
-  /** Tells the standby the live position after a seal, and regularly so that it notices a loss. */
-  int sendPosition(BackupEntry.InputBaseline baseline, double assumedUtilization) {
+  /**
+   * Tells the standbys the live position after a seal, and regularly so that they notice a loss.
+   */
+  int sendPositions(BackupEntry.InputBaseline baseline, double assumedUtilization) {
     standbyUtilization = assumedUtilization;
     long nowMillis = environment.clock().getMonotonicMillis();
-    if (stream == null
-        || !policy.sendsBackups()
-        || nowMillis < nextPositionMillis
-        || !isCurrent(stream)) {
-      return 0;
+    int byteCount = 0;
+    for (BackupStream stream : streams.listStreams()) {
+      if (policy.sendsBackups()
+          && nowMillis >= stream.getNextPositionMillis()
+          && isCurrent(stream)) {
+        stream.addPosition(standbyUtilization);
+        stream.addEntry(baseline);
+        byteCount += stream.sendEntries();
+      }
     }
-    nextPositionMillis = nowMillis + POSITION_INTERVAL_MILLIS;
-    stream.addPosition(backedTimeMillis, standbyUtilization);
-    stream.addEntry(baseline);
-    return stream.sendEntries();
+    return byteCount;
+  }
+
+  /** Returns for how long after the last planning no task can become due without a close. */
+  long getQuietMillis() {
+    return quietMillis;
   }
 
   long countKeys() {
@@ -172,7 +181,9 @@ final class PartitionBackups {
     long timeoutMillis = INPUT_TIMEOUT_MILLIS + (isLive ? plan.paneMillis() : 0);
     boolean isIdle = environment.clock().getMonotonicMillis() - inputAtMillis > timeoutMillis;
     return operators.stream()
-        .map(operator -> operator.describeStatus(plan, stream, eventTimeMillis, isIdle))
+        .map(
+            operator ->
+                operator.describeStatus(plan, streams.findStandbyStream(), eventTimeMillis, isIdle))
         .toList();
   }
 
@@ -220,61 +231,92 @@ final class PartitionBackups {
         operator -> operator.updateLoad(conditions, job.isLive() ? openRowsPerMilli : 0));
   }
 
-  private @Nullable BackupStream openStream(JobState job) {
-    Assignment assignment = job.getAssignment(state.getPartition());
-    if (assignment.standby() == null || !environment.identity().equals(assignment.primary())) {
-      standby = null;
-      return null;
-    }
-    if (!assignment.standby().equals(standby)) {
-      standby = assignment.standby();
-      if (job.getClosedTimeMillis() > 0) {
-        uncappedUntilMillis = environment.clock().getMonotonicMillis() + NEW_STANDBY_MILLIS;
-      }
-    }
-    BackupSession session = new BackupSession(assignment.epoch(), sessionNumbers.getAsInt());
-    return new BackupStream(environment, job, state, assignment.standby(), session);
-  }
-
-  private List<BackupTask> planAdaptiveTasks(JobState job, BackupStream target) {
+  private List<BackupTask> planAdaptiveTasks(JobState job, BackupStream target, boolean isSurge) {
     List<BackupTask> tasks = new ArrayList<>();
-    double openPaneRisk = 0;
-    if (canBackUpOpenPane() && !awaitsResults(job, OPEN_PANE_BACKUP_GRACE_MILLIS)) {
-      for (OperatorBackups operator : operators) {
-        openPaneRisk =
-            Math.max(openPaneRisk, operator.computeOpenPaneRisk(target, eventTimeMillis));
-      }
-    }
-    boolean keysComplete = true;
+    boolean hasKeys = true;
+    boolean isComplete = true;
     for (OperatorBackups operator : operators) {
-      int aggregationIndex = operator.getPlan().aggregationIndex();
-      int unheldCount = target.countUnheldKeys(aggregationIndex);
-      keysComplete &= unheldCount <= MAX_UNHELD_KEYS;
-      double risk = operator.computeWindowRisk(target);
-      boolean needsKeys = risk >= 1 || operator.dependsOnOpenPaneBackups();
-      if (risk >= 1 && unheldCount <= MAX_UNHELD_KEYS) {
-        operator
-            .streamUnheldSlices(target)
-            .limit(MAX_PLANNED_SLICES)
-            .map(SliceContent::startMillis)
-            .map(start -> createTask(risk, target, () -> addSliceIfUnheld(target, operator, start)))
-            .forEachOrdered(tasks::add);
+      hasKeys &= hasKeys(target, operator);
+      isComplete &= planOperatorTasks(target, operator, isSurge, tasks);
+    }
+    boolean awaitsResults = awaitsResults(job, OPEN_PANE_BACKUP_GRACE_MILLIS);
+    if (hasKeys && canBackUpOpenPane() && !awaitsResults) {
+      double risk = 0;
+      for (OperatorBackups operator : operators) {
+        risk = Math.max(risk, operator.computeOpenPaneRisk(target, eventTimeMillis));
       }
-      if (unheldCount > MAX_UNHELD_KEYS / 4 && (needsKeys || operator.expectsBackups())) {
-        BackupTask task =
-            createTask(needsKeys ? NEEDED_KEYS_RISK : 0, target, () -> addKeys(target, operator))
-                .withUncapped(
-                    needsKeys && environment.clock().getMonotonicMillis() < uncappedUntilMillis);
-        tasks.addAll(
-            Collections.nCopies(Math.ceilDiv(unheldCount, BackupStream.KEYS_PER_MESSAGE), task));
+      if (risk >= 1) {
+        tasks.add(
+            createTask(risk, target, () -> addOpenPaneBackup(target))
+                .withPreparation(this::aggregateOpenPanes));
       }
     }
-    if (openPaneRisk >= 1 && keysComplete) {
-      tasks.add(
-          createTask(openPaneRisk, target, () -> addOpenPaneBackup(target))
-              .withPreparation(this::aggregateOpenPanes));
+    if (isComplete) {
+      target.markComplete();
+    }
+    if (!isComplete || awaitsResults) {
+      quietMillis = 0;
+    } else if (hasKeys) {
+      for (OperatorBackups operator : operators) {
+        quietMillis = operator.findOpenPaneDelayMillis(target, eventTimeMillis, quietMillis);
+      }
     }
     return tasks;
+  }
+
+  /** Adds the backups of sealed panes and keys, and returns whether the standby lacks none. */
+  private boolean planOperatorTasks(
+      BackupStream target, OperatorBackups operator, boolean isSurge, List<BackupTask> tasks) {
+    double risk = operator.computeWindowRisk(target);
+    int unheldCount = target.countUnheldKeys(operator.getPlan().aggregationIndex());
+    boolean isComplete = true;
+    // In a surge, the keys would take the bytes with which all standbys can be protected at once.
+    boolean needsKeys =
+        operator.dependsOnOpenPaneBackups(isSurge)
+            || (risk >= 1 && !(isSurge && operator.allowsSelfContainedBackup(policy)));
+    if (hasKeys(target, operator)) {
+      if (risk >= 1) {
+        isComplete =
+            !tasks.addAll(
+                operator
+                    .streamUnheldSlices(target)
+                    .limit(MAX_PLANNED_SLICES)
+                    .map(SliceContent::startMillis)
+                    .map(
+                        start ->
+                            createTask(
+                                    risk, target, () -> addSliceIfUnheld(target, operator, start))
+                                .markAsSlice())
+                    .toList());
+      }
+    } else {
+      if (risk >= 1 && operator.isKeyPaneReady(policy, eventTimeMillis)) {
+        tasks.add(
+            createTask(risk, target, () -> operator.addSelfContainedSlice(policy, target))
+                .markAsSlice()
+                .withPreparation(this::aggregateOpenPanes));
+      }
+      isComplete =
+          risk < 1
+              && !needsKeys
+              && !(streams.findReplacedStream(target) instanceof BackupStream replaced
+                  && hasKeys(replaced, operator));
+    }
+    if (unheldCount > MAX_UNHELD_KEYS / 4 && (needsKeys || operator.expectsBackups())) {
+      double spareRisk = operator.expectsSelfContainedBackups(policy) ? 0 : EXPECTED_KEYS_RISK;
+      BackupTask task =
+          createTask(
+                  needsKeys ? NEEDED_KEYS_RISK : spareRisk, target, () -> addKeys(target, operator))
+              .withUncapped(needsKeys && streams.isNewStandby(target));
+      tasks.addAll(
+          Collections.nCopies(
+              target.countKeyMessages(operator.getPlan().aggregationIndex()), task));
+    }
+    return isComplete;
+  }
+
+  private static boolean hasKeys(BackupStream target, OperatorBackups operator) {
+    return target.countUnheldKeys(operator.getPlan().aggregationIndex()) <= MAX_UNHELD_KEYS;
   }
 
   private BackupTask createTask(double risk, BackupStream target, Runnable encoder) {
@@ -290,22 +332,23 @@ final class PartitionBackups {
   }
 
   private boolean isCurrent(BackupStream target) {
-    return target == stream
+    return streams.listStreams().contains(target)
         && target.hasCurrentDictionary()
         && sealedTimeMillis == state.getLiveAssembler().getSealedTimeMillis();
   }
 
   /** Sends all operators in one message. A full backup starts a session, so it has every key. */
-  private int sendFixedBackup(JobState job) {
-    fixedSchedule.recordBackup();
-    if (policy.resendsKeys() || stream == null || !stream.hasCurrentDictionary()) {
-      stream = openStream(job);
-    }
-    if (stream == null) {
+  private int sendFixedBackup(JobState job, BackupStream stream) {
+    if (!streams.listStreams().contains(stream)) {
       return 0;
     }
-    addAllState(stream);
-    return stream.sendEntries();
+    fixedSchedule.recordBackup();
+    BackupStream target =
+        policy.resendsKeys() || !stream.hasCurrentDictionary()
+            ? streams.restartStream(job, stream)
+            : stream;
+    addAllState(target);
+    return target.sendEntries();
   }
 
   private void addAllState(BackupStream target) {
@@ -316,7 +359,9 @@ final class PartitionBackups {
       operator.streamUnheldSlices(target).forEach(slice -> addSlice(target, operator, slice));
     }
     addOpenPaneBackup(target);
-    target.addPosition(state.getLiveAssembler().getSealedTimeMillis(), standbyUtilization);
+    target.setBackedTime(state.getLiveAssembler().getSealedTimeMillis());
+    target.markComplete();
+    target.addPosition(standbyUtilization);
   }
 
   private static void addKeys(BackupStream target, OperatorBackups operator) {
@@ -338,6 +383,10 @@ final class PartitionBackups {
 
   private void addOpenPaneBackup(BackupStream target) {
     if (canBackUpOpenPane()) {
+      if (!target.equals(openPaneStream)) {
+        target.discardIncrementBases();
+        openPaneStream = target;
+      }
       target.addOpenPaneBackup(
           (pane, held) -> paneEncoder.encodePane(target, pane, held, eventTimeMillis));
     }

@@ -4,6 +4,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.state.approximation.BackupHeader;
 import dev.ridethrough.worker.state.operator.AggregationState;
+import dev.ridethrough.worker.state.partition.KeyPane;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import dev.ridethrough.worker.state.partition.WindowOperator;
 import dev.ridethrough.worker.state.segment.Segment;
@@ -25,6 +26,7 @@ public final class StandbyCopy {
   private final OpenPaneBackup openPaneBackup = new OpenPaneBackup();
   private BackupEntry.@Nullable Position position;
   private long nextSequence;
+  private long updatedAtMillis;
 
   StandbyCopy(BackupSession session) {
     this.session = session;
@@ -54,6 +56,14 @@ public final class StandbyCopy {
     return new PartitionRestore(state, true, steps);
   }
 
+  boolean isComplete() {
+    return position != null && position.isComplete();
+  }
+
+  long getUpdatedAtMillis() {
+    return updatedAtMillis;
+  }
+
   boolean holdsValues() {
     return streamBackups().findAny().isPresent();
   }
@@ -80,7 +90,8 @@ public final class StandbyCopy {
   }
 
   /** Applies the message whose sequence is {@link #getNextSequence}. */
-  void applyEntries(List<BackupEntry> entries) {
+  void applyEntries(List<BackupEntry> entries, long nowMillis) {
+    updatedAtMillis = nowMillis;
     nextSequence++;
     for (BackupEntry entry : entries) {
       switch (entry) {
@@ -119,6 +130,11 @@ public final class StandbyCopy {
 
   private static void restoreWindow(PartitionState state, BackupEntry.Window window) {
     WindowOperator operator = state.listOperators().get(window.operatorIndex());
+    if (window.keyPane() instanceof KeyPane keyPane) {
+      operator.restoreSelfContainedSlice(
+          window.startMillis(), window.panes(), window.segment(), window.lossCount(), keyPane);
+      return;
+    }
     Segment segment =
         state
             .listAggregations()

@@ -7,12 +7,15 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.backup.policy.BackupPolicy;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,8 +27,13 @@ public final class StandbyStore {
   /** How long backups are ignored after the copies were dropped for lack of memory. */
   private static final long REFUSAL_MILLIS = 30_000;
 
+  /** A reserve keeps a copy for this long after its last message. */
+  private static final long RESERVE_TIMEOUT_MILLIS = 10_000;
+
   private final NodeEnvironment environment;
-  private final Map<Integer, StandbyCopy> copies = new TreeMap<>();
+  private final Map<Integer, PartitionCopies> copies = new TreeMap<>();
+  private List<Integer> replacedPartitions = List.of();
+  private long placementVersion;
   private long refusalEndMillis = Long.MIN_VALUE;
 
   public StandbyStore(NodeEnvironment environment) {
@@ -37,18 +45,9 @@ public final class StandbyStore {
     if (environment.clock().getMonotonicMillis() < refusalEndMillis) {
       return;
     }
-    StandbyCopy copy = copies.get(message.partition());
-    int order = copy == null ? 1 : message.session().compareTo(copy.getSession());
-    if (order > 0 && message.sequence() == 0) {
-      copy = new StandbyCopy(message.session());
-      copies.put(message.partition(), copy);
-      order = 0;
-    }
-    if (copy != null && order == 0 && message.sequence() == copy.getNextSequence()) {
-      copy.applyEntries(message.entries());
-    } else if (copy == null
-        || order > 0
-        || (order == 0 && message.sequence() > copy.getNextSequence())) {
+    if (!copies
+        .computeIfAbsent(message.partition(), _ -> new PartitionCopies())
+        .applyMessage(message, environment.clock().getMonotonicMillis())) {
       BackupMessage request = BackupMessage.createReply(message, List.of());
       environment
           .transport()
@@ -56,24 +55,27 @@ public final class StandbyStore {
     }
   }
 
-  /** Removes and returns the copy of {@code partition}. */
-  public @Nullable StandbyCopy takeCopy(int partition) {
-    return copies.remove(partition);
+  /** Drops the copies that this worker has restored. A successor's session continues. */
+  public void dropRestoredCopies(int partition, Assignment assignment) {
+    if (copies.get(partition) instanceof PartitionCopies held) {
+      held.removeCopies(copy -> !isSentBy(copy, assignment.successor()));
+    }
   }
 
   public @Nullable StandbyCopy findCopy(int partition) {
-    return copies.get(partition);
+    return copies.get(partition) instanceof PartitionCopies held ? held.findBestCopy() : null;
   }
 
   /**
    * Decodes or indexes a few keys of a partition that {@code isRunning} rejects, or returns false.
    */
   public boolean decodeKeys(JobPlan plan, IntPredicate isRunning) {
-    for (Map.Entry<Integer, StandbyCopy> entry : copies.entrySet()) {
-      StandbyDictionary dictionary = entry.getValue().getDictionary();
-      if (!dictionary.isDecoded() && !isRunning.test(entry.getKey())) {
-        dictionary.continueDecoding(plan, entry.getKey());
-        return true;
+    for (Map.Entry<Integer, PartitionCopies> entry : copies.entrySet()) {
+      for (StandbyCopy copy : entry.getValue().listCopies()) {
+        if (!copy.getDictionary().isDecoded() && !isRunning.test(entry.getKey())) {
+          copy.getDictionary().continueDecoding(plan, entry.getKey());
+          return true;
+        }
       }
     }
     return false;
@@ -83,24 +85,43 @@ public final class StandbyStore {
    * Must be called when {@code state} stops, because it may have borrowed a copy's decoded keys.
    */
   public void reclaimKeys(PartitionState state) {
-    StandbyCopy copy = copies.get(state.getPartition());
-    if (copy != null) {
-      copy.getDictionary().reclaimKeys(state);
+    if (copies.get(state.getPartition()) instanceof PartitionCopies held) {
+      held.listCopies().forEach(copy -> copy.getDictionary().reclaimKeys(state));
     }
   }
 
   /** Frees the decoded dictionaries, and returns false if there was none. */
   public boolean dropDecodedKeys() {
     boolean hasDropped = false;
-    for (StandbyCopy copy : copies.values()) {
+    for (StandbyCopy copy : streamCopies().toList()) {
       hasDropped |= copy.getDictionary().dropDecodedKeys();
     }
     return hasDropped;
   }
 
+  /** Returns the partitions whose standby this worker can now replace. */
+  public List<Integer> listReplaceablePartitions(JobState job) {
+    if (placementVersion != job.getPlacement().getVersion()) {
+      placementVersion = job.getPlacement().getVersion();
+      replacedPartitions =
+          IntStream.range(0, job.getPlan().layout().partitionCount())
+              .filter(index -> job.getAssignment(index).isReplacingStandby(environment.identity()))
+              .boxed()
+              .toList();
+    }
+    return replacedPartitions.stream()
+        .filter(
+            partition ->
+                !BackupPolicy.fromPlan(job.getPlan()).sendsBackups()
+                    || (findCopy(partition) instanceof StandbyCopy copy
+                        && copy.isComplete()
+                        && isSentBy(copy, job.getAssignment(partition).primary())))
+        .toList();
+  }
+
   /** Frees the memory of all copies, and returns false if there was none. */
   public boolean dropCopies() {
-    if (copies.isEmpty()) {
+    if (streamCopies().findAny().isEmpty()) {
       return false;
     }
     LOGGER.warn(
@@ -116,24 +137,38 @@ public final class StandbyStore {
   }
 
   public boolean holdsCopy(int partition) {
-    return copies.containsKey(partition);
+    return findCopy(partition) != null;
   }
 
   /** Drops finished windows, and the copies of partitions that this worker has no role in. */
   public void handleJobChange(JobState job, List<TimeRanges> finishedEndsByOperator) {
     NodeIdentity identity = environment.identity();
-    copies
-        .keySet()
-        .removeIf(
-            partition -> {
-              Assignment assignment = job.getAssignment(partition);
-              return !identity.equals(assignment.standby())
-                  && !identity.equals(assignment.primary());
-            });
-    copies.values().forEach(copy -> copy.dropFinishedWindows(finishedEndsByOperator));
+    long nowMillis = environment.clock().getMonotonicMillis();
+    copies.forEach(
+        (partition, held) -> {
+          Assignment assignment = job.getAssignment(partition);
+          if (!identity.equals(assignment.standby())
+              && !identity.equals(assignment.primary())
+              && !identity.equals(assignment.nextStandby())) {
+            boolean isReserve = identity.equals(assignment.reserve());
+            held.removeCopies(
+                copy ->
+                    !isReserve || nowMillis - copy.getUpdatedAtMillis() >= RESERVE_TIMEOUT_MILLIS);
+          }
+        });
+    copies.values().removeIf(held -> held.listCopies().isEmpty());
+    streamCopies().forEach(copy -> copy.dropFinishedWindows(finishedEndsByOperator));
   }
 
   public long getRetainedBytes() {
-    return copies.values().stream().mapToLong(StandbyCopy::getRetainedBytes).sum();
+    return streamCopies().mapToLong(StandbyCopy::getRetainedBytes).sum();
+  }
+
+  private Stream<StandbyCopy> streamCopies() {
+    return copies.values().stream().flatMap(held -> held.listCopies().stream());
+  }
+
+  private static boolean isSentBy(StandbyCopy copy, @Nullable NodeIdentity sender) {
+    return sender != null && copy.getSession().senderIncarnation() == sender.incarnation();
   }
 }

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -59,8 +58,8 @@ public final class TakeoverWarmUp {
     }
     nextRehearsalMillis = clock.getMonotonicMillis() + INTERVAL_MILLIS;
     for (int partition : store.listPartitions()) {
-      StandbyCopy copy = Objects.requireNonNull(store.findCopy(partition));
-      if (copy.holdsValues()
+      if (store.findCopy(partition) instanceof StandbyCopy copy
+          && copy.holdsValues()
           && countsByOmission.getOrDefault(copy.omitsValues(), 0) < REHEARSAL_COUNT
           && copy.getDictionary().isDecoded()
           && copy.getRetainedBytes() >= MIN_COPY_BYTES) {

@@ -24,6 +24,7 @@ class SurgeBackupTest extends WorkerFixture {
   private static final String KEY_PREFIX = "k".repeat(200);
 
   private int nextKey;
+  private String errorBudget = "0";
 
   @Test
   void keepsKeysOfMovedPartitionWithinCapInSurge() {
@@ -53,10 +54,16 @@ class SurgeBackupTest extends WorkerFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "In a surge, the cap delays the keys that a new standby needs for any backup",
-      withExceptions = AssertionError.class)
   void servesResultWithinTwoSecondsAfterSecondLossInSurge() {
+    errorBudget = "0.5%";
+    assertUsableResultAfterSecondLoss(4 * USUAL_ROWS_PER_SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "In a surge, the cap delays the keys that a new standby needs for an exact backup",
+      withExceptions = AssertionError.class)
+  void servesResultWithinTwoSecondsAfterSecondLossInSurgeWithoutBudget() {
     assertUsableResultAfterSecondLoss(4 * USUAL_ROWS_PER_SECOND);
   }
 
@@ -97,7 +104,8 @@ class SurgeBackupTest extends WorkerFixture {
             formatJob(
                     "job",
                     6,
-                    "  log_partitions: 6\nrecovery: {delay_target: 600ms}",
+                    "  log_partitions: 6\nrecovery: {delay_target: 600ms}\nerror_budget: "
+                        + errorBudget,
                     formatQuery("", "COUNT(DISTINCT amount) AS n", "'1' MINUTE"),
                     formatQuery("", "COUNT(*) AS n", "'10' SECOND"))
                 .replace("partition_key: id", "partition_key: " + partitionKey)

@@ -2,6 +2,7 @@ package dev.ridethrough.worker.state.approximation;
 
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.worker.state.array.BitVector;
+import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.measure.MeasureColumn;
 import dev.ridethrough.worker.state.measure.MemberTable;
 import dev.ridethrough.worker.state.measure.SlotFilters;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,18 +64,42 @@ public final class OmissionPolicy {
 
   private final boolean canOmit;
 
+  /** Whether light members are omitted although no earlier window has shown that this is safe. */
+  private final boolean isOptimistic;
+
   public OmissionPolicy(Snapshot snapshot, Completeness completeness) {
+    this(snapshot, completeness, false);
+  }
+
+  private OmissionPolicy(Snapshot snapshot, Completeness completeness, boolean isOptimistic) {
+    this.isOptimistic = isOptimistic;
     this.snapshot = snapshot;
     this.completeness = completeness;
     table = snapshot.table();
     canOmit =
-        completeness.allowsError()
-            && snapshot.schema().hasMembers()
+        allowsOmission(snapshot.schema(), completeness)
             && table.keyIds() == null
-            && completeness.reductions().stream()
-                .map(ReductionOperator::createOperator)
-                .allMatch(ReductionOperator::allowsOmission)
-            && hasOnlyPlainSums();
+            && (isOptimistic || table.measures().length > 0)
+            && hasOnlyPlainValues();
+  }
+
+  /** Creates the policy of a backup whose only alternative is none. */
+  static OmissionPolicy createOptimistic(Snapshot snapshot, Completeness completeness) {
+    return new OmissionPolicy(snapshot, completeness, true);
+  }
+
+  /** Returns whether the queries and their budget allow a backup to omit values. */
+  public static boolean allowsOmission(AggregationSchema schema, Completeness completeness) {
+    return completeness.allowsError()
+        && schema.hasMembers()
+        && IntStream.range(0, schema.getMeasureCount()).allMatch(schema::isAdditive)
+        && completeness.reductions().stream()
+            .map(ReductionOperator::createOperator)
+            .allMatch(ReductionOperator::allowsOmission);
+  }
+
+  Selection selectSlots() {
+    return selectSlots(forecastRankings(), null);
   }
 
   /**
@@ -159,18 +185,17 @@ public final class OmissionPolicy {
     return measure.getLower().mergeMagnitudeBits() | measure.getUpper().mergeMagnitudeBits();
   }
 
-  /** A limit can describe only additive values that are not NULL and fit in a long. */
-  private boolean hasOnlyPlainSums() {
+  /** A limit can describe only values that are not NULL and fit in a long. */
+  private boolean hasOnlyPlainValues() {
     for (int index = 0; index < table.measures().length; index++) {
       MeasureColumn measure = table.measures()[index];
-      if (!snapshot.schema().isAdditive(index)
-          || measure.hasCarries()
+      if (measure.hasCarries()
           || table.presentSlots().subtractBits(measure.getLower().getNonNullSlots()).countBits()
               > 0) {
         return false;
       }
     }
-    return table.measures().length > 0;
+    return true;
   }
 
   private RankingForecast forecastRanking(Reduction.TopMembers ranking) {
@@ -199,7 +224,10 @@ public final class OmissionPolicy {
     double[] firstScores = findFirstScores(ranking, table.presentSlots().subtractBits(lightSlots));
 
     double[] cutOffs = estimate.scaleMagnitudes(PartialBuilder.computeScale(firstScores));
-    double minCutOff = computeMinCutOff(limit, gains.estimateMaxScore(key), estimate);
+    double maxScore = gains.estimateMaxScore(key);
+    double minCutOff =
+        computeMinCutOff(
+            limit, isOptimistic && Double.isInfinite(maxScore) ? 0 : maxScore, estimate);
 
     byte[] keptGroups = new byte[cutOffs.length];
     int omittingCount = 0;

@@ -8,13 +8,20 @@ import java.util.function.Supplier;
 
 /** Describes the slices of one {@link WindowOperator} for backups. */
 record SliceDescriber(
-    WindowSpec window, SliceTree tree, LateSlices lateSlices, Supplier<TimeRanges> knownPanes) {
+    WindowSpec window,
+    SliceTree tree,
+    LateSlices lateSlices,
+    PendingSlice pending,
+    Supplier<TimeRanges> knownPanes) {
 
   /**
    * Returns false if {@link WindowOperator#restoreSlice} would refuse it until further windows are
-   * finished.
+   * finished, or if it lacks the rows of a {@link PendingSlice}.
    */
   boolean isRestorable(SliceContent slice, TimeRanges finishedEnds) {
+    if (slice.panes().containsAny(pending.getPanes())) {
+      return false;
+    }
     return !window.isCumulative()
         || slice.panes().ranges().stream()
             .allMatch(

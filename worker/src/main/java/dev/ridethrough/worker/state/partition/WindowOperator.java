@@ -20,7 +20,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One operator in one partition. It adds each sealed pane to one {@link Slice}, which all windows
@@ -37,9 +36,6 @@ public final class WindowOperator {
    */
   private static final int MAX_UNFINISHED_STEP_COUNT = 8;
 
-  /** The partials of the window that ends with {@code pane}, as of {@code rowCount} of its rows. */
-  private record EarlyPartials(Pane pane, long rowCount, List<byte[]> partials) {}
-
   private final WindowSpec window;
   private final AggregationState aggregation;
   private final int partition;
@@ -47,6 +43,8 @@ public final class WindowOperator {
   private final SliceTree tree;
   private final SliceLayout layout;
   private final LateSlices lateSlices;
+  private final PendingSlice pending;
+  private final EarlyPartials early;
   private final SliceDescriber describer;
 
   /**
@@ -57,7 +55,6 @@ public final class WindowOperator {
 
   private OperatorPlan plan;
   private PaneLayout paneLayout;
-  private @Nullable EarlyPartials early;
 
   /** The panes that were read, or restored from an exact backup. */
   private TimeRanges exactPanes = TimeRanges.EMPTY;
@@ -85,7 +82,9 @@ public final class WindowOperator {
     tree = new SliceTree(plan, aggregation);
     layout = tree.getLayout();
     lateSlices = new LateSlices(plan, aggregation);
-    describer = new SliceDescriber(window, tree, lateSlices, () -> knownPanes);
+    pending = new PendingSlice(aggregation);
+    describer = new SliceDescriber(window, tree, lateSlices, pending, () -> knownPanes);
+    early = new EarlyPartials(this, aggregation, pending);
   }
 
   public OperatorPlan getPlan() {
@@ -119,6 +118,17 @@ public final class WindowOperator {
     exactPanes = exactPanes.addRanges(segment.isExact() ? panes : panes.subtractRanges(slicePanes));
     tree.openSlice(startMillis).addRestored(slicePanes, segment, lossCount);
     return true;
+  }
+
+  /** As {@link #restoreSlice}, if the same slice contains {@code keyPane}. */
+  public void restoreSelfContainedSlice(
+      long sliceStartMillis, TimeRanges panes, byte[] backup, int lossCount, KeyPane keyPane) {
+    Segment part = pending.createPart();
+    if (!pending.getPanes().hasAny()
+        && layout.findStart(sliceStartMillis) == layout.findStart(keyPane.startMillis())
+        && restoreSlice(sliceStartMillis, panes, part, lossCount)) {
+      pending.setBackup(panes, keyPane, backup, part);
+    }
   }
 
   /** Takes ownership of the late rows of a backup that {@link #restoreSlice} has just added. */
@@ -197,51 +207,23 @@ public final class WindowOperator {
    */
   TimeRanges findMissingPanes(long timeMillis) {
     long firstEndMillis = window.getFirstEnd(Math.max(0, timeMillis - 1));
+    TimeRanges unusablePanes = pending.findUnusablePanes(knownPanes).subtractRanges(exactPanes);
     return checkpoint.selectInputPanes(
-        findNeededPanes(firstEndMillis, timeMillis).subtractRanges(knownPanes));
+        findNeededPanes(firstEndMillis, timeMillis)
+            .subtractRanges(knownPanes.subtractRanges(unusablePanes)));
   }
 
   /**
-   * Computes the exact partials of a window that ends with the open {@code pane}, once, unless it
-   * hops. They are used if no row follows. Returns whether it did. The job must take no late rows.
+   * Computes the partials of a window that ends with the open {@code pane}, once, unless it hops.
+   * They are used if no row follows. Returns whether it did. The job must take no late rows.
    */
   boolean computeEarlyPartials(Pane pane) {
-    long startMillis = pane.getStartMillis();
-    long endMillis = window.getFirstEnd(startMillis);
-    long windowStartMillis = window.getFirstPaneStart(endMillis);
-    Segment segment = pane.getSegment(plan.aggregationIndex());
-    if ((early != null && early.pane == pane)
-        || window.isHopping()
-        || endMillis != paneLayout.getPaneEnd(startMillis)
-        || segment.isEmpty()
-        || !segment.isExact()
-        || doneEnds.containsTime(endMillis)
-        || !exactPanes.containsAll(TimeRanges.of(windowStartMillis, startMillis))
-        || knownPanes.containsTime(startMillis)) {
-      return false;
-    }
-    List<Segment> parts = new ArrayList<>();
-    tree.getSlices()
-        .subMap(windowStartMillis, endMillis)
-        .values()
-        .forEach(slice -> parts.addAll(slice.listValueSegments()));
-    parts.add(segment);
-    early =
-        new EarlyPartials(
-            pane, pane.getRowCount(), aggregation.encodePartials(plan.reductions(), parts));
-    return true;
+    return !doneEnds.containsTime(window.getFirstEnd(pane.getStartMillis()))
+        && early.computePartials(pane);
   }
 
-  /** Returns what {@link #computeEarlyPartials} has just computed. Its closing time is unknown. */
   PartialBatch createEarlyBatch() {
-    EarlyPartials computed = Objects.requireNonNull(early);
-    long endMillis = paneLayout.getPaneEnd(computed.pane.getStartMillis());
-    return new PartialBatch(
-        plan.index(),
-        partition,
-        WindowEnds.createEnds(window, endMillis, endMillis),
-        true,
-        List.of(new WindowPartial(endMillis, 0, computed.partials)));
+    return early.createBatch(partition);
   }
 
   /** Adds the sealed panes {@code range}, of which {@code panes} are those with rows. */
@@ -249,6 +231,7 @@ public final class WindowOperator {
     if (window.isHopping()) {
       addLateRows(range, panes);
     }
+    pending.fillPart(panes, tree);
     TimeRanges newPanes = checkpoint.selectInputPanes(range).subtractRanges(exactPanes);
     for (Pane pane : panes) {
       long startMillis = pane.getStartMillis();
@@ -256,8 +239,8 @@ public final class WindowOperator {
       if (!newPanes.containsTime(startMillis)) {
         continue;
       }
-      if (early != null && early.pane == pane && early.rowCount == pane.getRowCount()) {
-        readyPartials.put(paneLayout.getPaneEnd(startMillis), early.partials);
+      if (early.confirmPartials(pane) instanceof List<byte[]> partials) {
+        readyPartials.put(paneLayout.getPaneEnd(startMillis), partials);
         if (!window.isCumulative()) {
           continue;
         }
@@ -278,9 +261,7 @@ public final class WindowOperator {
         restoreSlice(startMillis, lossyPane, restored, pane.getLossCount());
       }
     }
-    if (early != null && range.containsTime(early.pane.getStartMillis())) {
-      early = null;
-    }
+    early.handleSeal(range);
     addExactPanes(newPanes);
   }
 
@@ -326,7 +307,8 @@ public final class WindowOperator {
   TimeRanges findDueEnds() {
     // Replay for revisions leaves many ranges of panes whose windows are done.
     TimeRanges donePanes = TimeRanges.of(0, window.getFirstPaneStart(getFirstPendingEnd()));
-    return WindowEnds.findCoveredEnds(window, knownPanes.subtractRanges(donePanes))
+    return WindowEnds.findCoveredEnds(
+            window, knownPanes.subtractRanges(donePanes).subtractRanges(pending.getPanes()))
         .subtractRanges(approximatedEnds)
         .addRanges(WindowEnds.findCoveredEnds(window, exactPanes.subtractRanges(donePanes)))
         .subtractRanges(doneEnds);
@@ -367,7 +349,10 @@ public final class WindowOperator {
   }
 
   long getRetainedBytes() {
-    return OVERHEAD_BYTES + tree.getRetainedBytes() + lateSlices.getRetainedBytes();
+    return OVERHEAD_BYTES
+        + tree.getRetainedBytes()
+        + lateSlices.getRetainedBytes()
+        + pending.getRetainedBytes();
   }
 
   public Stream<Segment> streamSegments() {
@@ -431,10 +416,10 @@ public final class WindowOperator {
     List<WindowPartial> partials = new ArrayList<>();
     long endMillis = findEndWithRows(window.getFirstEnd(ends.startMillis() - 1));
     while (endMillis < ends.endMillis() && !budget.isExhausted()) {
+      List<byte[]> ready = readyPartials.get(endMillis);
+      ready = ready == null && !exact ? early.takeApproximatePartials(endMillis) : ready;
       Optional<List<byte[]>> reductions =
-          readyPartials.containsKey(endMillis)
-              ? Optional.of(readyPartials.get(endMillis))
-              : encodePartials(endMillis, budget);
+          ready == null ? encodePartials(endMillis, budget) : Optional.of(ready);
       if (reductions.isEmpty()) {
         break;
       }

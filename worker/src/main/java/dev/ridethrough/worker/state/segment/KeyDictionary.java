@@ -103,7 +103,7 @@ public final class KeyDictionary {
   }
 
   /** Reads keys that {@link #writeKeys} wrote, inserts the absent ones, and returns all IDs. */
-  int[] resolveKeys(ByteReader reader) {
+  public int[] resolveKeys(ByteReader reader) {
     return getKeyTable().resolveKeys(readKeyRows(reader));
   }
 

@@ -78,6 +78,21 @@ public final class KeySlots {
     }
   }
 
+  BitVector findNonNullKeys() {
+    BitVector slots = new BitVector();
+    slots.addAll(getPresentSlots());
+    for (MeasureColumn measure : measures) {
+      slots = slots.intersectBits(measure.getLower().getNonNullSlots());
+    }
+    if (isDense()) {
+      return slots;
+    }
+    BitVector keyIds = new BitVector();
+    Arrays.stream(IntMapping.selectValues(listKeyIds(), slots.listIndexes()))
+        .forEach(keyIds::setBit);
+    return keyIds;
+  }
+
   /** Removes every key, and keeps the capacity. The layout must be dense. */
   public void clearSlots() {
     Arrays.stream(measures).forEach(MeasureColumn::clearSlots);

@@ -189,6 +189,20 @@ public final class Segment {
     }
   }
 
+  /** Returns the IDs of the present keys without a NULL measure. */
+  public BitVector findNonNullKeys() {
+    flushRows();
+    BitVector keyIds = slots.findNonNullKeys();
+    if (summary != null) {
+      keyIds.addAll(summary.keys());
+    }
+    return keyIds;
+  }
+
+  public boolean isReleased() {
+    return referenceCount == 0;
+  }
+
   public BackupTracker getTracker() {
     if (tracker == null) {
       tracker = new BackupTracker();

@@ -1,6 +1,7 @@
 package dev.ridethrough.worker.state.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.worker.state.approximation.BackupHeader;
@@ -34,6 +35,28 @@ class CertificatePropertyTest {
     assertThat(headers)
         .filteredOn(header -> header.incremental() && !header.exact())
         .hasSizeGreaterThan(SEED_COUNT / 50);
+  }
+
+  @Test
+  void boundsContainTrueValuesAfterSelfContainedBackups() {
+    int backupCount = 0;
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      RandomJob job = new RandomJob(seed);
+      job.addRows();
+      ScaleHints hints = job.createHints();
+      // The second backup is one of restored state.
+      for (int round = 0; round < 2; round++) {
+        job.restoreSelfContainedBackup(hints);
+        for (Reduction reduction : job.reductions) {
+          ReducedTable table = ReducedTable.fromMerger(job.mergePartitions(reduction));
+          assertThatCode(() -> job.model.checkTable(reduction, table, job.isExact()))
+              .as("seed=%d", seed)
+              .doesNotThrowAnyException();
+        }
+      }
+      backupCount += job.selfContainedCount;
+    }
+    assertThat(backupCount).isGreaterThan(SEED_COUNT / 4);
   }
 
   /** Checks every reduction after random steps. */

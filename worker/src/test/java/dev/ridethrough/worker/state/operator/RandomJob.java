@@ -16,6 +16,7 @@ import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.worker.state.approximation.BackupHeader;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.approximation.ScaleHints;
+import dev.ridethrough.worker.state.approximation.SelfContainedBackup;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.segment.OmittedKeyStatistics;
 import dev.ridethrough.worker.state.segment.Segment;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /** A seeded aggregation with its input, which goes through random backups and takeovers. */
@@ -40,6 +42,7 @@ final class RandomJob {
   final List<Reduction> reductions = new ArrayList<>();
   final List<BackupHeader> headers = new ArrayList<>();
   final ReferenceModel model;
+  int selfContainedCount;
   private final SplittableRandom random;
   private final boolean hasTextKeys;
   private final int textKeyLength;
@@ -149,6 +152,43 @@ final class RandomJob {
     }
     states[partition] = replica;
     parts.set(partition, restored);
+  }
+
+  /**
+   * Tries to move one partition to a worker without keys, which restores a self-contained backup
+   * and reads its key pane. The pane has further rows by then.
+   */
+  void restoreSelfContainedBackup(ScaleHints hints) {
+    List<List<Object>> backedRows = createRows(chooseValue(10, 200, 1500));
+    List<List<Object>> allRows = new ArrayList<>(backedRows);
+    allRows.addAll(createRows(chooseValue(1, 200)));
+    allRows.forEach(model::addRow);
+    Completeness completeness = createCompleteness(hints);
+    for (int partition = 0; partition < states.length; partition++) {
+      AggregationState state = states[partition];
+      Optional<byte[]> backup =
+          SelfContainedBackup.encodeBackup(
+              state,
+              parts.get(partition),
+              completeness,
+              OperatorFixtures.createSegment(
+                  state, OperatorFixtures.encodeBlocks(plan, backedRows)),
+              Integer.MAX_VALUE);
+      if (backup.isPresent()) {
+        states[partition] = new AggregationState(plan, 0, partition);
+      }
+      Segment keyPane =
+          OperatorFixtures.createSegment(
+              states[partition], OperatorFixtures.encodeBlocks(plan, allRows));
+      if (backup.isPresent()) {
+        selfContainedCount++;
+        parts.get(partition).clear();
+        parts
+            .get(partition)
+            .add(SelfContainedBackup.decodeBackup(states[partition], backup.get(), keyPane));
+      }
+      parts.get(partition).add(keyPane);
+    }
   }
 
   /** Adds rows, some of which stay buffered, and removes their new keys again. */
