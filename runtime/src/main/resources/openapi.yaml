@@ -650,7 +650,7 @@ components:
             type: object
             required: [code, cause, remedy]
             properties:
-              code: {type: string, enum: [missing_input, oversized_window, log_full, source_error, source_paused, sink_error]}
+              code: {type: string, enum: [missing_input, oversized_window, log_full, source_error, source_paused, sink_error, table_loading, table_error]}
               cause: {type: string}
               remedy: {type: string}
         suspension_reason: {type: [string, "null"]}

@@ -8,6 +8,7 @@ import dev.ridethrough.cli.job.BrokersCommand;
 import dev.ridethrough.cli.job.IngestCommand;
 import dev.ridethrough.cli.job.JobCommand;
 import dev.ridethrough.cli.job.ResultsCommand;
+import dev.ridethrough.cli.job.TableCommand;
 import dev.ridethrough.cli.node.BrokerCommand;
 import dev.ridethrough.cli.node.GatewayCommand;
 import dev.ridethrough.cli.node.InitialHeap;
@@ -42,6 +43,7 @@ import picocli.CommandLine.ScopeType;
       LogCommand.class,
       JobCommand.class,
       IngestCommand.class,
+      TableCommand.class,
       ResultsCommand.class,
       GenerateCommand.class,
       CommandLine.HelpCommand.class,

@@ -5,6 +5,7 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.DerivedColumn;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.Lookup;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.SourcePlan;
@@ -104,7 +105,11 @@ final class TableSection {
   /** Returns whether equal values of the two types are stored, and so hashed, alike. */
   static boolean haveEqualEncoding(ColumnType left, ColumnType right) {
     return left.scale() == right.scale()
-        && (left.kind() == right.kind() || (left.holdsNumbers() && right.holdsNumbers()));
+        && (left.kind() == right.kind() || (isFixedPoint(left) && isFixedPoint(right)));
+  }
+
+  private static boolean isFixedPoint(ColumnType type) {
+    return type.holdsNumbers() && type.kind() != ColumnType.Kind.DOUBLE;
   }
 
   private static TablePlan readTable(String name, DefinitionValue table) {
@@ -112,6 +117,7 @@ final class TableSection {
         "columns",
         "primary_key",
         "valid_from",
+        "kafka",
         "csv_separator",
         "csv_decimal_separator",
         "csv_null_values",
@@ -151,7 +157,20 @@ final class TableSection {
             .sorted()
             .map(index -> columns.get(index).name())
             .toList();
+    KafkaEndpoint kafka =
+        table
+            .findChild("kafka")
+            .map(
+                value ->
+                    Settings.readKafkaSource(
+                        value.checkKeys(
+                            "topic",
+                            "bootstrap_servers",
+                            "schema_registry",
+                            "subject",
+                            "unknown_schema")))
+            .orElse(null);
     return new TablePlan(
-        name, columns, keyIndex, validFromIndex, false, null, format, optionalColumns, false);
+        name, columns, keyIndex, validFromIndex, false, kafka, format, optionalColumns, false);
   }
 }

@@ -149,7 +149,7 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
-  private static InputPlans readPlans(JsonNode definition) {
+  static InputPlans readPlans(JsonNode definition) {
     if (!definition.has("plans")) {
       throw new ConfigurationException(
           "the gateway runs an earlier release; upgrade all gateways, or use the command of that"

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
@@ -32,7 +33,8 @@ final class TextRecordReader {
 
   private static final JsonMapper MAPPER = new JsonMapper();
 
-  private final RecordValidator validator;
+  private final SourcePlan source;
+  private final BiFunction<InputFormat, byte[], RecordValidator.CheckedText> checker;
   private final int fileIndex;
   private final RecordSink sink;
   private byte[] header = new byte[0];
@@ -43,7 +45,17 @@ final class TextRecordReader {
   private int countedPosition;
 
   TextRecordReader(RecordValidator validator, int fileIndex, RecordSink sink) {
-    this.validator = validator;
+    this(validator.plan().source(), validator::checkText, fileIndex, sink);
+  }
+
+  /** {@code checker} parses a chunk with the columns of {@code source}. */
+  TextRecordReader(
+      SourcePlan source,
+      BiFunction<InputFormat, byte[], RecordValidator.CheckedText> checker,
+      int fileIndex,
+      RecordSink sink) {
+    this.source = source;
+    this.checker = checker;
     this.fileIndex = fileIndex;
     this.sink = sink;
   }
@@ -78,7 +90,7 @@ final class TextRecordReader {
     ByteArrayOutputStream chunk = new ByteArrayOutputStream();
     List<Long> lines = new ArrayList<>();
     try (JsonParser parser = MAPPER.createParser(input)) {
-      SourcePlan source = validator.plan().source();
+
       Runnable arrayReader =
           () -> {
             while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -115,7 +127,7 @@ final class TextRecordReader {
 
   /** Passes on the records that are certainly whole, and returns the index of the first other. */
   private int readChunk(byte[] chunk, InputFormat format, boolean isLast) {
-    RecordValidator.CheckedText checked = validator.checkText(format, chunk);
+    RecordValidator.CheckedText checked = checker.apply(format, chunk);
     ParsedText parsed = checked.text();
     if (header.length == 0 && format == InputFormat.CSV && parsed.headerEnd() > 0) {
       header = Arrays.copyOf(chunk, parsed.headerEnd() + 1);
@@ -169,7 +181,7 @@ final class TextRecordReader {
 
   private void flushJsonRecords(ByteArrayOutputStream chunk, List<Long> lines) {
     byte[] bytes = chunk.toByteArray();
-    emitRecords(validator.checkText(InputFormat.NDJSON, bytes), bytes, lines.size(), lines::get);
+    emitRecords(checker.apply(InputFormat.NDJSON, bytes), bytes, lines.size(), lines::get);
     chunk.reset();
     lines.clear();
   }
@@ -177,7 +189,7 @@ final class TextRecordReader {
   /** Spreadsheets save an empty row as separators alone. */
   private boolean isEmptyRow(byte[] bytes, int start, int end) {
     return IntStream.range(start, end)
-        .allMatch(index -> bytes[index] == validator.plan().source().textFormat().separator());
+        .allMatch(index -> bytes[index] == source.textFormat().separator());
   }
 
   private void emitRecords(

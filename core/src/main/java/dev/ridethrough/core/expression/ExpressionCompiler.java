@@ -6,8 +6,12 @@ import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.Expression.Literal;
+import dev.ridethrough.core.plan.Lookup;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +27,24 @@ public final class ExpressionCompiler<R> {
 
   private final Function<ColumnReference, CompiledExpression<R>> columnCompiler;
   private final ErrorMode errorMode;
+  private final Supplier<TableReader> tables;
 
   public ExpressionCompiler(
       Function<ColumnReference, CompiledExpression<R>> columnCompiler, ErrorMode errorMode) {
+    this(
+        columnCompiler,
+        errorMode,
+        () -> {
+          throw new IllegalArgumentException("the expression has a LOOKUP, but no tables");
+        });
+  }
+
+  /** {@code tables} is called when a lookup is compiled. */
+  public ExpressionCompiler(
+      Function<ColumnReference, CompiledExpression<R>> columnCompiler,
+      ErrorMode errorMode,
+      Supplier<TableReader> tables) {
+    this.tables = tables;
     this.columnCompiler = columnCompiler;
     this.errorMode = errorMode;
   }
@@ -56,6 +75,7 @@ public final class ExpressionCompiler<R> {
       case AND -> row -> evaluateConnective(operands, false, row);
       case OR -> row -> evaluateConnective(operands, true, row);
       case CASE -> row -> evaluateCase(operands, 0, row);
+      case LOOKUP -> compileLookup(Objects.requireNonNull(Lookup.fromExpression(call)));
       case COALESCE -> row -> evaluateCoalesce(operands, row);
 
       case IS_NULL ->
@@ -107,6 +127,22 @@ public final class ExpressionCompiler<R> {
     } catch (ArithmeticException error) {
       return isUncertain ? UNKNOWN : handleError(error);
     }
+  }
+
+  private CompiledExpression<R> compileLookup(Lookup lookup) {
+    TableReader reader = tables.get();
+    CompiledExpression<R> keys = compileExpression(lookup.key());
+    CompiledExpression<R> times = compileExpression(lookup.time());
+    return row -> {
+      Object key = keys.evaluateRow(row);
+      Object time = times.evaluateRow(row);
+      if (key == null || time == null) {
+        return lookup.columnIndex() == Lookup.ROW_EXISTS ? false : null;
+      }
+      return key instanceof Uncertain || time instanceof Uncertain
+          ? UNKNOWN
+          : reader.readValue(lookup, key, ((BigDecimal) time).longValueExact());
+    };
   }
 
   private @Nullable Object handleError(ArithmeticException error) {

@@ -20,6 +20,10 @@ public record JobProblem(Code code, String cause, String remedy) {
     /** The Kafka source has stopped at a discontinuity. */
     SOURCE_PAUSED,
     /** The Kafka sink is not being written. */
-    SINK_ERROR
+    SINK_ERROR,
+    /** A table has not read its Kafka topic up to the end at its start. */
+    TABLE_LOADING,
+    /** A table's Kafka topic cannot be read. */
+    TABLE_ERROR
   }
 }

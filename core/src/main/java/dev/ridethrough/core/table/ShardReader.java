@@ -43,6 +43,7 @@ public final class ShardReader<S extends TableSink> {
   private static final class Partition<S> {
     S sink;
     long version;
+    long completeUntilMillis;
     boolean needsSnapshot;
 
     Partition(S sink) {
@@ -96,6 +97,11 @@ public final class ShardReader<S extends TableSink> {
 
   public long getVersion(int partition) {
     return getPartition(partition).version;
+  }
+
+  /** Returns an event time before which no later version of the partition applies. */
+  public long getCompleteUntilMillis(int partition) {
+    return getPartition(partition).completeUntilMillis;
   }
 
   public long getNextOffset() {
@@ -206,6 +212,8 @@ public final class ShardReader<S extends TableSink> {
     steps.add(
         () -> {
           partition.needsSnapshot = false;
+          partition.completeUntilMillis =
+              Math.max(partition.completeUntilMillis, snapshot.completeUntilMillis());
           snapshotRows
               .values()
               .removeIf(rows -> !needsSnapshot(Objects.requireNonNull(rows.snapshotPartition())));
@@ -233,11 +241,11 @@ public final class ShardReader<S extends TableSink> {
     steps.add(
         () -> {
           changeRows.headMap(publication.fenceOffset()).clear();
-          partitions
-              .values()
-              .forEach(
-                  partition ->
-                      partition.version = Math.max(partition.version, publication.lastVersion()));
+          for (Partition<S> partition : partitions.values()) {
+            partition.version = Math.max(partition.version, publication.lastVersion());
+            partition.completeUntilMillis =
+                Math.max(partition.completeUntilMillis, publication.completeUntilMillis());
+          }
         });
   }
 

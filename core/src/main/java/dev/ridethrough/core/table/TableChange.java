@@ -2,13 +2,13 @@ package dev.ridethrough.core.table;
 
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.PlainBlocks;
+import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.TablePlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,11 +19,16 @@ import java.util.stream.Stream;
  * @param recordsByShard for each shard, in the order in which they apply
  */
 public record TableChange(int tableIndex, int rowCount, List<List<byte[]>> recordsByShard) {
-  /** Returns the first row that is too large for a log record, if there is one. */
-  public static OptionalInt findOversizedRow(List<ColumnVector> columns) {
-    return IntStream.range(0, columns.getFirst().getRowCount())
+  /** Rejects the rows that are too large for a log record. */
+  public static void rejectOversizedRows(RowBatch rows) {
+    List<ColumnVector> columns =
+        IntStream.range(0, rows.getColumnCount()).mapToObj(rows::getColumn).toList();
+    IntStream.range(0, rows.getRowCount())
         .filter(row -> PlainBlocks.estimateRowBytes(columns, row) > PlainBlocks.MAX_ROW_BYTES)
-        .findFirst();
+        .forEach(
+            row ->
+                rows.rejectRow(
+                    row, "its values exceed %d bytes".formatted(PlainBlocks.MAX_ROW_BYTES)));
   }
 
   /** Encodes the deletion of {@code keys}, none of which is NULL. */
@@ -39,7 +44,7 @@ public record TableChange(int tableIndex, int rowCount, List<List<byte[]>> recor
     return encodeChange(plan, tableIndex, columns, _ -> true);
   }
 
-  /** {@code columns} are the table's. No key is NULL, nor any other value of a deletion not. */
+  /** {@code columns} are the table's. No key is NULL, and a deletion has no other value. */
   public static TableChange encodeChange(
       JobPlan plan, int tableIndex, List<ColumnVector> columns, IntPredicate isDeletion) {
     TablePlan table = plan.tables().get(tableIndex);

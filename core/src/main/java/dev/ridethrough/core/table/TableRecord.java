@@ -56,9 +56,15 @@ public sealed interface TableRecord {
    * lastVersion}.
    *
    * @param fenceOffset no later version has rows before it
+   * @param completeUntilMillis no later version applies before this event time
    * @param changes omits the versions without rows in this shard
    */
-  record Publication(long afterVersion, long lastVersion, long fenceOffset, List<Change> changes)
+  record Publication(
+      long afterVersion,
+      long lastVersion,
+      long fenceOffset,
+      long completeUntilMillis,
+      List<Change> changes)
       implements TableRecord {}
 
   /**
@@ -67,7 +73,13 @@ public sealed interface TableRecord {
    * @param generation exceeds those of the partition's snapshots that its writer has read
    * @param baseOffset precedes its rows, and all records of later versions
    */
-  record Snapshot(int partition, long generation, long version, long baseOffset, List<Long> offsets)
+  record Snapshot(
+      int partition,
+      long generation,
+      long version,
+      long completeUntilMillis,
+      long baseOffset,
+      List<Long> offsets)
       implements TableRecord {}
 
   static TableRecord decodeRecord(LogRecord record) {
@@ -83,10 +95,12 @@ public sealed interface TableRecord {
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
+              reader.readVarLong(),
               reader.readList(() -> Change.readFrom(reader)));
       case SNAPSHOT_TAG ->
           new Snapshot(
               reader.readVarInt(),
+              reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
@@ -110,6 +124,7 @@ public sealed interface TableRecord {
               .writeVarLong(publication.afterVersion)
               .writeVarLong(publication.lastVersion)
               .writeVarLong(publication.fenceOffset)
+              .writeVarLong(publication.completeUntilMillis)
               .writeList(publication.changes, change -> change.writeTo(writer));
       case Snapshot snapshot ->
           writer
@@ -117,6 +132,7 @@ public sealed interface TableRecord {
               .writeVarLong(snapshot.partition)
               .writeVarLong(snapshot.generation)
               .writeVarLong(snapshot.version)
+              .writeVarLong(snapshot.completeUntilMillis)
               .writeVarLong(snapshot.baseOffset)
               .writeList(snapshot.offsets, writer::writeVarLong);
     }

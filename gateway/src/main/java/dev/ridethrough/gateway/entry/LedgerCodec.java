@@ -62,6 +62,7 @@ public final class LedgerCodec {
   private static final int UPDATE_PLAN_TAG = 40;
   private static final int COMMIT_TABLE_TAG = 48;
   private static final int CONFIRM_TABLES_TAG = 49;
+  private static final int SET_TABLE_ERROR_TAG = 50;
 
   private LedgerCodec() {}
 
@@ -150,6 +151,11 @@ public final class LedgerCodec {
       case Commit commit -> CommitCodec.writeCommit(writer, commit);
       case LedgerCommand.CommitTable table ->
           table.commit().writeTo(writer.writeByte(COMMIT_TABLE_TAG));
+      case LedgerCommand.SetTableError error ->
+          writer
+              .writeByte(SET_TABLE_ERROR_TAG)
+              .writeVarLong(error.tableIndex())
+              .writeOptional(error.message(), writer::writeString);
       case LedgerCommand.ConfirmTables(long version) ->
           writer.writeByte(CONFIRM_TABLES_TAG).writeVarLong(version);
       case AdvanceWatermark(long timeMillis, boolean isLive) ->
@@ -240,6 +246,9 @@ public final class LedgerCodec {
       case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
       case COMMIT_TABLE_TAG -> new LedgerCommand.CommitTable(TableCommit.readFrom(reader));
+      case SET_TABLE_ERROR_TAG ->
+          new LedgerCommand.SetTableError(
+              reader.readVarInt(), reader.readOptional(reader::readString));
       case CONFIRM_TABLES_TAG -> new LedgerCommand.ConfirmTables(reader.readVarLong());
       case DEFER_EXPIRY_TAG -> new LedgerCommand.DeferExpiry();
       case RENEW_ALL_PRODUCERS_TAG -> new LedgerCommand.RenewAllProducers();

@@ -168,6 +168,9 @@ public sealed interface LedgerCommand {
   /** States that every shard of the tables has a durable publication up to {@code version}. */
   record ConfirmTables(long version) implements LedgerCommand {}
 
+  /** Records why a table's Kafka topic cannot be read; null clears the error. */
+  record SetTableError(int tableIndex, @Nullable String message) implements LedgerCommand {}
+
   /** Returns the commit that this command is or contains. */
   default @Nullable Commit findCommit() {
     return switch (this) {

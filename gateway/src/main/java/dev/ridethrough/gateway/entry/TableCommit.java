@@ -12,18 +12,21 @@ import org.jspecify.annotations.Nullable;
  * @param requestId equal for all attempts at a request with a sequence, and otherwise random
  * @param producer null unless the request has a sequence
  * @param offsetsByShard where its rows are, in the order in which they apply
+ * @param topic the state of the table's Kafka topic after the change; null for a request
  */
 public record TableCommit(
     long requestId,
     @Nullable ProducerHeaders producer,
     int tableIndex,
-    List<List<Long>> offsetsByShard) {
+    List<List<Long>> offsetsByShard,
+    @Nullable TableTopic topic) {
   static TableCommit readFrom(ByteReader reader) {
     return new TableCommit(
         reader.readLong(),
         reader.readOptional(() -> ProducerHeaders.readFrom(reader)),
         reader.readVarInt(),
-        reader.readList(() -> reader.readList(reader::readVarLong)));
+        reader.readList(() -> reader.readList(reader::readVarLong)),
+        reader.readOptional(() -> TableTopic.readFrom(reader)));
   }
 
   void writeTo(ByteWriter writer) {
@@ -31,6 +34,7 @@ public record TableCommit(
         .writeLong(requestId)
         .writeOptional(producer, headers -> headers.writeTo(writer))
         .writeVarLong(tableIndex)
-        .writeList(offsetsByShard, offsets -> writer.writeList(offsets, writer::writeVarLong));
+        .writeList(offsetsByShard, offsets -> writer.writeList(offsets, writer::writeVarLong))
+        .writeOptional(topic, state -> state.writeTo(writer));
   }
 }

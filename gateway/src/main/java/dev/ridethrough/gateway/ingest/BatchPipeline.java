@@ -90,10 +90,7 @@ final class BatchPipeline {
     if (producer != null) {
       leases.announceSequence(producer);
     }
-    String refusal =
-        hasRecords
-            ? capacity.findRefusal(ledger.getState(), producerId, ledger.estimateClockMillis())
-            : null;
+    String refusal = hasRecords ? findRefusal(producerId) : null;
     if (refusal != null && ledger.getPolicy().getWatermark().requiresDeclaredWatermark()) {
       refusal +=
           "; with source.mode=backfill, only Producer-Watermark or POST /watermark closes windows";
@@ -108,9 +105,15 @@ final class BatchPipeline {
   }
 
   @Nullable String findSourceRefusal(KafkaEndpoint source) {
-    return rejectionReporter.reportRefusal(
-        capacity.findRefusal(
-            ledger.getState(), source.formatProducerId(), ledger.estimateClockMillis()));
+    return rejectionReporter.reportRefusal(findRefusal(source.formatProducerId()));
+  }
+
+  private @Nullable String findRefusal(@Nullable String producerId) {
+    LedgerState state = ledger.getState();
+    String tableRefusal = state.getTableTopics().findRefusal(state.getPlan());
+    return tableRefusal != null
+        ? tableRefusal
+        : capacity.findRefusal(state, producerId, ledger.estimateClockMillis());
   }
 
   void admitBatch(

@@ -32,6 +32,7 @@ public final class IngestProblems {
               "correct the cause, or change results.kafka.topic with `job update`; the sink then"
                   + " resumes by itself"));
     }
+    status.tables().forEach(table -> table.findProblem().ifPresent(problems::add));
     return problems;
   }
 }

@@ -353,6 +353,13 @@ public final class IngestService implements Agent {
     callJob(jobId, callback, job -> call.accept(job.getTables()));
   }
 
+  /** Returns the jobs for which this gateway does the work that needs only one. */
+  public List<JobState> listOwnedJobs() {
+    return controlClient.isReady()
+        ? controlClient.getState().listOwnedJobs(environment.identity())
+        : List.of();
+  }
+
   /** Returns the jobs that have a Kafka source. */
   public List<JobState> listSourceJobs() {
     updateJobs();

@@ -5,6 +5,7 @@ import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.gateway.entry.EndpointRole;
 import dev.ridethrough.gateway.entry.SourceStatus;
 import dev.ridethrough.gateway.ledger.LedgerState;
+import dev.ridethrough.gateway.table.TableStatus;
 import dev.ridethrough.gateway.watermark.JobWatermark;
 import dev.ridethrough.gateway.watermark.ProducerState;
 import dev.ridethrough.gateway.watermark.WatermarkPolicy;
@@ -34,6 +35,7 @@ public record IngestStatus(
     @Nullable String sinkError,
     @Nullable SourceStatus kafkaSource,
     @JsonIgnore @Nullable JobProblem capacityProblem,
+    @JsonIgnore List<TableStatus> tables,
     List<Producer> producers) {
   /** Whether windows close by event time alone, or by the clock. */
   public enum Mode {
@@ -68,6 +70,7 @@ public record IngestStatus(
         state.findEndpointError(EndpointRole.SINK),
         watermark.findSourceStatus(policy.getClosingMillis(), clockMillis),
         capacityProblem,
+        TableStatus.listTables(state),
         policy.getProducers().listProducers().stream()
             .map(producer -> describeProducer(producer, policy.getClosingMillis()))
             .toList());

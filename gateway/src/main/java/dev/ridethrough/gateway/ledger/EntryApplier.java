@@ -11,6 +11,7 @@ import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
 import dev.ridethrough.gateway.entry.LedgerCommand.FollowClock;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.entry.SourceReport;
+import dev.ridethrough.gateway.entry.TableCommit;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -69,12 +70,10 @@ final class EntryApplier {
         return commits.applySourceCommit(source);
       }
       case LedgerCommand.CommitTable table -> {
-        long minMillis =
-            Math.max(state.getClosingMillis(), state.getWatermark().isLive() ? clockMillis : 0);
-        return state
-            .getTables()
-            .applyCommit(table.commit(), minMillis, state.getTime().getAppendTimeMillis());
+        return applyTableCommit(table.commit(), clockMillis);
       }
+      case LedgerCommand.SetTableError error ->
+          state.getTableTopics().setError(error.tableIndex(), error.message());
       case LedgerCommand.ConfirmTables(long version) ->
           state.getTables().confirmPublication(version);
       case LedgerCommand.RemoveWriter(long writerId) -> {
@@ -146,6 +145,20 @@ final class EntryApplier {
     if (state.findLateInput() instanceof LateInputTable lateInput) {
       lateInput.releaseArrivals(state.getManifests().getReleasedMillis());
     }
+  }
+
+  private CommandOutcome applyTableCommit(TableCommit commit, long clockMillis) {
+    if (!state.getTableTopics().canAdvance(commit)) {
+      return CommandOutcome.IGNORED;
+    }
+    long minMillis =
+        Math.max(state.getClosingMillis(), state.getWatermark().isLive() ? clockMillis : 0);
+    CommandOutcome outcome =
+        state.getTables().applyCommit(commit, minMillis, state.getTime().getAppendTimeMillis());
+    if (outcome == CommandOutcome.APPLIED) {
+      state.getTableTopics().applyCommit(commit);
+    }
+    return outcome;
   }
 
   private void adoptBlocks(BlockRanges blocks) {

@@ -28,6 +28,7 @@ final class LedgerSnapshotCodec {
     state.getLoads().writeSummaries(writer);
     state.getSource().writeTo(writer);
     state.getTables().writeTo(writer);
+    state.getTableTopics().writeTo(writer, state.getPlan());
     for (EndpointRole role : EndpointRole.values()) {
       writer.writeOptional(state.findEndpointError(role), writer::writeString);
     }
@@ -56,6 +57,7 @@ final class LedgerSnapshotCodec {
     state.getLoads().readSummaries(reader);
     state.getSource().readFrom(reader);
     state.getTables().readFrom(reader);
+    state.getTableTopics().readFrom(reader, state.getPlan());
     readEndpointErrors(reader, state);
   }
 

@@ -36,6 +36,7 @@ public final class LedgerState {
   private final SourceState source;
   private final ManifestTable manifests;
   private final TableVersions tables;
+  private final TableTopics tableTopics;
   private @Nullable LateInputTable lateInput;
   private ClosedInput closedInput = ClosedInput.INITIAL;
   private long closingMillis;
@@ -47,6 +48,7 @@ public final class LedgerState {
     source = new SourceState(plan.source().watermarkDelayMillis());
     manifests = new ManifestTable(plan.layout().logPartitionCount());
     tables = new TableVersions(plan.layout());
+    tableTopics = new TableTopics(plan);
     lateInput = plan.source().allowsLateness() ? new LateInputTable(planState, watermark) : null;
   }
 
@@ -123,6 +125,10 @@ public final class LedgerState {
 
   public TableVersions getTables() {
     return tables;
+  }
+
+  public TableTopics getTableTopics() {
+    return tableTopics;
   }
 
   public ManifestTable getManifests() {

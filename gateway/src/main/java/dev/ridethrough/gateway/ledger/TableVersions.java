@@ -98,12 +98,21 @@ public final class TableVersions {
         : findRequiredVersion(blocks.sequencesBySeries().lastKey().endMillis());
   }
 
+  /**
+   * Returns an event time before which no later change applies, given the ledger's closing time.
+   */
+  public long computeCompleteUntilMillis(long closingMillis) {
+    return rowsEndMillis == 0 ? 0 : closingMillis;
+  }
+
   /** Returns one shard's publication of the versions after {@code afterVersion}. */
-  public TableRecord.Publication createPublication(int shard, long afterVersion) {
+  public TableRecord.Publication createPublication(
+      int shard, long afterVersion, long closingMillis) {
     return new TableRecord.Publication(
         afterVersion,
         version,
         fenceOffsets[shard],
+        computeCompleteUntilMillis(closingMillis),
         unpublishedChanges.stream()
             .filter(
                 change ->

@@ -10,16 +10,21 @@ import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.TableCommit;
+import dev.ridethrough.gateway.entry.TableTopic;
 import dev.ridethrough.gateway.ledger.LedgerClient;
+import dev.ridethrough.gateway.ledger.LedgerWriter;
 import dev.ridethrough.gateway.ledger.TableVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,18 +61,43 @@ public final class TableIngest {
       reportOutcome(requestId, producer, callback);
       return;
     }
-    OrderedAppender.appendToShards(
-        environment.log(),
-        jobId,
-        change.recordsByShard(),
-        Callback.of(
-            offsets ->
-                ledger.submitCommand(
-                    new LedgerCommand.CommitTable(
-                        new TableCommit(requestId, producer, change.tableIndex(), offsets)),
-                    _ -> reportOutcome(requestId, producer, callback),
-                    callback::handleFailure),
-            callback::handleFailure));
+    storeChange(
+        change,
+        offsets -> new TableCommit(requestId, producer, change.tableIndex(), offsets, null),
+        () -> reportOutcome(requestId, producer, callback),
+        callback);
+  }
+
+  /**
+   * Stores a batch of a table's Kafka topic. Reports whether it has applied, which it has not if
+   * another reader was first.
+   */
+  public void commitMessages(TableChange change, TableTopic topic, Callback<Boolean> callback) {
+    long requestId = environment.random().nextLong();
+    storeChange(
+        change,
+        offsets -> new TableCommit(requestId, null, change.tableIndex(), offsets, topic),
+        () ->
+            callback.handleSuccess(
+                ledger
+                    .getState()
+                    .getTables()
+                    .getResponses()
+                    .findEffectiveMillis(requestId)
+                    .isPresent()),
+        callback);
+  }
+
+  public TableTopic getTopic(int tableIndex) {
+    return ledger.getState().getTableTopics().getTopic(tableIndex);
+  }
+
+  /** Shows why a table's topic cannot be read in the job's status; null clears it. Best effort. */
+  public void setError(int tableIndex, @Nullable String message) {
+    if (!Objects.equals(message, ledger.getState().getTableTopics().findError(tableIndex))) {
+      ledger.submitUnlessPending(
+          List.of(this, tableIndex), new LedgerCommand.SetTableError(tableIndex, message));
+    }
   }
 
   /**
@@ -117,12 +147,35 @@ public final class TableIngest {
     runningQueries.clear();
   }
 
+  private void storeChange(
+      TableChange change,
+      Function<List<List<Long>>, TableCommit> commitFactory,
+      Runnable continuation,
+      Callback<?> failureCallback) {
+    Consumer<LedgerWriter.Submission> commitHandler =
+        _ -> {
+          publisher.takeOwnership(ledger.getState().getTables().getVersion());
+          continuation.run();
+        };
+    OrderedAppender.appendToShards(
+        environment.log(),
+        jobId,
+        change.recordsByShard(),
+        Callback.of(
+            offsets ->
+                ledger.submitCommand(
+                    new LedgerCommand.CommitTable(commitFactory.apply(offsets)),
+                    commitHandler,
+                    failureCallback::handleFailure),
+            failureCallback::handleFailure));
+  }
+
   private void reportOutcome(
       long requestId, @Nullable ProducerHeaders producer, Callback<Long> callback) {
     TableVersions versions = ledger.getState().getTables();
     OptionalLong effectiveMillis = versions.getResponses().findEffectiveMillis(requestId);
     if (effectiveMillis.isPresent()) {
-      publisher.takeOwnership(versions.getVersion());
+
       callback.handleSuccess(effectiveMillis.getAsLong());
     } else if (versions.getResponses().mayBeRemoved(producer)) {
       callback.handleFailure(

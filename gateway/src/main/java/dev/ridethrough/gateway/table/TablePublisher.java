@@ -2,6 +2,9 @@ package dev.ridethrough.gateway.table;
 
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Lookup;
+import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.table.OrderedAppender;
 import dev.ridethrough.core.table.TableShards;
 import dev.ridethrough.gateway.entry.LedgerCommand;
@@ -14,6 +17,9 @@ import java.util.stream.IntStream;
 /**
  * Copies the committed changes of a job's tables from the ledger to every shard. The gateway that
  * committed a change does so at once, and any other if the ledger shows no publication in time.
+ *
+ * <p>A join after an aggregation must know that no further change applies to a window. So in such a
+ * job every gateway also publishes each close.
  */
 final class TablePublisher {
   private static final long MIN_INTERVAL_MILLIS = 25;
@@ -27,6 +33,9 @@ final class TablePublisher {
   private long ownedVersion;
 
   private long publishedVersion;
+  private long publishedUntilMillis;
+  private int checkedPlanVersion = -1;
+  private boolean publishesCloses;
   private long watchedVersion;
   private long watchDeadlineMillis;
   private long nextAppendMillis = Long.MIN_VALUE;
@@ -54,7 +63,12 @@ final class TablePublisher {
     } else if (nowMillis >= watchDeadlineMillis) {
       takeOwnership(watchedVersion);
     }
-    if (ownedVersion <= afterVersion || nowMillis < nextAppendMillis) {
+    long closingMillis = ledger.getState().getClosingMillis();
+    long untilMillis = versions.computeCompleteUntilMillis(closingMillis);
+    boolean isDue =
+        ownedVersion > afterVersion
+            || (untilMillis > publishedUntilMillis && joinsAfterAggregation());
+    if (!isDue || nowMillis < nextAppendMillis) {
       return;
     }
     nextAppendMillis = Long.MAX_VALUE;
@@ -62,7 +76,11 @@ final class TablePublisher {
     List<List<byte[]>> records =
         IntStream.range(0, new TableShards(ledger.getState().getPlan().layout()).getShardCount())
             .mapToObj(
-                shard -> List.of(versions.createPublication(shard, afterVersion).encodeRecord()))
+                shard ->
+                    List.of(
+                        versions
+                            .createPublication(shard, afterVersion, closingMillis)
+                            .encodeRecord()))
             .toList();
     OrderedAppender.appendToShards(
         environment.log(),
@@ -71,9 +89,22 @@ final class TablePublisher {
         Callback.of(
             _ -> {
               publishedVersion = version;
+              publishedUntilMillis = untilMillis;
               nextAppendMillis = nowMillis + MIN_INTERVAL_MILLIS;
             },
             _ ->
                 nextAppendMillis = environment.clock().getMonotonicMillis() + MIN_INTERVAL_MILLIS));
+  }
+
+  private boolean joinsAfterAggregation() {
+    JobPlan plan = ledger.getState().getPlan();
+    if (checkedPlanVersion != plan.getVersion()) {
+      checkedPlanVersion = plan.getVersion();
+      publishesCloses =
+          plan.queries().stream()
+              .flatMap(QueryPlan::streamExpressions)
+              .anyMatch(Lookup::containsLookup);
+    }
+    return publishesCloses;
   }
 }

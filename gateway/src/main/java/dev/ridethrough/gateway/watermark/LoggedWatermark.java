@@ -107,6 +107,7 @@ public final class LoggedWatermark {
           LedgerCommand.ReportOffsets _,
           LedgerCommand.CommitTable _,
           LedgerCommand.ConfirmTables _,
+          LedgerCommand.SetTableError _,
           LedgerCommand.RemoveWriter _ ->
           Long.MAX_VALUE;
       default -> 0;

@@ -129,6 +129,30 @@ final class SourceDecoder {
     return inputs.stream().mapToLong(input -> input.records.estimateMessageCount()).sum();
   }
 
+  /** Headers are read only for their schema ID. */
+  private static int countLoadedBytes(MessageCursor cursor, boolean hasRegistry) {
+    return !hasRegistry ? cursor.getValueLength() : cursor.getValueAndHeadersLength();
+  }
+
+  /** Adds one row for the cursor's message. */
+  static void parseMessage(MessageCursor cursor, MessageParser parser, boolean hasRegistry) {
+    int length = cursor.getValueLength();
+
+    if (countLoadedBytes(cursor, hasRegistry) > MessageCursor.MAX_VALUE_BYTES) {
+      parser.rejectMessage(
+          "the message has %d bytes, above the limit of %d"
+              .formatted(countLoadedBytes(cursor, hasRegistry), MessageCursor.MAX_VALUE_BYTES));
+      return;
+    }
+    byte[] frame = !hasRegistry ? null : cursor.findHeader(SCHEMA_ID_HEADER);
+    int start = cursor.loadValue(length);
+    if (frame == null) {
+      parser.parseMessage(cursor.getBytes(), start, start + length);
+    } else {
+      parser.parseMessage(frame, cursor.getBytes(), start, start + length);
+    }
+  }
+
   /** Parses some partitions into one batch of rows. */
   private final class Task {
     private record Stop(int toRow, SourcePosition next, @Nullable String failure) {}
@@ -187,7 +211,7 @@ final class SourceDecoder {
       for (int index = 0; index < inputs.size(); index++) {
         cursor.openRecords(inputs.get(index).records);
         while (earlierParser.getRowCount() < stops.get(index).toRow && cursor.advanceMessage()) {
-          parseMessage(cursor, earlierParser);
+          parseMessage(cursor, earlierParser, registry != null);
         }
       }
       return earlierParser.buildBatch();
@@ -200,14 +224,15 @@ final class SourceDecoder {
         if ((maxMessageCount > 0 && parser.getRowCount() == maxMessageCount) || parser.isFull()) {
           return createStop(cursor.getPosition(), null);
         }
-        if (maxMessageCount == 0 || !reserveMemory(countLoadedBytes(cursor))) {
+        if (maxMessageCount == 0 || !reserveMemory(countLoadedBytes(cursor, registry != null))) {
           String shortage =
-              SourceClient.describeMemoryShortage("a message", countLoadedBytes(cursor));
+              SourceClient.describeMemoryShortage(
+                  "a message", countLoadedBytes(cursor, registry != null));
           return createStop(
               cursor.getPosition(), parser.getRowCount() > firstRow ? null : shortage);
         }
         try {
-          parseMessage(cursor, parser);
+          parseMessage(cursor, parser, registry != null);
         } catch (SchemaUnavailableException e) {
           return createStop(
               cursor.getPosition(),
@@ -222,29 +247,6 @@ final class SourceDecoder {
 
     private Stop createStop(SourcePosition next, @Nullable String failure) {
       return new Stop(parser.getRowCount(), next, failure);
-    }
-
-    /** Headers are read only for their schema ID. */
-    private int countLoadedBytes(MessageCursor cursor) {
-      return registry == null ? cursor.getValueLength() : cursor.getValueAndHeadersLength();
-    }
-
-    private void parseMessage(MessageCursor cursor, MessageParser parser) {
-      int length = cursor.getValueLength();
-
-      if (countLoadedBytes(cursor) > MessageCursor.MAX_VALUE_BYTES) {
-        parser.rejectMessage(
-            "the message has %d bytes, above the limit of %d"
-                .formatted(countLoadedBytes(cursor), MessageCursor.MAX_VALUE_BYTES));
-        return;
-      }
-      byte[] frame = registry == null ? null : cursor.findHeader(SCHEMA_ID_HEADER);
-      int start = cursor.loadValue(length);
-      if (frame == null) {
-        parser.parseMessage(cursor.getBytes(), start, start + length);
-      } else {
-        parser.parseMessage(frame, cursor.getBytes(), start, start + length);
-      }
     }
 
     private void reserveDerivedText(long length) {

@@ -41,6 +41,7 @@ final class SourceSupervisor {
   private final IngestCounters counters;
   private final EndpointSettings settings;
   private final MemoryPool memoryPool;
+  private final TableTopicSupervisor tables;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("source-supervisor").daemon().factory());
@@ -60,6 +61,9 @@ final class SourceSupervisor {
     this.counters = counters;
     this.settings = settings;
     this.memoryPool = memoryPool;
+    tables =
+        new TableTopicSupervisor(
+            client, settings, () -> memoryPool.createReservation("Kafka tables", MEMORY_SHARE));
   }
 
   void startReaders() {
@@ -69,11 +73,13 @@ final class SourceSupervisor {
 
   void stopReaders() {
     executor.shutdownNow();
+    tables.stopReaders();
     sourceJobIds = Set.of();
   }
 
   private void updateReaders() {
     try {
+      tables.updateReaders();
       List<JobState> jobs = client.readService(IngestService::listSourceJobs);
       sourceJobIds = jobs.stream().map(JobState::getId).collect(Collectors.toSet());
       for (JobState job : jobs) {

@@ -3,7 +3,6 @@ package dev.ridethrough.runtime.ingest;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ridethrough.core.block.ColumnVector;
-import dev.ridethrough.core.block.PlainBlocks;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
@@ -108,7 +107,7 @@ final class TableRoutes {
           parseRows(request, body, InputSchema.fromTable(target.getTable(), deletes), rowMemory);
       List<ColumnVector> columns =
           IntStream.range(0, rows.getColumnCount()).mapToObj(rows::getColumn).toList();
-      checkRows(rows, columns);
+      checkRows(rows);
       TableChange change =
           deletes
               ? TableChange.encodeDeletion(target.plan, target.tableIndex, columns.getFirst())
@@ -221,12 +220,8 @@ final class TableRoutes {
     }
   }
 
-  private static void checkRows(RowBatch rows, List<ColumnVector> columns) {
-    TableChange.findOversizedRow(columns)
-        .ifPresent(
-            row ->
-                rows.rejectRow(
-                    row, "its values exceed %d bytes".formatted(PlainBlocks.MAX_ROW_BYTES)));
+  private static void checkRows(RowBatch rows) {
+    TableChange.rejectOversizedRows(rows);
     if (rows.getRejectedCount() > 0) {
       Rejection first = rows.listRejections().getFirst();
       throw new ProblemException(

@@ -35,6 +35,9 @@ public final class MessageCursor implements AutoCloseable {
   /** A value up to this size needs no further memory. */
   public static final int WINDOW_BYTES = 128 << 10;
 
+  /** The limit of a key that {@link #findKey} returns. */
+  public static final int MAX_KEY_BYTES = 64 << 10;
+
   /** A record's length, attributes, timestamp, offset and key length. */
   private static final int MAX_HEADER_BYTES = 5 + 1 + 10 + 5 + 5;
 
@@ -56,6 +59,9 @@ public final class MessageCursor implements AutoCloseable {
 
   private long offset;
   private int valueLength;
+  private boolean hasValue;
+  private boolean retainsKeys;
+  private byte @Nullable [] key;
 
   /** The bytes of the current record from its value on. */
   private long trailingBytes;
@@ -92,6 +98,21 @@ public final class MessageCursor implements AutoCloseable {
     return SourcePosition.fromEpoch(offset, leaderEpoch);
   }
 
+  /** Makes {@link #findKey} return the keys of later messages, at an allocation for each. */
+  public void retainKeys() {
+    retainsKeys = true;
+  }
+
+  /** Returns null if the key is null, too large or not retained. */
+  public byte @Nullable [] findKey() {
+    return key;
+  }
+
+  /** Returns false for a null value. */
+  public boolean hasValue() {
+    return hasValue;
+  }
+
   /** Returns 0 for a message without a value. */
   public int getValueLength() {
     return valueLength;
@@ -102,10 +123,12 @@ public final class MessageCursor implements AutoCloseable {
     return Math.toIntExact(trailingBytes);
   }
 
-  /** Loads the value and the headers, and returns the value of the last header with {@code key}. */
-  public byte @Nullable [] findHeader(byte[] key) {
+  /**
+   * Loads the value and the headers, and returns the value of the last header with {@code name}.
+   */
+  public byte @Nullable [] findHeader(byte[] name) {
     int headersLength = getValueAndHeadersLength() - valueLength;
-    if (headersLength <= key.length) {
+    if (headersLength <= name.length) {
       return null;
     }
     int headersStart = loadValue(getValueAndHeadersLength()) + valueLength;
@@ -113,7 +136,7 @@ public final class MessageCursor implements AutoCloseable {
     byte[] value = null;
     for (long count = headers.readSignedVarLong(); count > 0; count--) {
       int keyStart = headers.skipBytes(Math.toIntExact(headers.readSignedVarLong()));
-      boolean hasKey = Arrays.equals(bytes, keyStart, headers.getPosition(), key, 0, key.length);
+      boolean hasKey = Arrays.equals(bytes, keyStart, headers.getPosition(), name, 0, name.length);
       int length = Math.toIntExact(headers.readSignedVarLong());
       int start = headers.skipBytes(Math.max(0, length));
       if (hasKey) {
@@ -150,13 +173,23 @@ public final class MessageCursor implements AutoCloseable {
     int recordStart = header.skipBytes(1);
     header.readSignedVarLong(); // The timestamp delta is unused.
     offset = baseOffset + header.readSignedVarLong();
-    long keyLength = Math.max(0, header.readSignedVarLong());
+    long storedKeyLength = header.readSignedVarLong();
+    long keyLength = Math.max(0, storedKeyLength);
     position = header.getPosition();
     trailingBytes = recordLength - (position - recordStart) - keyLength;
+    if (retainsKeys) {
+      key = null;
+      if (storedKeyLength >= 0 && keyLength <= MAX_KEY_BYTES) {
+        int start = loadValue((int) keyLength);
+        key = Arrays.copyOfRange(bytes, start, start + (int) keyLength);
+      }
+    }
     skipBytes(keyLength);
     fillWindow(MAX_HEADER_BYTES);
     ByteReader value = new ByteReader(bytes, position, limit - position);
-    valueLength = Math.max(0, Math.toIntExact(value.readSignedVarLong()));
+    int storedValueLength = Math.toIntExact(value.readSignedVarLong());
+    hasValue = storedValueLength >= 0;
+    valueLength = Math.max(0, storedValueLength);
     trailingBytes -= value.getPosition() - position;
     position = value.getPosition();
     if (valueLength > trailingBytes) {
@@ -214,7 +247,8 @@ public final class MessageCursor implements AutoCloseable {
             Compression.NONE,
             TimestampType.CREATE_TIME,
             header.baseOffset());
-    header.forEach(record -> builder.appendWithOffset(record.offset(), 0, null, record.value()));
+    header.forEach(
+        record -> builder.appendWithOffset(record.offset(), 0, record.key(), record.value()));
     MemoryRecords converted = builder.build();
     return new Batch(converted.firstBatch(), converted.buffer().slice());
   }

@@ -4,6 +4,7 @@ import dev.ridethrough.core.expression.ColumnEvaluator;
 import dev.ridethrough.core.expression.CompiledExpression;
 import dev.ridethrough.core.expression.ExpressionCompiler;
 import dev.ridethrough.core.expression.LongColumn;
+import dev.ridethrough.core.expression.TableReader;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import java.util.BitSet;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression over the columns of a table. An arithmetic error gives NULL. */
 final class ComputedColumn implements IntervalColumn {
+  /** The tables of the result that this thread is building. */
+  static final ScopedValue<TableReader> TABLES = ScopedValue.newInstance();
+
   private final IntervalTable input;
   private final Expression expression;
   private final CompiledExpression<Integer> compiled;
@@ -64,7 +68,8 @@ final class ComputedColumn implements IntervalColumn {
   private CompiledExpression<Integer> compileExpression(Expression subtree) {
     return new ExpressionCompiler<Integer>(
             column -> input.columns().get(column.index())::getValue,
-            ExpressionCompiler.ErrorMode.RETURN_NULL)
+            ExpressionCompiler.ErrorMode.RETURN_NULL,
+            TABLES::get)
         .compileExpression(subtree);
   }
 }

@@ -83,6 +83,12 @@ final class HostedShard {
     return findReader(partition) instanceof Reader reader ? reader.shard.getVersion(partition) : 0;
   }
 
+  long getCompleteUntilMillis(int partition) {
+    return findReader(partition) instanceof Reader reader
+        ? reader.shard.getCompleteUntilMillis(partition)
+        : 0;
+  }
+
   /** Returns whether it has applied all that the shard held when the partition was added. */
   boolean isLoaded(int partition) {
     return findReader(partition) instanceof Reader reader && reader.isLoaded;

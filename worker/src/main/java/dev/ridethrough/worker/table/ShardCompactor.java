@@ -117,6 +117,7 @@ final class ShardCompactor {
                 partition,
                 Math.max(generation + 1, maxGeneration),
                 reader.getVersion(partition),
+                reader.getCompleteUntilMillis(partition),
                 reader.getBaseOffset(),
                 List.of());
         startRebuild(tables, partition, true);
@@ -182,6 +183,7 @@ final class ShardCompactor {
                           header.partition(),
                           header.generation(),
                           header.version(),
+                          header.completeUntilMillis(),
                           header.baseOffset(),
                           offsets)
                       .encodeRecord();

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * the rules. A key's latest row is at its ID in one array, and the few earlier rows in another.
  *
  * <p>A <em>row reference</em> is a key ID, {@link #NO_ROW}, or {@code -2} less the index of an
- * earlier row.
+ * earlier row. Only the event loop modifies it. Another thread reads it under its monitor.
  */
 final class VersionedTable {
   static final int NO_ROW = KeyTable.ABSENT;
@@ -64,7 +64,7 @@ final class VersionedTable {
   }
 
   /** As {@link TableSink#applyRows}. */
-  void applyRows(Block block, long effectiveMillis) {
+  synchronized void applyRows(Block block, long effectiveMillis) {
     int[] keyIds =
         keys.resolveKeys(
             new KeyProbes(storedColumns, table.primaryKeyIndex()).loadKeys(block, partition));
@@ -96,7 +96,7 @@ final class VersionedTable {
    *
    * @param minTimeMillis at most every value of {@code timesMillis}, which is then rarely called
    */
-  int[] findRows(RowSet probes, long minTimeMillis, IntToLongFunction timesMillis) {
+  synchronized int[] findRows(RowSet probes, long minTimeMillis, IntToLongFunction timesMillis) {
     int[] references = keys.findKeys(probes);
     for (int index = 0; index < references.length; index++) {
       int keyId = references[index];
@@ -124,7 +124,7 @@ final class VersionedTable {
   }
 
   /** Removes the earlier rows that apply only before {@code floorMillis}. */
-  void removeRowsBefore(long floorMillis) {
+  synchronized void removeRowsBefore(long floorMillis) {
     var iterator = histories.int2ObjectEntrySet().fastIterator();
     while (iterator.hasNext()) {
       var entry = iterator.next();

@@ -2,6 +2,7 @@ package dev.ridethrough.worker.table;
 
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.expression.TableReader;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.DerivedColumns;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * the copied tables. A block may be joined once its partition has the table version of a notice or
  * manifest that lists it; later versions start after its rows. See journal/tables.md.
  */
-public final class WorkerTables {
+public final class WorkerTables implements CopiedTables {
   private final NodeEnvironment environment;
   private final JobState job;
   private final TableShards shards;
@@ -68,7 +69,19 @@ public final class WorkerTables {
     return shard == null ? 0 : Math.min(shard.getVersion(partition), getCopiedVersion());
   }
 
-  public long getCopiedVersion() {
+  @Override
+  public long getCompleteUntilMillis() {
+    HostedShard shard = hostedShards.get(shards.getCopiedShard());
+    return shard == null ? 0 : shard.getCompleteUntilMillis(TableShards.COPIED_PARTITION);
+  }
+
+  @Override
+  public TableReader openReader() {
+    return new CopiedTableReader(
+        job.getPlan(), getCopiedShard().getTables(TableShards.COPIED_PARTITION).copyTables());
+  }
+
+  private long getCopiedVersion() {
     HostedShard shard = hostedShards.get(shards.getCopiedShard());
     return shard == null ? 0 : shard.getVersion(TableShards.COPIED_PARTITION);
   }

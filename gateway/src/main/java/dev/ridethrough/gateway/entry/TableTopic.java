@@ -1,0 +1,57 @@
+package dev.ridethrough.gateway.entry;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a table has read its Kafka topic.
+ *
+ * @param commitCount the batches so far. A commit applies only if it raises this by one.
+ * @param offsets the next offset of each partition
+ * @param initialEndOffsets the end of each partition when the topic was first found
+ * @param invalidCount the messages that were skipped
+ */
+public record TableTopic(
+    long commitCount,
+    TopicIdentity identity,
+    List<Long> offsets,
+    List<Long> initialEndOffsets,
+    long invalidCount,
+    @Nullable String lastInvalidMessage) {
+  public static final TableTopic UNREAD =
+      new TableTopic(0, TopicIdentity.MISSING, List.of(), List.of(), 0, null);
+
+  /** Returns whether the table has all that its topic had when it was first found. */
+  public boolean isLoaded() {
+    return commitCount > 0 && countUnreadOffsets() == 0;
+  }
+
+  /** Returns at least the number of messages before the initial end that are not read yet. */
+  public long countUnreadOffsets() {
+    return IntStream.range(0, initialEndOffsets.size())
+        .mapToLong(index -> Math.max(0, initialEndOffsets.get(index) - offsets.get(index)))
+        .sum();
+  }
+
+  public static TableTopic readFrom(ByteReader reader) {
+    return new TableTopic(
+        reader.readVarLong(),
+        TopicIdentity.readFrom(reader),
+        reader.readList(reader::readVarLong),
+        reader.readList(reader::readVarLong),
+        reader.readVarLong(),
+        reader.readOptional(reader::readString));
+  }
+
+  public void writeTo(ByteWriter writer) {
+    identity.writeTo(writer.writeVarLong(commitCount));
+    writer
+        .writeList(offsets, writer::writeVarLong)
+        .writeList(initialEndOffsets, writer::writeVarLong)
+        .writeVarLong(invalidCount)
+        .writeOptional(lastInvalidMessage, writer::writeString);
+  }
+}

@@ -1,0 +1,229 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.KafkaEnd;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.TablePlan;
+import dev.ridethrough.core.table.TableChange;
+import dev.ridethrough.formats.SchemaResolver;
+import dev.ridethrough.gateway.entry.TableTopic;
+import dev.ridethrough.runtime.kafka.CommittedRecords;
+import dev.ridethrough.runtime.kafka.EndpointSettings;
+import dev.ridethrough.runtime.kafka.KafkaClientSettings;
+import dev.ridethrough.runtime.kafka.SourceClient;
+import dev.ridethrough.runtime.kafka.SourcePosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one table's Kafka topic, and commits each batch with its offsets. A commit applies only if
+ * no other reader has committed since the read, so any number of gateways may read.
+ */
+final class TableTopicReader implements AutoCloseable {
+  private static final Duration IDLE_PAUSE = Duration.ofMillis(50);
+  private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
+  private static final int FETCH_BYTES = 2 << 20;
+
+  private final IngestClient client;
+  private final JobState job;
+  private final int tableIndex;
+  private final TablePlan table;
+  private final KafkaClientSettings settings;
+  private final Supplier<MemoryPool.Reservation> reservations;
+  private final @Nullable SchemaResolver valueRegistry;
+  private final @Nullable SchemaResolver keyRegistry;
+
+  /** A fetch carries the offsets that it asks for. */
+  private final SourceClient<Map<Integer, Long>> kafka;
+
+  private long responseNanos = System.nanoTime();
+  private int firstPartition;
+
+  TableTopicReader(
+      IngestClient client,
+      JobState job,
+      int tableIndex,
+      EndpointSettings endpoints,
+      Supplier<MemoryPool.Reservation> reservations) {
+    this.client = client;
+    this.job = job;
+    this.tableIndex = tableIndex;
+    this.reservations = reservations;
+    table = job.getPlan().tables().get(tableIndex);
+    KafkaEndpoint endpoint = Objects.requireNonNull(table.kafka());
+    settings = endpoints.chooseSettings(endpoint).selectVerifiedServer();
+    valueRegistry = endpoints.findSchemaRegistry(table.createParserSource(false), (_, _) -> {});
+    KafkaEndpoint keyEndpoint =
+        new KafkaEndpoint(
+            endpoint.topic(),
+            endpoint.bootstrapServers(),
+            null,
+            null,
+            endpoint.schemaRegistry(),
+            endpoint.requiresTimeZone(),
+            null,
+            endpoint.topic() + "-key",
+            true,
+            endpoint.unknownSchema());
+    keyRegistry =
+        endpoints.findSchemaRegistry(
+            table.createParserSource(true).withKafka(keyEndpoint), (_, _) -> {});
+    kafka = new SourceClient<>(settings, endpoint.topic(), reservations.get());
+  }
+
+  /**
+   * Fetches and commits once. Returns whether Kafka has answered, and throws if the topic cannot be
+   * read.
+   */
+  boolean runCycle(TableTopic committed) {
+    SourceClient.Topic topic = kafka.findTopic();
+    if (topic == null) {
+      if (kafka.hasMetadata() || System.nanoTime() - responseNanos > METADATA_TIMEOUT.toNanos()) {
+        throw new KafkaException(
+            kafka.hasMetadata()
+                ? "the topic does not exist"
+                : "no broker responds; check the addresses, and the TLS and SASL settings");
+      }
+      kafka.pollResponses(IDLE_PAUSE);
+      return false;
+    }
+    if (committed.commitCount() == 0) {
+      openTopic(topic);
+      return true;
+    }
+    if (!committed.identity().matchesTopic(topic.identity())) {
+      throw new KafkaException(
+          "it has %s, but the table has read %s"
+              .formatted(topic.identity().formatIds(), committed.identity().formatIds()));
+    }
+    List<Long> offsets = new ArrayList<>(committed.offsets());
+    offsets.addAll(Collections.nCopies(Math.max(0, topic.partitionCount() - offsets.size()), 0L));
+    sendFetches(topic, offsets);
+    List<SourceClient.Response<Map<Integer, Long>>> responses = kafka.pollResponses(IDLE_PAUSE);
+    if (responses.stream().allMatch(response -> response.partitions().isEmpty())) {
+      if (System.nanoTime() - responseNanos > FETCH_TIMEOUT.toNanos()) {
+        throw new KafkaException(
+            "no broker has answered a fetch for %d s".formatted(FETCH_TIMEOUT.toSeconds()));
+      }
+      return false;
+    }
+    responseNanos = System.nanoTime();
+    if (!commitResponses(committed, offsets, responses)) {
+      LockSupport.parkNanos(IDLE_PAUSE.toNanos());
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    kafka.close();
+  }
+
+  private void openTopic(SourceClient.Topic topic) {
+    try (SourceTopic source = new SourceTopic(settings, kafka.getTopicName());
+        MemoryPool.Reservation memory = reservations.get()) {
+      source.checkClusterId(kafka.findClusterId());
+      List<Long> startOffsets = source.fetchStartOffsets(topic.partitionCount(), null);
+      List<Long> endOffsets = source.fetchStopOffsets(topic.partitionCount(), KafkaEnd.LATEST);
+      commitBatch(
+          new TableMessages(table, null, null, memory).encodeChange(job.getPlan(), tableIndex),
+          new TableTopic(1, topic.identity(), startOffsets, endOffsets, 0, null));
+    }
+  }
+
+  /** A broker fills its response in the order of the request, so that order rotates. */
+  private void sendFetches(SourceClient.Topic topic, List<Long> offsets) {
+    Map<Node, SequencedMap<Integer, SourcePosition>> positionsByBroker = new HashMap<>();
+    firstPartition = (firstPartition + 1) % topic.partitionCount();
+    for (int count = 0; count < topic.partitionCount(); count++) {
+      int partition = (firstPartition + count) % topic.partitionCount();
+      if (kafka.findLeader(partition) instanceof Node leader && kafka.canSend(leader)) {
+        positionsByBroker
+            .computeIfAbsent(leader, _ -> new LinkedHashMap<>())
+            .put(partition, new SourcePosition(offsets.get(partition), null));
+      }
+    }
+    var options =
+        new SourceClient.FetchOptions(
+            FETCH_BYTES / topic.leaderCount(), FETCH_TIMEOUT, true, Integer.MAX_VALUE, false);
+    positionsByBroker.forEach(
+        (broker, positions) ->
+            kafka.sendFetch(
+                broker,
+                topic,
+                positions,
+                options,
+                positions.keySet().stream()
+                    .collect(Collectors.toMap(partition -> partition, offsets::get))));
+  }
+
+  /** Returns false if the responses have nothing new. */
+  private boolean commitResponses(
+      TableTopic committed,
+      List<Long> offsets,
+      List<SourceClient.Response<Map<Integer, Long>>> responses) {
+    List<Long> nextOffsets = new ArrayList<>(offsets);
+    try (MemoryPool.Reservation memory = reservations.get()) {
+      TableMessages messages = new TableMessages(table, valueRegistry, keyRegistry, memory);
+      for (var response : responses) {
+        for (PartitionData data : response.partitions()) {
+          int partition = data.partitionIndex();
+          long offset = nextOffsets.get(partition);
+          if (Objects.equals(response.context().get(partition), offset)
+              && hasRecords(data, offset)) {
+            nextOffsets.set(
+                partition,
+                messages.addMessages(
+                    partition,
+                    CommittedRecords.fromResponse(data, new SourcePosition(offset, null))));
+          }
+        }
+      }
+      if (nextOffsets.equals(offsets)) {
+        return false;
+      }
+      TableChange change = messages.encodeChange(job.getPlan(), tableIndex);
+      commitBatch(change, messages.advanceTopic(committed, nextOffsets));
+      return true;
+    }
+  }
+
+  /** Returns false after an error that a retry resolves. */
+  private static boolean hasRecords(PartitionData data, long offset) {
+    Errors error = Errors.forCode(data.errorCode());
+    if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      throw new KafkaException(
+          "partition=%d no longer has offset=%d, so the table would miss changes"
+              .formatted(data.partitionIndex(), offset));
+    }
+    if (error != Errors.NONE && !(error.exception() instanceof RetriableException)) {
+      throw error.exception();
+    }
+    return error == Errors.NONE;
+  }
+
+  private void commitBatch(TableChange change, TableTopic topic) {
+    client.<Boolean>callService(
+        (service, callback) ->
+            service.callTables(
+                job.getId(), callback, tables -> tables.commitMessages(change, topic, callback)));
+  }
+}
