@@ -53,6 +53,7 @@ public final class ColumnQueue {
       textOffsets.add(textBytes.getLength());
       minTextLengths.add(source.minTextLength());
       source.copyText(firstRow, firstRow + count, textBytes);
+      textBytes.ensureRemaining(Long.BYTES);
     } else {
       appendValues(source.values(), firstRow, count, 0);
     }
@@ -96,7 +97,7 @@ public final class ColumnQueue {
     return row < 0 ? toRow : Math.min(row, toRow);
   }
 
-  /** Returns the array that holds the VARCHAR values adjacently. It must not be modified. */
+  /** Returns the array that holds the VARCHAR values adjacently, and at least eight further bytes. It must not be modified. */
   public byte[] getTextBytes() {
     return textBytes.getBuffer();
   }

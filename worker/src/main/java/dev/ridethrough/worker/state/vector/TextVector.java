@@ -16,14 +16,25 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** A VARCHAR column: concatenated UTF-8 bytes, and the offset at which each row starts. */
+/**
+ * A VARCHAR column: concatenated UTF-8 bytes, and the offset at which each row starts.
+ *
+ * <p>Values of up to 64 bytes are hashed and compared in chunks of two words, without a branch on
+ * their length, which would be mispredicted. Every row of a batch takes as many chunks as the
+ * longest, and a word that would pass the value's end overlaps the previous one instead. See {@code
+ * journal/text-keys.md}.
+ */
 final class TextVector extends ValueVector {
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long WORD_MULTIPLIER = 0x9FB21C651E98DF25L;
+  private static final int CHUNK_BYTES = 2 * Long.BYTES;
+  private static final int MAX_CHUNKED_BYTES = 4 * CHUNK_BYTES;
+  private static final long FIRST_SEED = 0x9FB21C651E98DF25L;
+  private static final long SECOND_SEED = 0xE7037ED1A0B428DBL;
 
-  private byte[] bytes = {};
+  /** Has a whole word after the last row. */
+  private byte[] bytes = new byte[Long.BYTES];
   private int[] offsets = {0};
 
   /** Whether {@link #bytes} belongs to a queue, in which case no row may be appended. */
@@ -37,7 +48,10 @@ final class TextVector extends ValueVector {
 
   private int maxLength;
 
-  /** Keeps the compiler from removing the loads of {@link #touchRows}. */
+  /** Scratch for {@link #rejectDifferentValues}: by probe, the offset of its candidate. */
+  private int[] candidateStarts = {};
+
+  /** Keeps the compiler from removing the loads of {@link #touchCandidates}. */
   private int checksum;
 
   @Override
@@ -57,13 +71,16 @@ final class TextVector extends ValueVector {
 
   @Override
   void mixHashes(int firstRow, int count, int[] hashes) {
+    byte[] source = bytes;
+    int[] starts = offsets;
+    int longestBytes = findMaxLength(firstRow, count);
     for (int index = 0; index < count; index++) {
-      int start = offsets[firstRow + index];
-      int length = offsets[firstRow + index + 1] - start;
+      int start = starts[firstRow + index];
+      int length = starts[firstRow + index + 1] - start;
       long hash =
-          fitsThreeWords(length)
-              ? hashThreeWords(start, length)
-              : HASHER.hashBytesToLong(bytes, start, length);
+          length <= MAX_CHUNKED_BYTES
+              ? hashChunks(source, start, length, longestBytes)
+              : HASHER.hashBytesToLong(source, start, length);
       hashes[index] = KeyTable.mixHash(hashes[index], hash);
     }
   }
@@ -75,17 +92,22 @@ final class TextVector extends ValueVector {
       rejectDifferentWords(text, count, ids);
       return;
     }
-    touchRows(ids, count);
+    locateCandidates(text, count, ids);
+    touchCandidates(text, count);
+    int longestBytes = text.findMaxLength(0, count);
+    byte[] keyBytes = bytes;
+    byte[] probeBytes = text.bytes;
+    int[] keyStarts = candidateStarts;
+    int[] probeStarts = text.offsets;
     for (int row = 0; row < count; row++) {
-      int id = ids[row];
-      if (id != KeyTable.ABSENT
-          && !Arrays.equals(
-              bytes,
-              offsets[id],
-              offsets[id + 1],
-              text.bytes,
-              text.offsets[row],
-              text.offsets[row + 1])) {
+      int keyStart = keyStarts[row];
+      int start = probeStarts[row];
+      int length = probeStarts[row + 1] - start;
+      if (keyStart < 0
+          || (length <= MAX_CHUNKED_BYTES
+              ? compareChunks(keyBytes, keyStart, probeBytes, start, length, longestBytes) != 0
+              : !Arrays.equals(
+                  keyBytes, keyStart, keyStart + length, probeBytes, start, start + length))) {
         ids[row] = KeyTable.ABSENT;
       }
     }
@@ -106,7 +128,7 @@ final class TextVector extends ValueVector {
     for (int row : sourceRows) {
       byteCount = Math.addExact(byteCount, ((TextVector) source).getLength(row));
     }
-    bytes = Capacity.ensureLength(bytes, byteCount);
+    bytes = Capacity.ensureLength(bytes, Math.addExact(byteCount, Long.BYTES));
     offsets = Capacity.ensureLength(offsets, targetRow + sourceRows.length + 1);
     for (int index = 0; index < sourceRows.length; index++) {
       appendValue(source, sourceRows[index], targetRow + index);
@@ -146,34 +168,27 @@ final class TextVector extends ValueVector {
 
   @Override
   void readValues(ByteReader reader, int count) {
-    bytes = reader.readBytes();
+    byte[] values = reader.readBytes();
+    bytes = Arrays.copyOf(values, values.length + Long.BYTES);
     int[] lengths =
-        IntegerCodec.narrowValues(PackedChunks.readLongs(reader, count), bytes.length + 1);
+        IntegerCodec.narrowValues(PackedChunks.readLongs(reader, count), values.length + 1);
     offsets = new int[count + 1];
     for (int row = 0; row < count; row++) {
       recordLength(lengths[row]);
       offsets[row + 1] =
-          IntegerCodec.checkRange((long) offsets[row] + lengths[row], bytes.length + 1);
+          IntegerCodec.checkRange((long) offsets[row] + lengths[row], values.length + 1);
     }
   }
 
   @Override
   long getValueBytes() {
     return (sharesBytes ? 0 : ArrayFootprint.computeBytes(bytes))
-        + ArrayFootprint.computeBytes(offsets);
-  }
-
-  /** Loads the first byte of each row in a loop short enough for the cache misses to overlap. */
-  private void touchRows(int[] ids, int count) {
-    int sum = 0;
-    for (int row = 0; row < count && bytes.length > 0; row++) {
-      sum += bytes[Math.min(offsets[Math.max(ids[row], 0)], bytes.length - 1)];
-    }
-    checksum += sum;
+        + ArrayFootprint.computeBytes(offsets)
+        + ArrayFootprint.computeBytes(candidateStarts);
   }
 
   private boolean hasUniformWords() {
-    return minLength == maxLength && fitsThreeWords(minLength);
+    return minLength == maxLength && minLength >= Long.BYTES && minLength <= MAX_CHUNKED_BYTES;
   }
 
   /** Every row has the same length, so it is located without loading its offset. */
@@ -184,10 +199,9 @@ final class TextVector extends ValueVector {
         ids[row] = KeyTable.ABSENT;
       }
     }
-    int lastOffset = length - Long.BYTES;
-    rejectDifferentWord(probes, count, ids, lastOffset / 2);
-    rejectDifferentWord(probes, count, ids, 0);
-    rejectDifferentWord(probes, count, ids, lastOffset);
+    for (int offset = 0; offset < length; offset += Long.BYTES) {
+      rejectDifferentWord(probes, count, ids, Math.min(offset, length - Long.BYTES));
+    }
   }
 
   private void rejectDifferentWord(TextVector probes, int count, int[] ids, int wordOffset) {
@@ -195,31 +209,115 @@ final class TextVector extends ValueVector {
     for (int row = 0; row < count; row++) {
       int id = ids[row];
       if (id != KeyTable.ABSENT
-          && getWord(id * length + wordOffset)
-              != probes.getWord(probes.offsets[row] + wordOffset)) {
+          && getWord(bytes, id * length + wordOffset)
+              != getWord(probes.bytes, probes.offsets[row] + wordOffset)) {
         ids[row] = KeyTable.ABSENT;
       }
     }
   }
 
-  /** Returns whether overlapping words at the start, middle and end cover a value. */
-  private static boolean fitsThreeWords(int length) {
-    return length >= Long.BYTES && length <= 3 * Long.BYTES;
+  /** Fills {@link #candidateStarts}, with -1 for a probe without a candidate of its length. */
+  private void locateCandidates(TextVector probes, int count, int[] ids) {
+    int[] starts = candidateStarts = Capacity.ensureLength(candidateStarts, count);
+    for (int row = 0; row < count; row++) {
+      int id = ids[row];
+      starts[row] = id >= 0 && getLength(id) == probes.getLength(row) ? offsets[id] : -1;
+    }
   }
 
-  private long hashThreeWords(int start, int length) {
-    int lastOffset = length - Long.BYTES;
-    long hash = mixWord(length, getWord(start));
-    return mixWord(hash, getWord(start + lastOffset / 2)) + getWord(start + lastOffset);
+  /** Loads both ends of each candidate in a loop short enough for the cache misses to overlap. */
+  private void touchCandidates(TextVector probes, int count) {
+    byte[] source = bytes;
+    int[] starts = candidateStarts;
+    int sum = 0;
+    for (int row = 0; row < count; row++) {
+      if (starts[row] >= 0) {
+        sum += source[starts[row]] + source[starts[row] + probes.getLength(row)];
+      }
+    }
+    checksum += sum;
   }
 
-  private static long mixWord(long hash, long word) {
-    long sum = hash * WORD_MULTIPLIER + word;
-    return sum * WORD_MULTIPLIER ^ Math.multiplyHigh(sum, WORD_MULTIPLIER);
+  private int findMaxLength(int firstRow, int count) {
+    int[] starts = offsets;
+    int length = 0;
+    for (int row = firstRow; row < firstRow + count; row++) {
+      length = Math.max(length, starts[row + 1] - starts[row]);
+    }
+    return length;
   }
 
-  private long getWord(int offset) {
-    return (long) LONG_VIEW.get(bytes, offset);
+  /** The hash does not depend on {@code longestBytes}, which is at least {@code length}. */
+  private static long hashChunks(byte[] source, int start, int length, int longestBytes) {
+    int lastOffset = Math.max(length - Long.BYTES, 0);
+    long mask = computeWordMask(length);
+    long hash =
+        length
+            + multiplyWords(
+                getWord(source, start) & mask,
+                getWord(source, start + Math.min(Long.BYTES, lastOffset)) & mask,
+                0);
+    if (longestBytes > CHUNK_BYTES) {
+      hash += hashChunk(source, start, length, CHUNK_BYTES);
+    }
+    if (longestBytes > 2 * CHUNK_BYTES) {
+      hash += hashChunk(source, start, length, 2 * CHUNK_BYTES);
+    }
+    if (longestBytes > 3 * CHUNK_BYTES) {
+      hash += hashChunk(source, start, length, 3 * CHUNK_BYTES);
+    }
+    return hash;
+  }
+
+  /** Returns 0 if the value ends by {@code offset}. */
+  private static long hashChunk(byte[] source, int start, int length, int offset) {
+    int lastOffset = Math.max(length - Long.BYTES, 0);
+    return (offset - length) >> 31
+        & multiplyWords(
+            getWord(source, start + Math.min(offset, lastOffset)),
+            getWord(source, start + Math.min(offset + Long.BYTES, lastOffset)),
+            offset);
+  }
+
+  private static long multiplyWords(long firstWord, long secondWord, int offset) {
+    long left = firstWord ^ FIRST_SEED * (offset + 1);
+    long right = secondWord ^ SECOND_SEED * (offset + 1);
+    return left * right ^ Math.multiplyHigh(left, right);
+  }
+
+  /** Returns 0 if the two values of {@code length} bytes are equal. */
+  private static long compareChunks(
+      byte[] left, int leftStart, byte[] right, int rightStart, int length, int longestBytes) {
+    int lastOffset = Math.max(length - Long.BYTES, 0);
+    long bits = compareChunk(left, leftStart, right, rightStart, 0, lastOffset);
+    if (longestBytes > CHUNK_BYTES) {
+      bits |= compareChunk(left, leftStart, right, rightStart, CHUNK_BYTES, lastOffset);
+    }
+    if (longestBytes > 2 * CHUNK_BYTES) {
+      bits |= compareChunk(left, leftStart, right, rightStart, 2 * CHUNK_BYTES, lastOffset);
+    }
+    if (longestBytes > 3 * CHUNK_BYTES) {
+      bits |= compareChunk(left, leftStart, right, rightStart, 3 * CHUNK_BYTES, lastOffset);
+    }
+    return bits & computeWordMask(length);
+  }
+
+  private static long compareChunk(
+      byte[] left, int leftStart, byte[] right, int rightStart, int offset, int lastOffset) {
+    int first = Math.min(offset, lastOffset);
+    int second = Math.min(offset + Long.BYTES, lastOffset);
+    return (getWord(left, leftStart + first) ^ getWord(right, rightStart + first))
+        | (getWord(left, leftStart + second) ^ getWord(right, rightStart + second));
+  }
+
+  /** Returns the bits of a value's first word that belong to it. */
+  private static long computeWordMask(int length) {
+    int halfBitCount = Math.min(length, Long.BYTES) * Byte.SIZE / 2;
+    return ~(-1L << halfBitCount << halfBitCount);
+  }
+
+  private static long getWord(byte[] source, int offset) {
+    return (long) LONG_VIEW.get(source, offset);
   }
 
   private void recordLength(int length) {
@@ -232,7 +330,7 @@ final class TextVector extends ValueVector {
   }
 
   private void appendBytes(byte[] source, int sourceOffset, int byteCount, int targetOffset) {
-    bytes = Capacity.ensureLength(bytes, Math.addExact(targetOffset, byteCount));
+    bytes = Capacity.ensureLength(bytes, Math.addExact(targetOffset, byteCount + Long.BYTES));
     System.arraycopy(source, sourceOffset, bytes, targetOffset, byteCount);
   }
 }
