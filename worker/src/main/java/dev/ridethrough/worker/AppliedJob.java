@@ -12,6 +12,9 @@ final class AppliedJob {
   /** From this long before a window's end until it is finished, timers must be precise. */
   private static final long CLOSE_LEAD_MILLIS = 500;
 
+  /** A close that is later than this is awaited without precise timers. */
+  private static final long MAX_CLOSE_DELAY_MILLIS = 3_000;
+
   private final Clock clock;
   private JobState job;
   private JobPlan plan;
@@ -59,6 +62,14 @@ final class AppliedJob {
 
   long getFirstUnfinishedEndMillis() {
     return firstUnfinishedEndMillis;
+  }
+
+  /** Returns whether results are due or about to be, unlike while the watermark has stalled. */
+  boolean isClosing() {
+    return job.getClosedTimeMillis() >= firstUnfinishedEndMillis
+        || (isNearClose()
+            && clock.getEpochMillis() - plan.source().watermarkDelayMillis() - MAX_CLOSE_DELAY_MILLIS
+                < firstUnfinishedEndMillis);
   }
 
   boolean isNearClose() {

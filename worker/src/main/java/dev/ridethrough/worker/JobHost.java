@@ -22,7 +22,13 @@ import org.slf4j.event.Level;
  */
 final class JobHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobHost.class);
-  private static final long STATUS_INTERVAL_MILLIS = 1_000;
+  private static final long MIN_STATUS_INTERVAL_MILLIS = 1_000;
+
+  /** A report is most of a small job's cost, so those of many jobs are rarer. */
+  private static final long STATUS_INTERVAL_MILLIS_PER_JOB = 20;
+
+  /** Less than the age at which a report expires. */
+  private static final long MAX_STATUS_INTERVAL_MILLIS = 3_500;
 
   private final NodeEnvironment environment;
   private final StatusRelay statusRelay;
@@ -105,19 +111,34 @@ final class JobHost {
     }
   }
 
-  void runTimers() {
-    callRunner(JobRunner::runTimers);
+  void wakeUp() {
+    if (runner != null) {
+      runner.wakeUp();
+    }
+  }
+
+  void runTimers(long nowMillis, boolean isAnyPeerSilent, int jobCount) {
+    if (runner != null && (isAnyPeerSilent || runner.hasDueTimer(nowMillis))) {
+      callRunner(current -> current.runTimers(isAnyPeerSilent));
+    }
     suspendIfFailed();
-    long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextStatusMillis || (runner != null && runner.isSealing())) {
       return;
     }
-    nextStatusMillis = nowMillis + STATUS_INTERVAL_MILLIS;
+    nextStatusMillis =
+        nowMillis
+            + Math.clamp(
+                runner != null ? jobCount * STATUS_INTERVAL_MILLIS_PER_JOB : 0,
+                MIN_STATUS_INTERVAL_MILLIS,
+                MAX_STATUS_INTERVAL_MILLIS);
     if (runner != null) {
       callRunner(
-          current ->
-              statusRelay.reportStatuses(
-                  job, current.describePartitions(), findDelayReason(current)));
+          current -> {
+            String reason = findDelayReason(current);
+            // A reason expires sooner than the statuses.
+            nextStatusMillis = reason == null ? nextStatusMillis : nowMillis + MIN_STATUS_INTERVAL_MILLIS;
+            statusRelay.reportStatuses(job, current.describePartitions(), reason);
+          });
       return;
     }
     JobSuspension suspension = Objects.requireNonNull(lastSuspension);

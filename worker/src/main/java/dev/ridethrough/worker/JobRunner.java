@@ -12,7 +12,9 @@ import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.memory.MemoryUsage;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.ArrayList;
+import java.util.function.LongSupplier;
+import dev.ridethrough.core.node.Agent;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class JobRunner {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
 
+  /** A peer is probed for 500 ms after each question about it, so these must be more frequent. */
+  private static final long QUIET_MAINTENANCE_INTERVAL_MILLIS = 400;
+
+  private static final long HEDGE_INTERVAL_MILLIS = 100;
+
+  /** The decoding of standby copies waits for events, or for the end of a close. */
+  private static final long DECODING_INTERVAL_MILLIS = 1_000;
+
   private final Clock clock;
   private final JobContext context;
   private final AppliedJob applied;
@@ -33,9 +43,13 @@ final class JobRunner {
   private final LiveComponent live;
   private final HedgeComponent hedges;
   private final List<JobComponent> components;
-  private final List<WorkScheduler.Task> tasks;
+  private final List<WorkScheduler.Task> tasks = new ArrayList<>();
+  private final WorkScheduler scheduler;
+  private final FailureLatch latch;
   private int runningOperatorCount;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
+  private long nextTimerMillis = Long.MIN_VALUE;
+  private boolean isIdle;
 
   JobRunner(
       WorkerContext worker,
@@ -56,18 +70,24 @@ final class JobRunner {
     hedges = new HedgeComponent(context, replay, worker.peerMonitor());
     // Partitions start from the standby copies, and reports and replay read the partitions.
     components = List.of(merges, backups, live, reports, replay, checkpoints, hedges);
-    BiFunction<Supplier<WorkScheduler.Priority>, IntSupplier, WorkScheduler.Task> taskFactory =
-        (priority, step) ->
-            worker.scheduler().addTask(priority, () -> latch.computeValue(() -> runStep(step), 0));
-    tasks =
-        List.of(
-            taskFactory.apply(live::getPriority, live::runStep),
-            taskFactory.apply(replay::getPriority, replay::runStep),
-            taskFactory.apply(() -> WorkScheduler.Priority.BACKGROUND, backups::runStep),
-            taskFactory.apply(() -> WorkScheduler.Priority.BACKGROUND, checkpoints::runStep));
+    this.latch = latch;
+    scheduler = worker.scheduler();
+    Supplier<WorkScheduler.Priority> background = () -> WorkScheduler.Priority.BACKGROUND;
+    addTask(live::getPriority, live::runStep, live::findDeadlineMillis);
+    addTask(replay::getPriority, replay::runStep, replay::findDeadlineMillis);
+    addTask(background, backups::runStep, () -> WorkScheduler.alignDeadline(clock.getMonotonicMillis(), DECODING_INTERVAL_MILLIS));
+    addTask(background, checkpoints::runStep, checkpoints::findDeadlineMillis);
+  }
+
+  /** Makes all tasks run a step. */
+  void wakeUp() {
+    measurements.recordEvent();
+    tasks.forEach(WorkScheduler.Task::wakeUp);
   }
 
   void handleJobChange(JobState job) {
+    wakeUp();
+    nextTimerMillis = Long.MIN_VALUE;
     boolean isUpdated = applied.isUpdatePending(job);
     applied.applyChange(job);
     if (isUpdated) {
@@ -85,28 +105,46 @@ final class JobRunner {
   }
 
   void handleMergeMessage(MergeRelay.Route returnRoute, MergeMessage message) {
+    wakeUp();
     context.mergeService().handleMessage(returnRoute, message);
   }
 
   void handleBackupMessage(String senderAddress, BackupMessage message) {
+    wakeUp();
     backups.handleMessage(senderAddress, message);
   }
 
-  void runTimers() {
+  /** Returns whether {@link #runTimers} has work. */
+  boolean hasDueTimer(long nowMillis) {
+    return nowMillis >= nextTimerMillis || applied.isUpdatePending(applied.getJob());
+  }
+
+  /** While {@code isAnyPeerSilent}, hedges and alternates are checked at every wake-up. */
+  void runTimers(boolean isAnyPeerSilent) {
     // A worker defers other changes of the cluster, but its parts read the plan from the job.
     if (applied.isUpdatePending(applied.getJob())) {
       handleJobChange(applied.getJob());
     }
     long nowMillis = clock.getMonotonicMillis();
+    boolean isClosing = applied.isClosing();
     hedges.runTimer(nowMillis);
-    if (nowMillis < nextMaintenanceMillis) {
-      return;
+    if (nowMillis >= nextMaintenanceMillis) {
+      components.forEach(JobComponent::runMaintenance);
+      boolean isQuiet = live.isQuiet() && !context.replay().isActive() && !applied.getPlan().source().allowsLateness();
+      nextMaintenanceMillis =
+          WorkScheduler.alignDeadline(nowMillis, isQuiet ? QUIET_MAINTENANCE_INTERVAL_MILLIS : MAINTENANCE_INTERVAL_MILLIS);
+      if (measurements.pollTimer(nowMillis)) {
+        measureMemory();
+      }
     }
-    nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
-    components.forEach(JobComponent::runMaintenance);
-    if (measurements.pollTimer(nowMillis)) {
-      measureMemory();
+    if (context.host().isStartingPartitions() || (isAnyPeerSilent && isClosing)) {
+      wakeUp();
     }
+    isIdle = context.isIdle() || (!isClosing && live.isQuiet() && !context.replay().isActive() && !context.host().hasHedges());
+    nextTimerMillis =
+        applied.getJob().isLive()
+            ? WorkScheduler.alignDeadline(nowMillis, isClosing ? Agent.IDLE_INTERVAL_MILLIS : HEDGE_INTERVAL_MILLIS)
+            : nextMaintenanceMillis;
   }
 
   void close() {
@@ -121,6 +159,7 @@ final class JobRunner {
         Arrays.stream(JobComponent.ExpendableState.values())
             .anyMatch(kind -> components.stream().anyMatch(component -> component.dropState(kind)));
     measureMemory();
+    wakeUp();
     return hasDropped;
   }
 
@@ -143,8 +182,9 @@ final class JobRunner {
     return hedges.getOverdueMillis();
   }
 
+  /** Returns whether no result was due, and no recovery in progress, at the last timer. */
   boolean isIdle() {
-    return context.isIdle();
+    return isIdle;
   }
 
   boolean isSealing() {
@@ -174,9 +214,20 @@ final class JobRunner {
     return context.host().describePartitions(applied.getJob());
   }
 
+  private void addTask(Supplier<WorkScheduler.Priority> priority, IntSupplier step, LongSupplier deadline) {
+    tasks.add(
+        scheduler.addTask(
+            priority,
+            () -> latch.computeValue(() -> runStep(step), 0),
+            () -> latch.computeValue(deadline::getAsLong, Long.MAX_VALUE)));
+  }
+
   private int runStep(IntSupplier step) {
     long startNanos = clock.getNanos();
     int workCount = step.getAsInt();
+    if (workCount > 0) {
+      wakeUp();
+    }
     if (measurements.recordWork(workCount == 0 ? 0 : clock.getNanos() - startNanos)) {
       measureMemory();
     }

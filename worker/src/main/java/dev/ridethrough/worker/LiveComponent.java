@@ -1,6 +1,7 @@
 package dev.ridethrough.worker;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.worker.backup.BackupScheduler;
@@ -15,6 +16,8 @@ import java.util.function.IntSupplier;
 final class LiveComponent implements JobComponent {
   /** A close has priority over the next pane's input for the pane's length divided by this. */
   private static final int CLOSE_PRIORITY_DIVISOR = 4;
+
+  private static final long QUIET_INTERVAL_MILLIS = 100;
 
   private final JobContext context;
   private final MergeComponent merges;
@@ -87,6 +90,21 @@ final class LiveComponent implements JobComponent {
     return applied.getJob().isLive()
         ? WorkScheduler.Priority.LIVE
         : WorkScheduler.Priority.BACKGROUND;
+  }
+
+  /** Returns whether no timeout of a read, a close or a delivery is running. */
+  boolean isQuiet() {
+    return !applied.isClosing()
+        && mergeService.isQuiet()
+        && !live.isCatchingUp()
+        && host.listPartitions().stream()
+            .allMatch(
+                state -> state.getLiveAssembler().getSealedTimeMillis() >= applied.getJob().getClosedTimeMillis());
+  }
+
+  long findDeadlineMillis() {
+    return WorkScheduler.alignDeadline(
+        clock.getMonotonicMillis(), isQuiet() ? QUIET_INTERVAL_MILLIS : Agent.IDLE_INTERVAL_MILLIS);
   }
 
   int runStep() {

@@ -7,11 +7,12 @@ final class MeasurementSchedule {
   /** Memory is measured again after this much work, or later if it cannot have run out. */
   private static final long MEMORY_INTERVAL_NANOS = 2_000_000;
 
-  /** With this much free memory, the periodic measurement is rarer. */
+  /** With this much free memory, or half of the pool, the periodic measurement is rarer. */
   private static final long AMPLE_FREE_BYTES = 1L << 30;
 
   private static final long AMPLE_MEMORY_INTERVAL_MILLIS = 1_000;
 
+  private static final long UNCHANGED_INTERVAL_MILLIS = 5_000;
   private static final long MAX_GROWTH_BYTES_PER_NANO = 16;
 
   /** The least ratio of the time between two measurements to the duration of one. */
@@ -21,7 +22,8 @@ final class MeasurementSchedule {
   private static final long MAX_MEMORY_INTERVAL_NANOS = 50_000_000;
 
   private final JobMemory memory;
-  private long nextMeasurementMillis = Long.MIN_VALUE;
+  private long measuredAtMillis = Long.MIN_VALUE;
+ private boolean hasEvent;
   private long unmeasuredNanos;
   private long intervalNanos = MEMORY_INTERVAL_NANOS;
 
@@ -29,11 +31,18 @@ final class MeasurementSchedule {
     this.memory = memory;
   }
 
+  /** Notes a step with work, a message or a change, which may have added memory. */
+  void recordEvent() {
+    hasEvent = true;
+  }
+
   /** Returns whether the periodic measurement is due. */
   boolean pollTimer(long nowMillis) {
-    boolean isDue = nowMillis >= nextMeasurementMillis || !memory.hasRoom(AMPLE_FREE_BYTES);
-    nextMeasurementMillis =
-        isDue ? nowMillis + AMPLE_MEMORY_INTERVAL_MILLIS : nextMeasurementMillis;
+    long ampleBytes = Math.min(AMPLE_FREE_BYTES, memory.getCapacityBytes() / 2);
+    long intervalMillis =
+        hasEvent ? (memory.hasRoom(ampleBytes) ? AMPLE_MEMORY_INTERVAL_MILLIS : 0) : UNCHANGED_INTERVAL_MILLIS;
+    boolean isDue = nowMillis - intervalMillis >= measuredAtMillis;
+    measuredAtMillis = isDue ? nowMillis : measuredAtMillis;
     return isDue;
   }
 
@@ -46,6 +55,7 @@ final class MeasurementSchedule {
 
   void recordMeasurement(long durationNanos) {
     unmeasuredNanos = 0;
+    hasEvent = false;
     intervalNanos =
         Math.clamp(
             MEASUREMENT_INTERVAL_FACTOR * durationNanos,

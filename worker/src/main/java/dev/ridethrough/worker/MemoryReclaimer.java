@@ -27,6 +27,9 @@ final class MemoryReclaimer {
 
   void reclaimMemory(Collection<JobHost> jobs) {
     heapGuard.updateReservation();
+    if (pool.getReservedBytes() <= pool.getCapacityBytes() && !hasDenial(jobs)) {
+      return;
+    }
     List<Demand> demands = new ArrayList<>(jobs.size());
     for (JobHost job : jobs) {
       long deniedBytes = job.takeDeniedBytes();
@@ -45,6 +48,15 @@ final class MemoryReclaimer {
         heapGuard.releaseReservation();
       }
     }
+  }
+
+  private static boolean hasDenial(Collection<JobHost> jobs) {
+    for (JobHost job : jobs) {
+      if (job.findRunner() instanceof JobRunner runner && runner.getMemory().hasDenial()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean exceedsCapacity(List<Demand> demands) {

@@ -6,6 +6,9 @@ import dev.ridethrough.worker.memory.MemoryUsage;
 /** The task that reads a job's sealed panes again, for recoveries and revisions. */
 final class ReplayComponent implements JobComponent {
 
+  private static final long CLOSING_INTERVAL_MILLIS = 100;
+  private static final long QUIET_INTERVAL_MILLIS = 1_000;
+
   private final JobContext context;
   private final MergeComponent merges;
   private final AppliedJob applied;
@@ -73,6 +76,15 @@ final class ReplayComponent implements JobComponent {
     return replayPolicy.hasLiveWeight() && applied.getJob().isLive()
         ? WorkScheduler.Priority.LIVE
         : WorkScheduler.Priority.BACKGROUND;
+  }
+
+  /** A scan's timeouts and its row limit need every wake-up. */
+  long findDeadlineMillis() {
+    return replay.isActive()
+        ? Long.MIN_VALUE
+        : WorkScheduler.alignDeadline(
+            context.environment().clock().getMonotonicMillis(),
+            applied.isClosing() || !context.mergeService().isQuiet() ? CLOSING_INTERVAL_MILLIS : QUIET_INTERVAL_MILLIS);
   }
 
   int runStep() {

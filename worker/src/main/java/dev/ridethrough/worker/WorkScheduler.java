@@ -6,12 +6,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Divides a worker's thread among the tasks of all jobs by start-time fair queueing. Busy tasks get
- * time in proportion to their weights, and a task that was idle runs before the busy ones. While
- * any task has work, the idle ones are polled only so often that their number does not slow it
+ * time in proportion to their weights, and a task that was idle runs before the busy ones. A task
+ * without work sleeps until its deadline or {@link Task#wakeUp}. If its deadline has passed, it stays awake. While
+ * any task has work, such idle ones are polled only so often that their number does not slow it
  * down.
  */
 final class WorkScheduler {
@@ -29,24 +31,43 @@ final class WorkScheduler {
     }
   }
 
-  /** Resumable work. It is polled until it is closed. */
+  /** Resumable work. */
   final class Task {
     private final Supplier<Priority> priority;
     private final IntSupplier step;
+    private final LongSupplier deadline;
 
-    /** How far its next start is ahead of the start of the last step, in nanoseconds by weight. */
-    private long virtualDelayNanos;
+    /** The virtual time at which its last step ended. */
+    private long virtualEndNanos;
 
     /** The last polling cycle in which it had no work. */
     private long idleCycle = -1;
 
-    private Task(Supplier<Priority> priority, IntSupplier step) {
+    private boolean isAsleep;
+    private long deadlineMillis;
+
+    private Task(Supplier<Priority> priority, IntSupplier step, LongSupplier deadline) {
       this.priority = priority;
       this.step = step;
+      this.deadline = deadline;
+    }
+
+    void wakeUp() {
+      if (isAsleep) {
+        isAsleep = false;
+        idleCycle = -1;
+        awakeTasks.add(this);
+      }
     }
 
     void close() {
+      isAsleep = false;
       tasks.remove(this);
+      awakeTasks.remove(this);
+    }
+
+    private long getVirtualStartNanos() {
+      return Math.max(virtualEndNanos, virtualNanos);
     }
   }
 
@@ -65,11 +86,19 @@ final class WorkScheduler {
   private static final long MAX_BATCH_NANOS = 20_000_000;
 
   private static final Comparator<Task> ORDER =
-      Comparator.<Task>comparingLong(task -> task.virtualDelayNanos)
+      Comparator.comparingLong(Task::getVirtualStartNanos)
           .thenComparing(task -> task.priority.get());
 
   private final Clock clock;
   private final List<Task> tasks = new ArrayList<>();
+  private final List<Task> awakeTasks = new ArrayList<>();
+
+  /** The start of the last step, in nanoseconds by weight. */
+  private long virtualNanos;
+
+  /** No sleeping task has an earlier deadline. */
+  private long nextDeadlineMillis = Long.MAX_VALUE;
+
   private long cycle;
   private long cycleEndNanos;
 
@@ -78,11 +107,25 @@ final class WorkScheduler {
     cycleEndNanos = clock.getNanos();
   }
 
-  /** Adds a task whose {@code step} takes a few milliseconds, or returns 0 if it has no work. */
-  Task addTask(Supplier<Priority> priority, IntSupplier step) {
-    Task task = new Task(priority, step);
+  /** Returns the next multiple of {@code intervalMillis}, so that all jobs share their wake-ups. */
+  static long alignDeadline(long nowMillis, long intervalMillis) {
+    return (Math.floorDiv(nowMillis, intervalMillis) + 1) * intervalMillis;
+  }
+
+  /**
+   * Adds a task whose {@code step} takes a few milliseconds, or returns 0 if it has no work. {@code
+   * deadline} then gives the monotonic time until which it has none, unless it is woken.
+   */
+  Task addTask(Supplier<Priority> priority, IntSupplier step, LongSupplier deadline) {
+    Task task = new Task(priority, step, deadline);
     tasks.add(task);
+    awakeTasks.add(task);
     return task;
+  }
+
+  /** Returns a monotonic time before which no sleeping task is due. */
+  long getNextDeadlineMillis() {
+    return nextDeadlineMillis;
   }
 
   /**
@@ -103,7 +146,8 @@ final class WorkScheduler {
 
   /** Runs one step of the first task that has work, and returns its work count, or 0. */
   int runNextStep() {
-    tasks.sort(ORDER);
+    wakeDueTasks();
+    awakeTasks.sort(ORDER);
     int workCount = clock.getNanos() - cycleEndNanos < 0 ? continueCycle() : 0;
     if (workCount > 0) {
       return workCount;
@@ -113,9 +157,28 @@ final class WorkScheduler {
     return continueCycle();
   }
 
-  /** Like {@link #runNextStep}, without the tasks that had no work earlier in this cycle. */
-  private int continueCycle() {
+  private void wakeDueTasks() {
+    long nowMillis = clock.getMonotonicMillis();
+    if (nowMillis < nextDeadlineMillis) {
+      return;
+    }
+    nextDeadlineMillis = Long.MAX_VALUE;
     for (Task task : tasks) {
+      if (task.deadlineMillis <= nowMillis) {
+        task.wakeUp();
+      } else if (task.isAsleep) {
+        nextDeadlineMillis = Math.min(nextDeadlineMillis, task.deadlineMillis);
+      }
+    }
+  }
+
+  /**
+   * Like {@link #runNextStep}, without the tasks that had no work earlier in this cycle. A step may
+   * append to {@link #awakeTasks}.
+   */
+  private int continueCycle() {
+    for (int index = 0; index < awakeTasks.size(); index++) {
+      Task task = awakeTasks.get(index);
       if (task.idleCycle == cycle) {
         continue;
       }
@@ -123,20 +186,21 @@ final class WorkScheduler {
       int workCount = task.step.getAsInt();
       long stepNanos = clock.getNanos() - startNanos;
       if (workCount > 0) {
-        chargeTask(task, Math.max(MIN_STEP_NANOS, stepNanos));
+        virtualNanos = task.getVirtualStartNanos();
+        task.virtualEndNanos =
+            virtualNanos + Math.max(MIN_STEP_NANOS, stepNanos) / task.priority.get().weight;
         return workCount;
       }
-      task.idleCycle = cycle;
-      cycleEndNanos += CYCLE_TO_POLL_RATIO * Math.min(stepNanos, MAX_POLL_NANOS);
+      task.deadlineMillis = task.deadline.getAsLong();
+      if (task.deadlineMillis > clock.getMonotonicMillis()) {
+        task.isAsleep = true;
+        awakeTasks.remove(index--);
+        nextDeadlineMillis = Math.min(nextDeadlineMillis, task.deadlineMillis);
+      } else {
+        task.idleCycle = cycle;
+        cycleEndNanos += CYCLE_TO_POLL_RATIO * Math.min(stepNanos, MAX_POLL_NANOS);
+      }
     }
     return 0;
-  }
-
-  private void chargeTask(Task task, long stepNanos) {
-    long advanceNanos = task.virtualDelayNanos;
-    for (Task other : tasks) {
-      other.virtualDelayNanos = Math.max(0, other.virtualDelayNanos - advanceNanos);
-    }
-    task.virtualDelayNanos = stepNanos / task.priority.get().weight;
   }
 }

@@ -41,6 +41,7 @@ public final class WorkerNode implements Agent {
   private final StatusRelay statusRelay;
   private final WorkerSpeed speed;
   private final WorkCounters counters = new WorkCounters();
+  private final WakingLog log;
   private final WorkerContext context;
   private final LoadReporter loadReporter;
   private final MemoryReclaimer reclaimer;
@@ -67,14 +68,24 @@ public final class WorkerNode implements Agent {
     speed = createSpeed(environment);
     reclaimer = new MemoryReclaimer(environment.memory(), heap);
     nextApplyNanos = environment.clock().getNanos();
+    log = new WakingLog(environment.log(), this::wakeJob);
+    NodeEnvironment jobEnvironment =
+        new NodeEnvironment(
+            environment.identity(),
+            environment.clock(),
+            environment.random(),
+            log,
+            environment.transport(),
+            new WakingTaskRunner(environment.tasks(), () -> jobs.values().forEach(JobHost::wakeUp)),
+            environment.memory());
     context =
         new WorkerContext(
-            environment,
+            jobEnvironment,
             member.getControlClient(),
             member.getPeerMonitor(),
             new WorkScheduler(environment.clock()),
             () -> backupSessionCount++,
-            new CheckpointContext(environment, member.getControlClient(), checkpointPolicy));
+            new CheckpointContext(jobEnvironment, member.getControlClient(), checkpointPolicy));
     loadReporter = new LoadReporter(environment, member.getControlClient(), speed);
     MergeRelay.setHandler(environment, this::handleMergeMessage);
     environment.transport().setHandler(Transport.Channel.BACKUP, this::handleBackupMessage);
@@ -111,8 +122,11 @@ public final class WorkerNode implements Agent {
     boolean isInputStalled = false;
     long overdueMillis = 0;
     boolean isIdle = member.isReady();
+    long nowMillis = environment.clock().getMonotonicMillis();
+    boolean isAnyPeerSilent = member.getPeerMonitor().isAnyPeerSilent();
+    log.pollCursors();
     for (JobHost job : jobs.values()) {
-      job.runTimers();
+      job.runTimers(nowMillis, isAnyPeerSilent, jobs.size());
       JobRunner runner = job.findRunner();
       isInputStalled |= runner != null && runner.isInputStalled();
       isIdle &= runner == null || runner.isIdle();
@@ -132,7 +146,11 @@ public final class WorkerNode implements Agent {
     reclaimer.reclaimMemory(jobs.values());
     loadReporter.reportChange();
     idleIntervalMillis =
-        member.limitIdleInterval(isIdle ? QUIET_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
+        member.limitIdleInterval(
+            Math.clamp(
+                Math.min(context.scheduler().getNextDeadlineMillis(), nowMillis + QUIET_INTERVAL_MILLIS) - nowMillis,
+                1,
+                isIdle ? QUIET_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS));
     controlClient.setDelayTolerant(isIdle);
     member.setOverdueMillis(overdueMillis);
     member.setInputStalled(isInputStalled);
@@ -171,6 +189,12 @@ public final class WorkerNode implements Agent {
                       failure -> jobFailureListener.accept(failure),
                       job))
           .handleJobChange(job);
+    }
+  }
+
+  private void wakeJob(UUID jobId) {
+    if (jobs.get(jobId) instanceof JobHost job) {
+      job.wakeUp();
     }
   }
 

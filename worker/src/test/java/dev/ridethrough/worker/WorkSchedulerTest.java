@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.simulator.SuppliedClock;
 import dev.ridethrough.worker.WorkScheduler.Priority;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WorkSchedulerTest {
@@ -16,7 +18,7 @@ class WorkSchedulerTest {
     long busyMillis;
 
     TimedTask(Priority priority, long stepMillis) {
-      task = scheduler.addTask(() -> priority, () -> hasWork ? runStep(stepMillis) : 0);
+      task = scheduler.addTask(() -> priority, () -> hasWork ? runStep(stepMillis) : 0, () -> Long.MIN_VALUE);
     }
 
     private int runStep(long stepMillis) {
@@ -59,7 +61,7 @@ class WorkSchedulerTest {
           () -> {
             nowMillis++;
             return 0;
-          });
+          }, () -> Long.MIN_VALUE);
     }
 
     runFor(10_000);
@@ -77,6 +79,26 @@ class WorkSchedulerTest {
     }
 
     assertThat(live.busyMillis).isGreaterThan(7_500);
+  }
+
+  @Test
+  void pollsATaskWithoutWorkOnlyAtItsDeadlineOrWhenItIsWoken() {
+    List<Long> pollTimes = new ArrayList<>();
+    WorkScheduler.Task task =
+        scheduler.addTask(
+            () -> Priority.LIVE,
+            () -> {
+              pollTimes.add(nowMillis);
+              return 0;
+            },
+            () -> nowMillis + 100);
+    new TimedTask(Priority.LIVE, 1);
+
+    runFor(150);
+    task.wakeUp();
+    runFor(150);
+
+    assertThat(pollTimes).containsExactly(0L, 100L, 150L, 250L);
   }
 
   @Test

@@ -111,7 +111,8 @@ public final class PeerMonitor {
     return nowMillis < resumptionEndMillis;
   }
 
-  boolean isAnyPeerSilent() {
+  /** Considers only the peers that are being probed. */
+  public boolean isAnyPeerSilent() {
     for (Peer peer : peers.values()) {
       if (nowMillis < peer.demandEndMillis
           && computeSilenceMillis(peer) >= getSilenceLimitMillis()) {

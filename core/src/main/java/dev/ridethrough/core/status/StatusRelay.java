@@ -25,6 +25,9 @@ public final class StatusRelay {
 
   private static final long MAX_SUSPENSION_AGE_MILLIS = 2_500;
 
+  /** An expiry passes over the entries of all jobs. */
+  private static final long EXPIRY_INTERVAL_MILLIS = 250;
+
   private record Origin(UUID jobId, MergerId merger) {}
 
   private record Entry<T>(long receivedAtMillis, T value) {}
@@ -32,6 +35,8 @@ public final class StatusRelay {
   private final NodeEnvironment environment;
   private final Map<Origin, Map<Integer, Entry<byte[]>>> entries = new LinkedHashMap<>();
   private final Map<Origin, Entry<String>> suspensions = new HashMap<>();
+
+  private long nextExpiryMillis = Long.MIN_VALUE;
 
   public StatusRelay(NodeEnvironment environment) {
     this.environment = environment;
@@ -57,8 +62,9 @@ public final class StatusRelay {
       reasons.put(target, suspensionReason);
       reports.computeIfAbsent(target, _ -> new TreeMap<>());
     }
-    for (Origin origin : entries.keySet()) {
-      MergerId parent = origin.jobId().equals(job.getId()) ? tree.getParent(origin.merger()) : null;
+    for (MergerId merger : tree.listMergers()) {
+      Origin origin = new Origin(job.getId(), merger);
+      MergerId parent = entries.containsKey(origin) ? tree.getParent(merger) : null;
       if (parent != null
           && environment.identity().equals(job.getMergerAssignment(origin.merger()).primary())) {
         reports
@@ -146,6 +152,10 @@ public final class StatusRelay {
 
   private void removeExpiredEntries() {
     long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis < nextExpiryMillis) {
+      return;
+    }
+    nextExpiryMillis = nowMillis + EXPIRY_INTERVAL_MILLIS;
     suspensions
         .values()
         .removeIf(entry -> nowMillis - entry.receivedAtMillis() > MAX_SUSPENSION_AGE_MILLIS);

@@ -70,6 +70,10 @@ public final class JobMemory {
     return Math.min(MAX_REVISION_BYTES, getLimitBytes(BufferLimit.REVISION_PARTIALS));
   }
 
+  public long getCapacityBytes() {
+ return pool.getCapacityBytes();
+}
+
   public long getFreeBytes() {
     return pool.getCapacityBytes() - pool.getReservedBytes();
   }
@@ -87,6 +91,10 @@ public final class JobMemory {
     deniedBytes = isGranted ? deniedBytes : Math.max(deniedBytes, byteCount);
     return isGranted;
   }
+
+  public boolean hasDenial() {
+ return deniedBytes > 0;
+}
 
   /** Returns the largest request that was denied since the previous call, or 0. */
   public long takeDeniedBytes() {

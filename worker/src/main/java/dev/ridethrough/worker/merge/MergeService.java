@@ -224,6 +224,11 @@ public final class MergeService {
     }
   }
 
+  /** Returns whether it has nothing to deliver, merge or revise. */
+  public boolean isQuiet() {
+    return outbox.isEmpty() && deliveries.isEmpty() && job.getRevisions().listRounds().isEmpty();
+  }
+
   /** While {@code isEmitting}, partitions' batches wait briefly for others to be combined with. */
   public void setEmitting(boolean isEmitting) {
     outbox.setLingering(isEmitting);

@@ -70,6 +70,10 @@ final class PartialOutbox {
     nextSequence = environment.random().nextLong();
   }
 
+  boolean isEmpty() {
+ return entries.isEmpty();
+}
+
   OutboxUsage getUsage() {
     return usage;
   }
