@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.ArrayList;
 import java.util.function.LongSupplier;
-import dev.ridethrough.core.node.Agent;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +72,7 @@ final class JobRunner {
     this.latch = latch;
     scheduler = worker.scheduler();
     Supplier<WorkScheduler.Priority> background = () -> WorkScheduler.Priority.BACKGROUND;
-    addTask(live::getPriority, live::runStep, live::findDeadlineMillis);
+    addTask(live::getPriority, live::runStep, () -> live.findDeadlineMillis(scheduler.findNextPollMillis()));
     addTask(replay::getPriority, replay::runStep, replay::findDeadlineMillis);
     addTask(background, backups::runStep, () -> WorkScheduler.alignDeadline(clock.getMonotonicMillis(), DECODING_INTERVAL_MILLIS));
     addTask(background, checkpoints::runStep, checkpoints::findDeadlineMillis);
@@ -143,7 +142,7 @@ final class JobRunner {
     isIdle = context.isIdle() || (!isClosing && live.isQuiet() && !context.replay().isActive() && !context.host().hasHedges());
     nextTimerMillis =
         applied.getJob().isLive()
-            ? WorkScheduler.alignDeadline(nowMillis, isClosing ? Agent.IDLE_INTERVAL_MILLIS : HEDGE_INTERVAL_MILLIS)
+            ? (isClosing ? scheduler.findNextPollMillis() : WorkScheduler.alignDeadline(nowMillis, HEDGE_INTERVAL_MILLIS))
             : nextMaintenanceMillis;
   }
 

@@ -1,7 +1,6 @@
 package dev.ridethrough.worker;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.worker.backup.BackupScheduler;
@@ -102,9 +101,9 @@ final class LiveComponent implements JobComponent {
                 state -> state.getLiveAssembler().getSealedTimeMillis() >= applied.getJob().getClosedTimeMillis());
   }
 
-  long findDeadlineMillis() {
-    return WorkScheduler.alignDeadline(
-        clock.getMonotonicMillis(), isQuiet() ? QUIET_INTERVAL_MILLIS : Agent.IDLE_INTERVAL_MILLIS);
+  /** {@code pollMillis} is the deadline unless the job is quiet. */
+  long findDeadlineMillis(long pollMillis) {
+    return isQuiet() ? WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS) : pollMillis;
   }
 
   int runStep() {

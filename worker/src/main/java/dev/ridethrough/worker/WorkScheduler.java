@@ -1,5 +1,6 @@
 package dev.ridethrough.worker;
 
+import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,6 +86,9 @@ final class WorkScheduler {
   /** Keeps a worker's answers to probes well within their timeout. */
   private static final long MAX_BATCH_NANOS = 20_000_000;
 
+  private static final int MANY_TASKS_COUNT = 100;
+  private static final long MANY_TASKS_POLL_INTERVAL_MILLIS = 100;
+
   private static final Comparator<Task> ORDER =
       Comparator.comparingLong(Task::getVirtualStartNanos)
           .thenComparing(task -> task.priority.get());
@@ -121,6 +125,16 @@ final class WorkScheduler {
     tasks.add(task);
     awakeTasks.add(task);
     return task;
+  }
+
+  /**
+   * Returns when a job that awaits a close or a timeout is polled next. Events do not wait for that,
+   * so many jobs are polled less often, which leaves the thread to their closes.
+   */
+  long findNextPollMillis() {
+    return alignDeadline(
+        clock.getMonotonicMillis(),
+        tasks.size() < MANY_TASKS_COUNT ? Agent.IDLE_INTERVAL_MILLIS : MANY_TASKS_POLL_INTERVAL_MILLIS);
   }
 
   /** Returns a monotonic time before which no sleeping task is due. */
