@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.execution;
 
+import dev.ridethrough.core.result.codec.EncodedGroups;
 import dev.ridethrough.core.expression.Uncertain;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
@@ -92,6 +93,10 @@ public final class ResultBuilder {
       if (table.rowCount() > maxRowCount) {
         return createUnavailableResult.apply("the result exceeds maxRowCount=" + maxRowCount);
       }
+      if (exact
+          && ExactResultEncoder.encodeGroups(query, table, hasRowNumbers()) instanceof EncodedGroups encoded) {
+        return new WindowResult(queryIndex, windowEndMillis, closedAtMillis, ResultStatus.EXACT, null, encoded);
+      }
       groups = buildGroups(table, exact);
     } catch (UnavailableTableException error) {
       return createUnavailableResult.apply(Objects.requireNonNull(error.getMessage()));
@@ -167,6 +172,13 @@ public final class ResultBuilder {
     return new Group(key, rows.isEmpty() ? ResultStatus.UNAVAILABLE : servedStatus, rows);
   }
 
+  private boolean hasRowNumbers() {
+    return query
+        .findRanking()
+        .filter(ranking -> ranking.function() == PlanNode.TopN.RankFunction.ROW_NUMBER)
+        .isPresent();
+  }
+
   private boolean isListed(IntervalTable table, int row) {
     return !table.uncertainRows().isSet(row)
         && !(isRanked && table.columns().getLast().getValue(row) instanceof Uncertain);
@@ -177,10 +189,7 @@ public final class ResultBuilder {
    * in which partials arrived. Row numbers are distinct, and already in order.
    */
   private List<SortableRow> sortRows(IntervalTable table, List<SortableRow> rows) {
-    if (query
-        .findRanking()
-        .filter(ranking -> ranking.function() == PlanNode.TopN.RankFunction.ROW_NUMBER)
-        .isPresent()) {
+    if (hasRowNumbers()) {
       return rows;
     }
     int columnCount = table.columns().size();

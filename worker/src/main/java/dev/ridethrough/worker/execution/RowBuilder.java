@@ -99,7 +99,7 @@ final class RowBuilder {
         : sum.divide(BigDecimal.TWO, type.scale(), RoundingMode.FLOOR);
   }
 
-  private static @Nullable Object convertValue(@Nullable Object value, ColumnType type) {
+  static @Nullable Object convertValue(@Nullable Object value, ColumnType type) {
     if (!(value instanceof BigDecimal number)) {
       return value;
     }

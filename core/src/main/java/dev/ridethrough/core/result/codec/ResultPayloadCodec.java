@@ -11,6 +11,8 @@ import dev.ridethrough.core.result.WindowResult.Group;
 import dev.ridethrough.core.result.WindowResult.Row;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,9 @@ public final class ResultPayloadCodec {
 
   /** Returns the groups in key order, so that two candidates can be compared group by group. */
   static List<Group> sortGroups(List<Group> groups) {
+    if (groups instanceof EncodedGroups) {
+      return groups;
+    }
     List<Group> sortedGroups = new ArrayList<>(groups);
     sortedGroups.sort((left, right) -> compareKeys(left.key(), right.key()));
     return sortedGroups;
@@ -54,6 +59,9 @@ public final class ResultPayloadCodec {
   }
 
   static byte[] encodePayload(@Nullable String reason, List<Group> groups) {
+    if (groups instanceof EncodedGroups encoded) {
+      return encoded.getPayload();
+    }
     ByteWriter writer = new ByteWriter();
     writeValue(writer, reason);
     return writer.writeList(groups, group -> writeGroup(writer, group)).toByteArray();
@@ -61,6 +69,17 @@ public final class ResultPayloadCodec {
 
   public static Header readHeader(ByteReader reader) {
     return new Header(readValue(reader) instanceof String text ? text : null, reader.readVarInt());
+  }
+
+  /** Reads a whole payload. */
+  static List<Group> readGroups(ByteReader reader) {
+    List<Group> groups = new ArrayList<>();
+    for (int count = readHeader(reader).groupCount(); count > 0; count--) {
+      GroupHeader header = readGroupHeader(reader);
+      List<Row> rows = Stream.generate(() -> readRow(reader)).limit(header.rowCount()).toList();
+      groups.add(new Group(header.key(), header.status(), rows));
+    }
+    return groups;
   }
 
   private static void writeGroup(ByteWriter writer, Group group) {
@@ -117,11 +136,11 @@ public final class ResultPayloadCodec {
     return values;
   }
 
-  private static void writeValue(ByteWriter writer, @Nullable Object value) {
+  static void writeValue(ByteWriter writer, @Nullable Object value) {
     switch (value) {
       case null -> writer.writeByte(NULL);
       case BigDecimal number -> writeNumber(writer, number);
-      case String text -> writer.writeByte(STRING).writeString(text);
+      case String text -> writeText(writer, text.getBytes(StandardCharsets.UTF_8));
       case Boolean flag -> writer.writeByte(BOOLEAN).writeBoolean(flag);
       case Instant time -> writer.writeByte(INSTANT).writeSignedVarLong(time.toEpochMilli());
       default ->
@@ -129,14 +148,21 @@ public final class ResultPayloadCodec {
     }
   }
 
+  static void writeText(ByteWriter writer, byte[] utf8) {
+    writer.writeByte(STRING).writeBytes(utf8);
+  }
+
+  static void writeDecimal(ByteWriter writer, long unscaledValue, int scale) {
+    writer.writeByte(LONG_DECIMAL).writeSignedVarLong(unscaledValue).writeSignedVarLong(scale);
+  }
+
   private static void writeNumber(ByteWriter writer, BigDecimal number) {
     BigInteger unscaledValue = number.unscaledValue();
     if (unscaledValue.bitLength() < Long.SIZE) {
-      writer.writeByte(LONG_DECIMAL).writeSignedVarLong(unscaledValue.longValue());
+      writeDecimal(writer, unscaledValue.longValue(), number.scale());
     } else {
-      writer.writeByte(BIG_DECIMAL).writeBytes(unscaledValue.toByteArray());
+      writer.writeByte(BIG_DECIMAL).writeBytes(unscaledValue.toByteArray()).writeSignedVarLong(number.scale());
     }
-    writer.writeSignedVarLong(number.scale());
   }
 
   private static @Nullable Object readValue(ByteReader reader) {
