@@ -49,6 +49,11 @@ final class SimulatedCursor implements LogCursor {
     scheduleFetch();
   }
 
+@Override
+public boolean mayHaveRecord() {
+return !fetchedRecords.isEmpty();
+}
+
   @Override
   public @Nullable LogRecord pollRecord() {
     LogRecord record = fetchedRecords.poll();

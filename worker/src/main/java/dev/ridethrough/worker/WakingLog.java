@@ -19,7 +19,7 @@ final class WakingLog implements Log {
   private final class Cursor implements LogCursor {
     private final LogCursor cursor;
     private final Runnable listener;
-    private @Nullable LogRecord nextRecord;
+    private boolean hasWokenJob;
 
     Cursor(LogPartition partition, LogCursor cursor) {
       this.cursor = cursor;
@@ -27,21 +27,25 @@ final class WakingLog implements Log {
       cursors.add(this);
     }
 
+@Override
+public boolean mayHaveRecord() {
+return cursor.mayHaveRecord();
+}
+
     @Override
     public @Nullable LogRecord pollRecord() {
-      LogRecord record = nextRecord == null ? cursor.pollRecord() : nextRecord;
-      nextRecord = null;
-      return record;
+      hasWokenJob = false;
+ return cursor.pollRecord();
     }
 
     @Override
     public boolean hasReachedEnd() {
-      return nextRecord == null && cursor.hasReachedEnd();
+      return cursor.hasReachedEnd();
     }
 
     @Override
     public boolean isAwaitingQuorum() {
-      return nextRecord != null || cursor.isAwaitingQuorum();
+      return cursor.isAwaitingQuorum();
     }
 
     @Override
@@ -52,7 +56,6 @@ final class WakingLog implements Log {
     @Override
     public void close() {
       cursors.remove(this);
-      nextRecord = null;
       cursor.close();
     }
   }
@@ -70,11 +73,9 @@ final class WakingLog implements Log {
   void pollCursors() {
     for (int index = 0; index < cursors.size(); index++) {
       Cursor cursor = cursors.get(index);
-      if (cursor.nextRecord == null) {
-        cursor.nextRecord = cursor.cursor.pollRecord();
-        if (cursor.nextRecord != null) {
-          cursor.listener.run();
-        }
+      if (!cursor.hasWokenJob && cursor.mayHaveRecord()) {
+        cursor.hasWokenJob = true;
+        cursor.listener.run();
       }
     }
   }

@@ -110,6 +110,11 @@ final class StoreCursor implements LogCursor {
     sampleStartMillis = entryMillis;
   }
 
+@Override
+public boolean mayHaveRecord() {
+return !records.isEmpty();
+}
+
   @Override
   public @Nullable LogRecord pollRecord() {
     LogRecord record = records.poll();

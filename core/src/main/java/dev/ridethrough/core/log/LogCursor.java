@@ -10,6 +10,11 @@ public interface LogCursor {
    */
   @Nullable LogRecord pollRecord();
 
+  /** Returns false only if {@link #pollRecord} would return null. It changes nothing. */
+  default boolean mayHaveRecord() {
+    return true;
+  }
+
   /**
    * Returns whether it has returned every record that was durable when it opened. A log whose end
    * offset tells that may always return false.

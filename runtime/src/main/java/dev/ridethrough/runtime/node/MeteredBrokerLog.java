@@ -55,6 +55,11 @@ final class MeteredBrokerLog extends BrokerLog {
 
   private record MeteredCursor(LogCursor cursor, CounterDataPoint fetchedBytes)
       implements LogCursor {
+@Override
+public boolean mayHaveRecord() {
+return cursor.mayHaveRecord();
+}
+
     @Override
     public @Nullable LogRecord pollRecord() {
       LogRecord record = cursor.pollRecord();

@@ -77,11 +77,13 @@ class BuildEstimatorTest {
               WindowResult result =
                   new ResultBuilder(plan, 0).buildResult(60_000, 0, isExact, tables);
               assertThat(result.groups()).hasSize(ROW_COUNT);
+              // The estimate must cover an exact result that is built row by row, too.
+              List<WindowResult.Group> groups = List.copyOf(result.groups());
               // Three payloads stand for the encoder's buffer, of up to twice the length, and its
               // copy.
               return List.of(
                   tables,
-                  result,
+                  groups,
                   IntStream.range(0, 3)
                       .mapToObj(id -> new ResultRecordCodec(plan).encodeCandidate(result, id))
                       .toList());
