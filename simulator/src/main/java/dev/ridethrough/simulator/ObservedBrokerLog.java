@@ -145,10 +145,10 @@ final class ObservedBrokerLog implements Log {
       this.readClass = readClass;
     }
 
-@Override
-public boolean mayHaveRecord() {
-return !process.getLog().isReadBlocked(partition, readClass) && cursor.mayHaveRecord();
-}
+    @Override
+    public boolean mayHaveRecord() {
+      return !process.getLog().isReadBlocked(partition, readClass) && cursor.mayHaveRecord();
+    }
 
     @Override
     public @Nullable LogRecord pollRecord() {

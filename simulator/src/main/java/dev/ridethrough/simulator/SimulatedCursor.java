@@ -49,10 +49,10 @@ final class SimulatedCursor implements LogCursor {
     scheduleFetch();
   }
 
-@Override
-public boolean mayHaveRecord() {
-return !fetchedRecords.isEmpty();
-}
+  @Override
+  public boolean mayHaveRecord() {
+    return !fetchedRecords.isEmpty();
+  }
 
   @Override
   public @Nullable LogRecord pollRecord() {

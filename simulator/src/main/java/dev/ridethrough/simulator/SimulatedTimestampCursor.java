@@ -40,10 +40,10 @@ final class SimulatedTimestampCursor implements LogCursor {
     scheduler.scheduleMicros(broker.getConditions().drawLatencyMicros(scheduler), this::runFetch);
   }
 
-@Override
-public boolean mayHaveRecord() {
-return !fetchedRecords.isEmpty();
-}
+  @Override
+  public boolean mayHaveRecord() {
+    return !fetchedRecords.isEmpty();
+  }
 
   @Override
   public @Nullable LogRecord pollRecord() {

@@ -68,7 +68,9 @@ final class AppliedJob {
   boolean isClosing() {
     return job.getClosedTimeMillis() >= firstUnfinishedEndMillis
         || (isNearClose()
-            && clock.getEpochMillis() - plan.source().watermarkDelayMillis() - MAX_CLOSE_DELAY_MILLIS
+            && clock.getEpochMillis()
+                    - plan.source().watermarkDelayMillis()
+                    - MAX_CLOSE_DELAY_MILLIS
                 < firstUnfinishedEndMillis);
   }
 

@@ -136,7 +136,8 @@ final class JobHost {
           current -> {
             String reason = findDelayReason(current);
             // A reason expires sooner than the statuses.
-            nextStatusMillis = reason == null ? nextStatusMillis : nowMillis + MIN_STATUS_INTERVAL_MILLIS;
+            nextStatusMillis =
+                reason == null ? nextStatusMillis : nowMillis + MIN_STATUS_INTERVAL_MILLIS;
             statusRelay.reportStatuses(job, current.describePartitions(), reason);
           });
       return;

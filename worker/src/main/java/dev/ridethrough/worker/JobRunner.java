@@ -10,11 +10,11 @@ import dev.ridethrough.worker.backup.BackupMessage;
 import dev.ridethrough.worker.backup.WorkerSpeed;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.memory.MemoryUsage;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.ArrayList;
-import java.util.function.LongSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,14 +68,34 @@ final class JobRunner {
     CheckpointComponent checkpoints = new CheckpointComponent(context, worker.checkpoints());
     hedges = new HedgeComponent(context, replay, worker.peerMonitor());
     // Partitions start from the standby copies, and reports and replay read the partitions.
-    components = List.of(merges, backups, live, reports, replay, checkpoints, hedges);
+    components =
+        List.of(
+            merges,
+            backups,
+            live,
+            reports,
+            replay,
+            checkpoints,
+            hedges,
+            new TableComponent(context));
     this.latch = latch;
     scheduler = worker.scheduler();
     Supplier<WorkScheduler.Priority> background = () -> WorkScheduler.Priority.BACKGROUND;
-    addTask(live::getPriority, live::runStep, () -> live.findDeadlineMillis(scheduler.findNextPollMillis()));
+    addTask(
+        live::getPriority,
+        live::runStep,
+        () -> live.findDeadlineMillis(scheduler.findNextPollMillis()));
     addTask(replay::getPriority, replay::runStep, replay::findDeadlineMillis);
-    addTask(background, backups::runStep, () -> WorkScheduler.alignDeadline(clock.getMonotonicMillis(), DECODING_INTERVAL_MILLIS));
+    addTask(
+        background,
+        backups::runStep,
+        () -> WorkScheduler.alignDeadline(clock.getMonotonicMillis(), DECODING_INTERVAL_MILLIS));
     addTask(background, checkpoints::runStep, checkpoints::findDeadlineMillis);
+    addTask(
+        live::getPriority,
+        context.tables()::runStep,
+        () ->
+            applied.getPlan().tables().isEmpty() ? Long.MAX_VALUE : scheduler.findNextPollMillis());
   }
 
   /** Makes all tasks run a step. */
@@ -129,9 +149,13 @@ final class JobRunner {
     hedges.runTimer(nowMillis);
     if (nowMillis >= nextMaintenanceMillis) {
       components.forEach(JobComponent::runMaintenance);
-      boolean isQuiet = live.isQuiet() && !context.replay().isActive() && !applied.getPlan().source().allowsLateness();
+      boolean isQuiet =
+          live.isQuiet()
+              && !context.replay().isActive()
+              && !applied.getPlan().source().allowsLateness();
       nextMaintenanceMillis =
-          WorkScheduler.alignDeadline(nowMillis, isQuiet ? QUIET_MAINTENANCE_INTERVAL_MILLIS : MAINTENANCE_INTERVAL_MILLIS);
+          WorkScheduler.alignDeadline(
+              nowMillis, isQuiet ? QUIET_MAINTENANCE_INTERVAL_MILLIS : MAINTENANCE_INTERVAL_MILLIS);
       if (measurements.pollTimer(nowMillis)) {
         measureMemory();
       }
@@ -139,10 +163,17 @@ final class JobRunner {
     if (context.host().isStartingPartitions() || (isAnyPeerSilent && isClosing)) {
       wakeUp();
     }
-    isIdle = context.isIdle() || (!isClosing && live.isQuiet() && !context.replay().isActive() && !context.host().hasHedges());
+    isIdle =
+        context.isIdle()
+            || (!isClosing
+                && live.isQuiet()
+                && !context.replay().isActive()
+                && !context.host().hasHedges());
     nextTimerMillis =
         applied.getJob().isLive()
-            ? (isClosing ? scheduler.findNextPollMillis() : WorkScheduler.alignDeadline(nowMillis, HEDGE_INTERVAL_MILLIS))
+            ? (isClosing
+                ? scheduler.findNextPollMillis()
+                : WorkScheduler.alignDeadline(nowMillis, HEDGE_INTERVAL_MILLIS))
             : nextMaintenanceMillis;
   }
 
@@ -213,7 +244,8 @@ final class JobRunner {
     return context.host().describePartitions(applied.getJob());
   }
 
-  private void addTask(Supplier<WorkScheduler.Priority> priority, IntSupplier step, LongSupplier deadline) {
+  private void addTask(
+      Supplier<WorkScheduler.Priority> priority, IntSupplier step, LongSupplier deadline) {
     tasks.add(
         scheduler.addTask(
             priority,

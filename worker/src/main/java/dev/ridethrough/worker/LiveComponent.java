@@ -98,12 +98,16 @@ final class LiveComponent implements JobComponent {
         && !live.isCatchingUp()
         && host.listPartitions().stream()
             .allMatch(
-                state -> state.getLiveAssembler().getSealedTimeMillis() >= applied.getJob().getClosedTimeMillis());
+                state ->
+                    state.getLiveAssembler().getSealedTimeMillis()
+                        >= applied.getJob().getClosedTimeMillis());
   }
 
   /** {@code pollMillis} is the deadline unless the job is quiet. */
   long findDeadlineMillis(long pollMillis) {
-    return isQuiet() ? WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS) : pollMillis;
+    return isQuiet()
+        ? WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS)
+        : pollMillis;
   }
 
   int runStep() {

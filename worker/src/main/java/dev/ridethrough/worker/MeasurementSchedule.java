@@ -23,7 +23,7 @@ final class MeasurementSchedule {
 
   private final JobMemory memory;
   private long measuredAtMillis = Long.MIN_VALUE;
- private boolean hasEvent;
+  private boolean hasEvent;
   private long unmeasuredNanos;
   private long intervalNanos = MEMORY_INTERVAL_NANOS;
 
@@ -40,7 +40,9 @@ final class MeasurementSchedule {
   boolean pollTimer(long nowMillis) {
     long ampleBytes = Math.min(AMPLE_FREE_BYTES, memory.getCapacityBytes() / 2);
     long intervalMillis =
-        hasEvent ? (memory.hasRoom(ampleBytes) ? AMPLE_MEMORY_INTERVAL_MILLIS : 0) : UNCHANGED_INTERVAL_MILLIS;
+        hasEvent
+            ? (memory.hasRoom(ampleBytes) ? AMPLE_MEMORY_INTERVAL_MILLIS : 0)
+            : UNCHANGED_INTERVAL_MILLIS;
     boolean isDue = nowMillis - intervalMillis >= measuredAtMillis;
     measuredAtMillis = isDue ? nowMillis : measuredAtMillis;
     return isDue;

@@ -84,7 +84,9 @@ final class ReplayComponent implements JobComponent {
         ? Long.MIN_VALUE
         : WorkScheduler.alignDeadline(
             context.environment().clock().getMonotonicMillis(),
-            applied.isClosing() || !context.mergeService().isQuiet() ? CLOSING_INTERVAL_MILLIS : QUIET_INTERVAL_MILLIS);
+            applied.isClosing() || !context.mergeService().isQuiet()
+                ? CLOSING_INTERVAL_MILLIS
+                : QUIET_INTERVAL_MILLIS);
   }
 
   int runStep() {

@@ -27,15 +27,15 @@ final class WakingLog implements Log {
       cursors.add(this);
     }
 
-@Override
-public boolean mayHaveRecord() {
-return cursor.mayHaveRecord();
-}
+    @Override
+    public boolean mayHaveRecord() {
+      return cursor.mayHaveRecord();
+    }
 
     @Override
     public @Nullable LogRecord pollRecord() {
       hasWokenJob = false;
- return cursor.pollRecord();
+      return cursor.pollRecord();
     }
 
     @Override
@@ -81,8 +81,14 @@ return cursor.mayHaveRecord();
   }
 
   @Override
-  public void appendRecord(LogPartition partition, long timestampMillis, byte[] value, AppendMode mode, Callback<Long> callback) {
-    log.appendRecord(partition, timestampMillis, value, mode, wrapCallback(partition.topic(), callback));
+  public void appendRecord(
+      LogPartition partition,
+      long timestampMillis,
+      byte[] value,
+      AppendMode mode,
+      Callback<Long> callback) {
+    log.appendRecord(
+        partition, timestampMillis, value, mode, wrapCallback(partition.topic(), callback));
   }
 
   @Override
@@ -91,7 +97,8 @@ return cursor.mayHaveRecord();
   }
 
   @Override
-  public LogCursor openInputCursor(LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
+  public LogCursor openInputCursor(
+      LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
     return new Cursor(partition, log.openInputCursor(partition, start, readClass, attempt));
   }
 
@@ -106,8 +113,10 @@ return cursor.mayHaveRecord();
   }
 
   @Override
-  public void readLastOffset(LogPartition partition, long timestampMillis, byte[] marker, Callback<Long> callback) {
-    log.readLastOffset(partition, timestampMillis, marker, wrapCallback(partition.topic(), callback));
+  public void readLastOffset(
+      LogPartition partition, long timestampMillis, byte[] marker, Callback<Long> callback) {
+    log.readLastOffset(
+        partition, timestampMillis, marker, wrapCallback(partition.topic(), callback));
   }
 
   @Override
@@ -161,7 +170,9 @@ return cursor.mayHaveRecord();
   }
 
   private Runnable createListener(String topic) {
-    return Topics.findJobId(topic).<Runnable>map(jobId -> () -> jobWaker.accept(jobId)).orElse(() -> {});
+    return Topics.findJobId(topic)
+        .<Runnable>map(jobId -> () -> jobWaker.accept(jobId))
+        .orElse(() -> {});
   }
 
   private <T> Callback<T> wrapCallback(String topic, Callback<T> callback) {

@@ -13,9 +13,9 @@ import java.util.function.Supplier;
 /**
  * Divides a worker's thread among the tasks of all jobs by start-time fair queueing. Busy tasks get
  * time in proportion to their weights, and a task that was idle runs before the busy ones. A task
- * without work sleeps until its deadline or {@link Task#wakeUp}. If its deadline has passed, it stays awake. While
- * any task has work, such idle ones are polled only so often that their number does not slow it
- * down.
+ * without work sleeps until its deadline or {@link Task#wakeUp}. If its deadline has passed, it
+ * stays awake. While any task has work, such idle ones are polled only so often that their number
+ * does not slow it down.
  */
 final class WorkScheduler {
   /** A class of work, and its weight. */
@@ -128,13 +128,15 @@ final class WorkScheduler {
   }
 
   /**
-   * Returns when a job that awaits a close or a timeout is polled next. Events do not wait for that,
-   * so many jobs are polled less often, which leaves the thread to their closes.
+   * Returns when a job that awaits a close or a timeout is polled next. Events do not wait for
+   * that, so many jobs are polled less often, which leaves the thread to their closes.
    */
   long findNextPollMillis() {
     return alignDeadline(
         clock.getMonotonicMillis(),
-        tasks.size() < MANY_TASKS_COUNT ? Agent.IDLE_INTERVAL_MILLIS : MANY_TASKS_POLL_INTERVAL_MILLIS);
+        tasks.size() < MANY_TASKS_COUNT
+            ? Agent.IDLE_INTERVAL_MILLIS
+            : MANY_TASKS_POLL_INTERVAL_MILLIS);
   }
 
   /** Returns a monotonic time before which no sleeping task is due. */

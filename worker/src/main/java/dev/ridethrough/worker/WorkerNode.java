@@ -148,7 +148,10 @@ public final class WorkerNode implements Agent {
     idleIntervalMillis =
         member.limitIdleInterval(
             Math.clamp(
-                Math.min(context.scheduler().getNextDeadlineMillis(), nowMillis + QUIET_INTERVAL_MILLIS) - nowMillis,
+                Math.min(
+                        context.scheduler().getNextDeadlineMillis(),
+                        nowMillis + QUIET_INTERVAL_MILLIS)
+                    - nowMillis,
                 1,
                 isIdle ? QUIET_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS));
     controlClient.setDelayTolerant(isIdle);

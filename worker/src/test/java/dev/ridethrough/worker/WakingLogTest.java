@@ -11,8 +11,12 @@ class WakingLogTest {
   /** An inherited default would silently replace the wrapped log's own method. */
   @Test
   void delegatesEveryDefaultMethod() {
-    assertThat(WakingLog.class.getMethods()).noneMatch(method -> method.getDeclaringClass() == Log.class);
-    assertThat(Arrays.stream(WakingLog.class.getDeclaredClasses()).filter(LogCursor.class::isAssignableFrom).flatMap(type -> Arrays.stream(type.getMethods())))
+    assertThat(WakingLog.class.getMethods())
+        .noneMatch(method -> method.getDeclaringClass() == Log.class);
+    assertThat(
+            Arrays.stream(WakingLog.class.getDeclaredClasses())
+                .filter(LogCursor.class::isAssignableFrom)
+                .flatMap(type -> Arrays.stream(type.getMethods())))
         .isNotEmpty()
         .noneMatch(method -> method.getDeclaringClass() == LogCursor.class);
   }

@@ -18,7 +18,9 @@ class WorkSchedulerTest {
     long busyMillis;
 
     TimedTask(Priority priority, long stepMillis) {
-      task = scheduler.addTask(() -> priority, () -> hasWork ? runStep(stepMillis) : 0, () -> Long.MIN_VALUE);
+      task =
+          scheduler.addTask(
+              () -> priority, () -> hasWork ? runStep(stepMillis) : 0, () -> Long.MIN_VALUE);
     }
 
     private int runStep(long stepMillis) {
@@ -61,7 +63,8 @@ class WorkSchedulerTest {
           () -> {
             nowMillis++;
             return 0;
-          }, () -> Long.MIN_VALUE);
+          },
+          () -> Long.MIN_VALUE);
     }
 
     runFor(10_000);

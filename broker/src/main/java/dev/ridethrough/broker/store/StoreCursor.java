@@ -110,10 +110,10 @@ final class StoreCursor implements LogCursor {
     sampleStartMillis = entryMillis;
   }
 
-@Override
-public boolean mayHaveRecord() {
-return !records.isEmpty();
-}
+  @Override
+  public boolean mayHaveRecord() {
+    return !records.isEmpty();
+  }
 
   @Override
   public @Nullable LogRecord pollRecord() {

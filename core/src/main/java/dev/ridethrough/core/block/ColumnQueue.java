@@ -97,7 +97,10 @@ public final class ColumnQueue {
     return row < 0 ? toRow : Math.min(row, toRow);
   }
 
-  /** Returns the array that holds the VARCHAR values adjacently, and at least eight further bytes. It must not be modified. */
+  /**
+   * Returns the array that holds the VARCHAR values adjacently, and at least eight further bytes.
+   * It must not be modified.
+   */
   public byte[] getTextBytes() {
     return textBytes.getBuffer();
   }

@@ -55,10 +55,10 @@ final class MeteredBrokerLog extends BrokerLog {
 
   private record MeteredCursor(LogCursor cursor, CounterDataPoint fetchedBytes)
       implements LogCursor {
-@Override
-public boolean mayHaveRecord() {
-return cursor.mayHaveRecord();
-}
+    @Override
+    public boolean mayHaveRecord() {
+      return cursor.mayHaveRecord();
+    }
 
     @Override
     public @Nullable LogRecord pollRecord() {

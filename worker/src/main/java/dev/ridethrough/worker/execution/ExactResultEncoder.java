@@ -1,7 +1,7 @@
 package dev.ridethrough.worker.execution;
 
-import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.result.codec.EncodedGroups;
 import java.util.ArrayList;
@@ -22,7 +22,8 @@ final class ExactResultEncoder {
    *
    * @param hasOrderedRows whether the rows of each group are in their served order
    */
-  static @Nullable EncodedGroups encodeGroups(QueryPlan query, IntervalTable table, boolean hasOrderedRows) {
+  static @Nullable EncodedGroups encodeGroups(
+      QueryPlan query, IntervalTable table, boolean hasOrderedRows) {
     if (table.uncertainRows().countBits() > 0) {
       return null;
     }
@@ -31,7 +32,9 @@ final class ExactResultEncoder {
     for (IntervalColumn column : table.columns()) {
       // A column beyond the expressions is the rank.
       ColumnType type =
-          columns.size() < expressions.size() ? expressions.get(columns.size()).type() : ColumnType.of(ColumnType.Kind.BIGINT);
+          columns.size() < expressions.size()
+              ? expressions.get(columns.size()).type()
+              : ColumnType.of(ColumnType.Kind.BIGINT);
       ServedColumn served = ServedColumn.readColumn(column, type, table.rowCount());
       if (served == null) {
         return null;
@@ -70,7 +73,8 @@ final class ExactResultEncoder {
     return writer.finishGroups();
   }
 
-  private static void writeValues(EncodedGroups.Writer writer, ServedColumn[] columns, int fromIndex, int toIndex, int row) {
+  private static void writeValues(
+      EncodedGroups.Writer writer, ServedColumn[] columns, int fromIndex, int toIndex, int row) {
     writer.startValues(toIndex - fromIndex);
     for (int index = fromIndex; index < toIndex; index++) {
       columns[index].writeValue(writer, row);

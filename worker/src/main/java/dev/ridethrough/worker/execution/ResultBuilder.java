@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.execution;
 
-import dev.ridethrough.core.result.codec.EncodedGroups;
 import dev.ridethrough.core.expression.Uncertain;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
@@ -10,6 +9,7 @@ import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.WindowResult.Group;
+import dev.ridethrough.core.result.codec.EncodedGroups;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.worker.state.array.IntMapping;
 import java.util.ArrayList;
@@ -94,8 +94,10 @@ public final class ResultBuilder {
         return createUnavailableResult.apply("the result exceeds maxRowCount=" + maxRowCount);
       }
       if (exact
-          && ExactResultEncoder.encodeGroups(query, table, hasRowNumbers()) instanceof EncodedGroups encoded) {
-        return new WindowResult(queryIndex, windowEndMillis, closedAtMillis, ResultStatus.EXACT, null, encoded);
+          && ExactResultEncoder.encodeGroups(query, table, hasRowNumbers())
+              instanceof EncodedGroups encoded) {
+        return new WindowResult(
+            queryIndex, windowEndMillis, closedAtMillis, ResultStatus.EXACT, null, encoded);
       }
       groups = buildGroups(table, exact);
     } catch (UnavailableTableException error) {

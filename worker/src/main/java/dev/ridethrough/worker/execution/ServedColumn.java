@@ -10,15 +10,17 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A column of exact values as primitives. Its order is that of a sequence of signed words: the first
- * tells NULL from a value, and the others hold the value.
+ * A column of exact values as primitives. Its order is that of a sequence of signed words: the
+ * first tells NULL from a value, and the others hold the value.
  */
 sealed interface ServedColumn {
   /** Returns null if a value is uncertain or exceeds 64 bits. */
   static @Nullable ServedColumn readColumn(IntervalColumn column, ColumnType type, int rowCount) {
     if (type.kind() != ColumnType.Kind.VARCHAR) {
       LongColumn longs = column.readLongs(rowCount, type);
-      return longs.unresolvedRows().previousSetBit(rowCount - 1) < 0 ? new Longs(longs, type) : null;
+      return longs.unresolvedRows().previousSetBit(rowCount - 1) < 0
+          ? new Longs(longs, type)
+          : null;
     }
     byte[] @Nullable [] values = new byte[rowCount][];
     for (int row = 0; row < rowCount; row++) {
@@ -63,7 +65,8 @@ sealed interface ServedColumn {
       } else if (type.holdsNumbers() && type.kind() != ColumnType.Kind.DOUBLE) {
         writer.writeDecimal(column.values()[row], type.scale());
       } else {
-        writer.writeValue(RowBuilder.convertValue(Values.decodeLong(column.values()[row], type), type));
+        writer.writeValue(
+            RowBuilder.convertValue(Values.decodeLong(column.values()[row], type), type));
       }
     }
   }

@@ -71,8 +71,8 @@ public final class JobMemory {
   }
 
   public long getCapacityBytes() {
- return pool.getCapacityBytes();
-}
+    return pool.getCapacityBytes();
+  }
 
   public long getFreeBytes() {
     return pool.getCapacityBytes() - pool.getReservedBytes();
@@ -93,8 +93,8 @@ public final class JobMemory {
   }
 
   public boolean hasDenial() {
- return deniedBytes > 0;
-}
+    return deniedBytes > 0;
+  }
 
   /** Returns the largest request that was denied since the previous call, or 0. */
   public long takeDeniedBytes() {

@@ -71,8 +71,8 @@ final class PartialOutbox {
   }
 
   boolean isEmpty() {
- return entries.isEmpty();
-}
+    return entries.isEmpty();
+  }
 
   OutboxUsage getUsage() {
     return usage;

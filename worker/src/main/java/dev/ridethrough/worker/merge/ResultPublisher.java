@@ -183,7 +183,9 @@ final class ResultPublisher {
       return EncodedCandidate.EMPTY;
     }
     boolean isUsable =
-        result.status() == ResultStatus.EXACT || result.groups().stream().noneMatch(group -> group.status() == ResultStatus.UNAVAILABLE);
+        result.status() == ResultStatus.EXACT
+            || result.groups().stream()
+                .noneMatch(group -> group.status() == ResultStatus.UNAVAILABLE);
     return new EncodedCandidate(
         codec.encodeCandidate(result, candidateId, round, isFinal),
         isUsable ? OptionalLong.of(result.windowEndMillis()) : OptionalLong.empty(),

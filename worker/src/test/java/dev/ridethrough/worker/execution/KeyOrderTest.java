@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 class KeyOrderTest {
   private static final int ROW_COUNT = 5_000;
-  private static final List<String> PARTS = List.of("", "\0", "a", "abcdefg", "\u00e9", "\uffff", "\ud83d\ude00");
+  private static final List<String> PARTS =
+      List.of("", "\0", "a", "abcdefg", "\u00e9", "\uffff", "\ud83d\ude00");
   private static final List<Long> NUMBERS = List.of(Long.MIN_VALUE, -1L, 0L, 256L, Long.MAX_VALUE);
 
   private final Random random = new Random(1);
@@ -31,15 +32,21 @@ class KeyOrderTest {
     KeyOrder order =
         KeyOrder.sortRows(
             List.of(
-                ServedColumn.readColumn(row -> texts[row], ColumnType.of(ColumnType.Kind.VARCHAR), ROW_COUNT),
-                ServedColumn.readColumn(row -> numbers[row], ColumnType.of(ColumnType.Kind.BIGINT), ROW_COUNT)),
+                ServedColumn.readColumn(
+                    row -> texts[row], ColumnType.of(ColumnType.Kind.VARCHAR), ROW_COUNT),
+                ServedColumn.readColumn(
+                    row -> numbers[row], ColumnType.of(ColumnType.Kind.BIGINT), ROW_COUNT)),
             ROW_COUNT);
 
     assertThat(IntStream.of(order.rows()).boxed().toList()).isEqualTo(expected);
     assertThat(order.groupStarts().stream().toArray())
         .isEqualTo(
             IntStream.range(0, ROW_COUNT)
-                .filter(index -> index == 0 || comparator.compare(expected.get(index - 1), expected.get(index)) != 0)
+                .filter(
+                    index ->
+                        index == 0
+                            || comparator.compare(expected.get(index - 1), expected.get(index))
+                                != 0)
                 .toArray());
   }
 
@@ -50,6 +57,8 @@ class KeyOrderTest {
   }
 
   private Object drawNumber() {
-    return random.nextInt(5) == 0 ? null : BigDecimal.valueOf(NUMBERS.get(random.nextInt(NUMBERS.size())));
+    return random.nextInt(5) == 0
+        ? null
+        : BigDecimal.valueOf(NUMBERS.get(random.nextInt(NUMBERS.size())));
   }
 }

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups of an exact result as their payload, which a candidate takes as it is. They are decoded
- * only if an element is read.
+ * The groups of an exact result as their payload, which a candidate takes as it is. They are
+ * decoded only if an element is read.
  */
 public final class EncodedGroups extends AbstractList<Group> {
   /** Takes the groups in key order: each key's values, and then those of each of its rows. */

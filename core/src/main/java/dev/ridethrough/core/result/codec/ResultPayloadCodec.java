@@ -12,10 +12,10 @@ import dev.ridethrough.core.result.WindowResult.Row;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,7 +161,10 @@ public final class ResultPayloadCodec {
     if (unscaledValue.bitLength() < Long.SIZE) {
       writeDecimal(writer, unscaledValue.longValue(), number.scale());
     } else {
-      writer.writeByte(BIG_DECIMAL).writeBytes(unscaledValue.toByteArray()).writeSignedVarLong(number.scale());
+      writer
+          .writeByte(BIG_DECIMAL)
+          .writeBytes(unscaledValue.toByteArray())
+          .writeSignedVarLong(number.scale());
     }
   }
 

@@ -35,6 +35,7 @@ final class TextVector extends ValueVector {
 
   /** Has a whole word after the last row. */
   private byte[] bytes = new byte[Long.BYTES];
+
   private int[] offsets = {0};
 
   /** Whether {@link #bytes} belongs to a queue, in which case no row may be appended. */

@@ -3,9 +3,9 @@ package dev.ridethrough.worker.state.vector;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.plan.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
