@@ -287,10 +287,7 @@ public final class PlanExplainer {
         window.sizeMillis() == window.slideMillis()
             ? "tumbling, " + size
             : "%s, %s every %s"
-                .formatted(
-                    window.isCumulative() ? "cumulative" : "hopping",
-                    size,
-                    Settings.formatMillis(window.slideMillis()));
+                .formatted(window.formatKind(), size, Settings.formatMillis(window.slideMillis()));
     return shape
         + (window.getOffsetMillis() == 0
             ? ""

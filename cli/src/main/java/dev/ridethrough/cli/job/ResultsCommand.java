@@ -107,12 +107,9 @@ public final class ResultsCommand implements Runnable {
       selection = selection.withKey(key.column, key.value);
     }
     if (latest) {
-      start =
-          client
-              .findLatestResult(selection)
-              .map(QueryResult::windowStart)
-              .filter(start::isBefore)
-              .orElse(start);
+      selection =
+          selection.withEndFrom(
+              client.findLatestResult(selection).map(QueryResult::windowEnd).orElse(null));
     }
     return selection.withFrom(start);
   }

@@ -29,7 +29,7 @@ final class RowResultPrinter implements ResultPrinter {
   /** Text that a table would show like NULL, like no value, or like other text. */
   private static final Pattern AMBIGUOUS_TEXT = Pattern.compile("(?s)|NULL|[\" ].*|.* ");
 
-  private final Set<Instant> printedOpenWindowStarts = new HashSet<>();
+  private final Set<Instant> printedOpenWindowEnds = new HashSet<>();
   private final PrintWriter output;
   private final List<String> keyColumns;
   private final List<String> rowColumns;
@@ -60,7 +60,7 @@ final class RowResultPrinter implements ResultPrinter {
         || (result.groups().isEmpty()
             && ((table != null && previousResultHasGroups)
                 || result.getRevision() > 0
-                || printedOpenWindowStarts.contains(result.windowStart())))) {
+                || printedOpenWindowEnds.contains(result.windowEnd())))) {
       printRow(result, result.status(), ABSENT, ABSENT);
     }
     for (QueryResult.Group group : result.groups()) {
@@ -71,7 +71,7 @@ final class RowResultPrinter implements ResultPrinter {
     }
     previousResultHasGroups = !result.groups().isEmpty();
     if (result.isFinal()) {
-      printedOpenWindowStarts.remove(result.windowStart());
+      printedOpenWindowEnds.remove(result.windowEnd());
     }
   }
 
@@ -91,7 +91,7 @@ final class RowResultPrinter implements ResultPrinter {
   }
 
   private void printRow(QueryResult result, QueryResult.Status status, JsonNode key, JsonNode row) {
-    printedOpenWindowStarts.add(result.windowStart());
+    printedOpenWindowEnds.add(result.windowEnd());
     List<String> cells = new ArrayList<>();
     cells.add(result.windowStart().toString());
     cells.add(result.windowEnd().toString());

@@ -137,7 +137,8 @@ final class NumberKernels {
     long[] rights = right.values();
     long[] values = result.values();
     for (int row = 0; row < rowCount; row++) {
-      values[row] = resultsByOrder >>> Long.compare(lefts[row], rights[row]) + 1 & 1;
+      values[row] =
+          resultsByOrder >>> Integer.signum(Long.compare(lefts[row], rights[row])) + 1 & 1;
     }
     return result;
   }

@@ -95,6 +95,11 @@ public abstract sealed class WindowSpec permits SlidingWindow, CumulativeWindow 
     return settings.kind == Kind.CUMULATIVE;
   }
 
+  /** Returns tumbling, hopping or cumulative. */
+  public String formatKind() {
+    return isCumulative() ? "cumulative" : isHopping() ? "hopping" : "tumbling";
+  }
+
   /** Returns the number of the slice that contains {@code timeMillis}. */
   public long getSliceIndex(long timeMillis) {
     return boundaries.findIndex(timeMillis);

@@ -2,6 +2,7 @@ package dev.ridethrough.gateway.batch;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -67,25 +68,32 @@ public final class LatePanes {
   }
 
   /**
-   * Returns the first {@code limit} windows that have late records and start in {@code [fromMillis,
-   * toMillis)}. A window that may contain an evicted pane is omitted, so every count is complete.
+   * Returns the first {@code limit} windows that have late records and end in {@code
+   * [fromEndMillis, toEndMillis)}. A window that may contain an evicted pane is omitted, so every
+   * count is complete.
    */
-  public List<Window> listWindows(WindowSpec window, long fromMillis, long toMillis, int limit) {
+  public List<Window> listWindows(
+      WindowSpec window, long fromEndMillis, long toEndMillis, int limit) {
     List<Window> windows = new ArrayList<>();
-    long minStartMillis = Math.max(fromMillis, getMinWindowStart(window));
+    long minEndMillis =
+        Math.max(
+            Math.min(fromEndMillis, QueryLifetime.UNBOUNDED_MILLIS),
+            window.getFirstEndStartingFrom(getMinWindowStart(window)));
+    long endMillis = window.getFirstEnd(minEndMillis - 1);
     long previousStartMillis = Long.MIN_VALUE;
     long previousEndMillis = Long.MIN_VALUE;
     long recordCount = 0;
-    Long paneStartMillis = countsByPaneStart.ceilingKey(minStartMillis);
-    while (paneStartMillis != null && windows.size() < limit) {
-      long endMillis =
-          Math.max(
-              window.getFirstEnd(paneStartMillis), window.getFirstEndStartingFrom(minStartMillis));
-      long startMillis = window.getStart(endMillis);
-      if (startMillis >= toMillis) {
+    while (windows.size() < limit) {
+      Long paneStartMillis = countsByPaneStart.ceilingKey(window.getStart(endMillis));
+      if (paneStartMillis == null) {
         break;
       }
-      // A running sum visits each pane twice, however many sliding windows contain it.
+      endMillis = Math.max(endMillis, window.getFirstEnd(paneStartMillis));
+      if (endMillis >= toEndMillis) {
+        break;
+      }
+      long startMillis = window.getStart(endMillis);
+      // A running sum visits each pane twice, however many windows contain it.
       recordCount +=
           sumRecords(previousEndMillis, endMillis) - sumRecords(previousStartMillis, startMillis);
       if (recordCount > 0) {
@@ -93,8 +101,7 @@ public final class LatePanes {
       }
       previousStartMillis = startMillis;
       previousEndMillis = endMillis;
-      minStartMillis = window.getFirstEnd(startMillis);
-      paneStartMillis = countsByPaneStart.ceilingKey(minStartMillis);
+      endMillis = window.getFirstEnd(endMillis);
     }
     return windows;
   }

@@ -204,9 +204,8 @@ final class JobResults {
     List<ResultVersion> versions = takeVersions(windows.values(), _ -> true, limit, MAX_PAGE_BYTES);
     Long nextEnd =
         versions.isEmpty() ? null : windows.higherKey(versions.getLast().windowEndMillis());
-    Long nextFromMillis =
-        nextEnd == null ? null : Long.valueOf(query.getQuery().window().getStart(nextEnd));
-    loadResults(query, versions, results -> new ResultPage(results, nextFromMillis), callback);
+
+    loadResults(query, versions, results -> new ResultPage(results, nextEnd), callback);
   }
 
   void listLatestResults(QueryHandle query, int limit, Callback<List<ServedResult>> callback) {
@@ -220,13 +219,13 @@ final class JobResults {
   }
 
   Subscription createSubscription(
-      QueryHandle query, @Nullable Long fromMillis, @Nullable StreamPosition lastPosition) {
+      QueryHandle query, @Nullable Long fromEndMillis, @Nullable StreamPosition lastPosition) {
     long lastOffset = reader.getIndex().getNextOffset() - 1;
     long timeMillis = reader.getIndex().getMaxAppendTimeMillis();
     StreamPosition position;
     if (lastPosition == null) {
       position =
-          fromMillis == null
+          fromEndMillis == null
               ? StreamPosition.ofLaterVersions(query.jobId(), lastOffset, timeMillis)
               : new StreamPosition(query.jobId(), true, lastOffset, 0, timeMillis);
     } else {
@@ -237,7 +236,7 @@ final class JobResults {
               : StreamPosition.ofFirstVersion(query.jobId());
     }
     return new Subscription(
-        query, fromMillis == null ? 0 : query.getWindowEnd(fromMillis), position);
+        query, fromEndMillis == null ? 0 : Math.max(0, fromEndMillis), position);
   }
 
   void pollSubscription(Subscription subscription, Callback<Subscription.Batch> callback) {

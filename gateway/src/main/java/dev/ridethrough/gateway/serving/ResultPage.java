@@ -6,6 +6,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Current versions, oldest window first.
  *
- * @param nextFromMillis the window start at which the next page begins; null on the last page
+ * @param nextEndMillis the window end at which the next page begins; null on the last page
  */
-public record ResultPage(List<ServedResult> results, @Nullable Long nextFromMillis) {}
+public record ResultPage(List<ServedResult> results, @Nullable Long nextEndMillis) {}

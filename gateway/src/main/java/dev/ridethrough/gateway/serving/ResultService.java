@@ -158,21 +158,21 @@ public final class ResultService implements Agent {
 
   /**
    * Starts a stream: after {@code lastPosition} if there is one, else with the current versions
-   * from {@code fromMillis} on, else with new versions.
+   * from {@code fromEndMillis} on, else with new versions.
    *
-   * @param fromMillis windows that start earlier are never delivered
+   * @param fromEndMillis windows that end earlier are never delivered
    */
   public void openSubscription(
       QueryHandle query,
-      @Nullable Long fromMillis,
+      @Nullable Long fromEndMillis,
       @Nullable StreamPosition lastPosition,
       Callback<Subscription> callback) {
-    openSubscription(query, fromMillis, lastPosition, BARRIER_TIMEOUT_MILLIS, callback);
+    openSubscription(query, fromEndMillis, lastPosition, BARRIER_TIMEOUT_MILLIS, callback);
   }
 
   public void openSubscription(
       QueryHandle query,
-      @Nullable Long fromMillis,
+      @Nullable Long fromEndMillis,
       @Nullable StreamPosition lastPosition,
       long barrierTimeoutMillis,
       Callback<Subscription> callback) {
@@ -180,7 +180,7 @@ public final class ResultService implements Agent {
         query,
         barrierTimeoutMillis,
         callback,
-        job -> callback.handleSuccess(job.createSubscription(query, fromMillis, lastPosition)));
+        job -> callback.handleSuccess(job.createSubscription(query, fromEndMillis, lastPosition)));
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.CumulativeWindow;
 import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.time.Instant;
@@ -14,6 +15,17 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LatePanesTest {
+  @Test
+  void listsEveryLaterStepOfCumulativePeriod() {
+    LatePanes panes = new LatePanes();
+    panes.addRecords(50, 1);
+    panes.addRecords(70, 2);
+
+    assertThat(panes.listWindows(new CumulativeWindow(40, 10, 0, null), 61, Long.MAX_VALUE, 9))
+        .map(window -> window.windowEnd().toEpochMilli() + ":" + window.lateRecordCount())
+        .containsExactly("70:1", "80:3");
+  }
+
   @Test
   void listsTheSameWindowsAsAnExhaustiveSearch() {
     SplittableRandom random = new SplittableRandom(1);
@@ -36,7 +48,13 @@ class LatePanesTest {
               .limit(limit)
               .toList();
 
-      assertThat(copyPanes(panes).listWindows(window, fromMillis, toMillis, limit))
+      assertThat(
+              copyPanes(panes)
+                  .listWindows(
+                      window,
+                      window.getFirstEndStartingFrom(fromMillis),
+                      window.getFirstEndStartingFrom(toMillis),
+                      limit))
           .as("trial=%d", trial)
           .isEqualTo(expectedWindows);
     }

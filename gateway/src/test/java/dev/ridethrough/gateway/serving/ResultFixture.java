@@ -114,9 +114,15 @@ final class ResultFixture {
           call(
               gateway,
               (service, callback) ->
-                  service.listResults(query, fromMillis, Long.MAX_VALUE, 100, callback));
+                  service.listResultsByEnd(
+                      query,
+                      fromMillis,
+                      Long.MAX_VALUE,
+                      100,
+                      ResultService.BARRIER_TIMEOUT_MILLIS,
+                      callback));
       results.addAll(page.results());
-      nextMillis = page.nextFromMillis();
+      nextMillis = page.nextEndMillis();
     }
     return results;
   }

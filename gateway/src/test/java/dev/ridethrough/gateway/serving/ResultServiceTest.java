@@ -117,7 +117,7 @@ class ResultServiceTest {
     SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
 
     Subscription.Batch batch =
-        pollSubscription(gateway, openSubscription(gateway, WINDOW_MILLIS, null));
+        pollSubscription(gateway, openSubscription(gateway, 2 * WINDOW_MILLIS, null));
 
     assertThat(listEnds(batch.results())).containsExactly(20_000L, 30_000L, 40_000L);
     assertThat(pollSubscription(gateway, batch.next()).results()).isEmpty();

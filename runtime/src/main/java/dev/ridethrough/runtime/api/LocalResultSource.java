@@ -38,7 +38,7 @@ record LocalResultSource(AgentCaller caller, GatewayNode gateway, MemoryPool poo
     ResultPage page =
         new ResultRead(createContext(query))
             .readPageByEnd(fromEndMillis, toEndMillis, WindowSelection.MAX_LIMIT);
-    return new Page(page.results(), page.nextFromMillis() == null);
+    return new Page(page.results(), page.nextEndMillis() == null);
   }
 
   @Override

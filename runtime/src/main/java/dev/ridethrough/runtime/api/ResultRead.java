@@ -30,9 +30,7 @@ public final class ResultRead {
   public ResultPage readPage(WindowSelection selection) {
     WindowSpec window = getQuery().getQuery().window();
     return readPageByEnd(
-        window.getFirstEndStartingFrom(selection.fromMillis()),
-        window.getFirstEndStartingFrom(selection.toMillis()),
-        selection.limit());
+        selection.findFromEnd(window), selection.findToEnd(window), selection.limit());
   }
 
   ResultPage readPageByEnd(long fromEndMillis, long toEndMillis, int limit) {
@@ -52,7 +50,7 @@ public final class ResultRead {
                             limit,
                             timeoutMillis,
                             callback));
-    return new ResultPage(ServedResult.dropRecords(page.results()), page.nextFromMillis());
+    return new ResultPage(ServedResult.dropRecords(page.results()), page.nextEndMillis());
   }
 
   /** Returns the version of the newest window, unless the query has no result. */

@@ -31,7 +31,7 @@ public final class ResultStream {
 
   /** Passes a read barrier. {@code ResultService.openSubscription} describes the parameters. */
   public Subscription openSubscription(
-      @Nullable Long fromMillis, @Nullable StreamPosition lastPosition) {
+      @Nullable Long fromEndMillis, @Nullable StreamPosition lastPosition) {
     return context
         .caller()
         .callAgent(
@@ -40,7 +40,7 @@ public final class ResultStream {
                     .results()
                     .openSubscription(
                         getQuery(),
-                        fromMillis,
+                        fromEndMillis,
                         lastPosition,
                         context.barrierTimeoutMillis(),
                         callback));

@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.api;
 
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.runtime.result.KeyFilter;
 
 /**
@@ -10,15 +9,6 @@ import dev.ridethrough.runtime.result.KeyFilter;
  */
 public record RowSelection(
     long fromEndMillis, long toEndMillis, boolean isLatestOnly, KeyFilter keys) {
-  /** Selects the windows with {@code fromMillis <= start < toMillis}. */
-  public static RowSelection fromStarts(
-      WindowSpec window, long fromMillis, long toMillis, KeyFilter keys) {
-    return new RowSelection(
-        window.getFirstEndStartingFrom(fromMillis),
-        window.getFirstEndStartingFrom(toMillis),
-        false,
-        keys);
-  }
 
   public static RowSelection ofLatestWindow(KeyFilter keys) {
     return new RowSelection(Long.MIN_VALUE, Long.MAX_VALUE, true, keys);

@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.api;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.gateway.GatewayNode;
@@ -38,9 +39,12 @@ public final class StatusApi {
     }
   }
 
-  /** {@code nextFrom} is null in the last page. */
+  /** {@code nextFrom} and {@code nextEndFrom} are null in the last page. */
   public record LateRecordPage(
-      List<LatePanes.Window> windows, @Nullable Instant nextFrom, @Nullable Instant retainedFrom) {}
+      List<LatePanes.Window> windows,
+      @Nullable Instant nextFrom,
+      @Nullable Instant nextEndFrom,
+      @Nullable Instant retainedFrom) {}
 
   private final AgentCaller caller;
   private final GatewayNode gateway;
@@ -96,12 +100,14 @@ public final class StatusApi {
   private static LateRecordPage selectLateRecords(
       LatePanes panes, QueryHandle query, WindowSelection selection) {
     int limit = selection.limit();
+    WindowSpec window = query.getQuery().window();
     List<LatePanes.Window> windows =
         panes.listWindows(
-            query.getQuery().window(), selection.fromMillis(), selection.toMillis(), limit + 1);
+            window, selection.findFromEnd(window), selection.findToEnd(window), limit + 1);
     return new LateRecordPage(
         windows.stream().limit(limit).toList(),
         windows.size() > limit ? windows.getLast().windowStart() : null,
+        windows.size() > limit ? windows.getLast().windowEnd() : null,
         panes.findRetentionStart());
   }
 

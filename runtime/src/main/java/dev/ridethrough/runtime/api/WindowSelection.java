@@ -1,10 +1,15 @@
 package dev.ridethrough.runtime.api;
 
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
 
-/** The oldest {@code limit} windows with {@code fromMillis <= start < toMillis}. */
-public record WindowSelection(long fromMillis, long toMillis, int limit) {
+/**
+ * The oldest {@code limit} windows with {@code fromMillis <= start < toMillis} and {@code
+ * endFromMillis <= end < endToMillis}.
+ */
+public record WindowSelection(
+    long fromMillis, long toMillis, long endFromMillis, long endToMillis, int limit) {
   /** The memory reservation of a read covers this many versions. */
   public static final int MAX_LIMIT = 1_000;
 
@@ -13,5 +18,15 @@ public record WindowSelection(long fromMillis, long toMillis, int limit) {
       throw new ServingException(
           ErrorCode.INVALID_ARGUMENT, "limit=%d is outside 1..%d".formatted(limit, MAX_LIMIT));
     }
+  }
+
+  /** Returns the inclusive limit on window ends that both lower limits give. */
+  public long findFromEnd(WindowSpec window) {
+    return Math.max(endFromMillis, window.getFirstEndStartingFrom(fromMillis));
+  }
+
+  /** Returns the exclusive limit on window ends that both upper limits give. */
+  public long findToEnd(WindowSpec window) {
+    return Math.min(endToMillis, window.getFirstEndStartingFrom(toMillis));
   }
 }

@@ -25,6 +25,8 @@ public record QueryParameters(Map<String, List<String>> values) {
     return new WindowSelection(
         requireNonNullElse(findTimeMillis("from"), Long.MIN_VALUE),
         requireNonNullElse(findTimeMillis("to"), Long.MAX_VALUE),
+        requireNonNullElse(findTimeMillis("end_from"), Long.MIN_VALUE),
+        requireNonNullElse(findTimeMillis("end_to"), Long.MAX_VALUE),
         requireNonNullElse(
             findCount("limit", WindowSelection.MAX_LIMIT), WindowSelection.MAX_LIMIT));
   }

@@ -28,7 +28,12 @@ final class SinkMessages {
       String topic, ServedResult result, byte[] value) {
     QueryHandle query = result.query();
     String key =
-        query.getQuery().name() + "/" + Instant.ofEpochMilli(result.getWindowStartMillis());
+        query.getQuery().name()
+            + "/"
+            + Instant.ofEpochMilli(result.getWindowStartMillis())
+            + (query.getQuery().window().isCumulative()
+                ? "/" + Instant.ofEpochMilli(result.version().windowEndMillis())
+                : "");
     var message =
         new ProducerRecord<>(topic, null, System.currentTimeMillis(), key.getBytes(UTF_8), value);
     message.headers().add(JOB_HEADER, query.plan().name().getBytes(UTF_8));

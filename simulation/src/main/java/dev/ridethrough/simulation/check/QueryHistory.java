@@ -9,7 +9,6 @@ import dev.ridethrough.gateway.serving.Revision;
 import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulation.workload.QuerySpec;
-import dev.ridethrough.simulation.workload.WindowShape;
 import dev.ridethrough.simulator.Scheduler;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -109,10 +108,6 @@ public final class QueryHistory {
 
   public QueryScope getScope() {
     return scope;
-  }
-
-  public WindowShape getWindow() {
-    return query.window();
   }
 
   /** Returns the windows that need an exact version: those with a row, or with any version. */

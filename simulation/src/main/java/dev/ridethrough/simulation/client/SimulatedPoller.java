@@ -6,10 +6,10 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultPage;
+import dev.ridethrough.gateway.serving.ResultService;
 import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.simulation.check.QueryHistory;
-import dev.ridethrough.simulation.workload.WindowShape;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -39,7 +39,7 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
                 _ -> schedulePoll()));
   }
 
-  private void readPage(long fromMillis) {
+  private void readPage(long fromEnd) {
     long requestMicros = context.scheduler.getNowMicros();
     int limit = context.scheduler.getRandom().nextInt(1, MAX_PAGE_SIZE);
     // The HTTP server always resolves the name, but its control barrier wakes every node.
@@ -53,7 +53,13 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
                   _ ->
                       gateway
                           .getResultService()
-                          .listResults(query, fromMillis, Long.MAX_VALUE, limit, callback);
+                          .listResultsByEnd(
+                              query,
+                              fromEnd,
+                              Long.MAX_VALUE,
+                              limit,
+                              ResultService.BARRIER_TIMEOUT_MILLIS,
+                              callback);
               if (resolvesName) {
                 gateway.findQuery(
                     query.plan().name(),
@@ -64,7 +70,7 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
               }
             },
             Callback.of(
-                page -> handlePage(page, fromMillis, requestMicros),
+                page -> handlePage(page, fromEnd, requestMicros),
                 cause -> {
                   checkPromise(
                       !mustExist
@@ -83,15 +89,14 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
             || refusal.getCode() == ErrorCode.QUERY_NOT_FOUND);
   }
 
-  private void handlePage(ResultPage page, long fromMillis, long requestMicros) {
-    WindowShape window = history.getWindow();
-    Long nextFromMillis = page.nextFromMillis();
-    long toEnd = nextFromMillis == null ? Long.MAX_VALUE : window.getFirstEndFrom(nextFromMillis);
-    history.addPage(page.results(), window.getFirstEndFrom(fromMillis), toEnd, requestMicros);
-    if (nextFromMillis == null) {
+  private void handlePage(ResultPage page, long fromEnd, long requestMicros) {
+    Long nextEndMillis = page.nextEndMillis();
+    long toEnd = nextEndMillis == null ? Long.MAX_VALUE : nextEndMillis;
+    history.addPage(page.results(), fromEnd, toEnd, requestMicros);
+    if (nextEndMillis == null) {
       schedulePoll();
     } else {
-      readPage(nextFromMillis);
+      readPage(nextEndMillis);
     }
   }
 }

@@ -65,14 +65,6 @@ public record WindowShape(
     return getBoundary(findSliceIndex(timeMillis) + sizeMillis / slideMillis);
   }
 
-  /** Returns the end of the first window that starts at or after {@code timeMillis}. */
-  public long getFirstEndFrom(long timeMillis) {
-    if (cumulative) {
-      return getLastEnd(timeMillis - 1) + slideMillis;
-    }
-    return getBoundary(findSliceIndex(timeMillis - 1) + 1 + sizeMillis / slideMillis);
-  }
-
   /** Returns the last window end at or before {@code timeMillis}. */
   public long getFloorEnd(long timeMillis) {
     if (cumulative) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record QueryView(
     String name,
     String id,
+    String windowKind,
     long windowSizeMillis,
     long windowSlideMillis,
     long windowOffsetMillis,
@@ -95,6 +96,7 @@ public record QueryView(
     return new QueryView(
         query.name(),
         handle.formatId(),
+        window.formatKind(),
         window.sizeMillis(),
         window.slideMillis(),
         window.getOffsetMillis(),

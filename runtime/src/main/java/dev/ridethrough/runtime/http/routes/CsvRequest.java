@@ -40,7 +40,8 @@ final class CsvRequest {
     WindowSelection windows = parameters.parseWindowSelection();
     return isLatestOnly
         ? RowSelection.ofLatestWindow(keys)
-        : RowSelection.fromStarts(query.window(), windows.fromMillis(), windows.toMillis(), keys);
+        : new RowSelection(
+            windows.findFromEnd(query.window()), windows.findToEnd(query.window()), false, keys);
   }
 
   /** Returns 0 if {@code mediaType} is not listed. */

@@ -22,10 +22,10 @@ final class PageCursor {
 
   private PageCursor() {}
 
-  static String encodeCursor(QueryHandle query, QueryParameters parameters, long nextFromMillis) {
+  static String encodeCursor(QueryHandle query, QueryParameters parameters, long nextEndMillis) {
     Map<String, List<String>> values = new TreeMap<>(parameters.values());
     values.remove(PARAMETER_NAME);
-    values.put("from", List.of(Long.toString(nextFromMillis)));
+    values.put("end_from", List.of(Long.toString(nextEndMillis)));
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeString(query.formatId());
     writer.writeList(
         values.entrySet(),

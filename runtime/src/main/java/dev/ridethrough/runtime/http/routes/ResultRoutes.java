@@ -76,11 +76,11 @@ public record ResultRoutes(ResultApi api, ResultStreamer streamer) {
     QueryParameters parameters = PageCursor.applyCursor(query, requestParameters);
     KeyFilter filter = KeyParameters.parseFilter(query.getQuery(), parameters);
     ResultPage page = read.readPage(parameters.parseWindowSelection());
-    Long nextFromMillis = page.nextFromMillis();
+    Long nextEndMillis = page.nextEndMillis();
     String next =
-        nextFromMillis == null
+        nextEndMillis == null
             ? "null"
-            : '"' + PageCursor.encodeCursor(query, parameters, nextFromMillis) + '"';
+            : '"' + PageCursor.encodeCursor(query, parameters, nextEndMillis) + '"';
     return output -> {
       writeText(output, "{\"results\":[");
       streamer.writeResults(output, page.results(), filter);

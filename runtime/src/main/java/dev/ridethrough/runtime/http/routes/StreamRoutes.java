@@ -56,7 +56,13 @@ public record StreamRoutes(ResultApi api, ResultStreamer streamer) {
     ResultResponses.setQueryId(response, stream.getQuery());
     QueryParameters parameters = request.parseParameters();
     KeyFilter filter = KeyParameters.parseFilter(stream.getQuery().getQuery(), parameters);
-    Long fromMillis = parameters.findTimeMillis("from");
+    Long fromEndMillis =
+        parameters.findText("from") == null && parameters.findText("end_from") == null
+            ? null
+            : Long.valueOf(
+                parameters
+                    .parseWindowSelection()
+                    .findFromEnd(stream.getQuery().getQuery().window()));
     StreamPosition lastPosition =
         Optional.ofNullable(request.findHeader(LAST_EVENT_ID))
             .filter(eventId -> !eventId.isEmpty())
@@ -67,7 +73,7 @@ public record StreamRoutes(ResultApi api, ResultStreamer streamer) {
         Optional.ofNullable(request.findHeader(KEEP_ALIVE_MILLIS))
             .map(StreamRoutes::parseKeepAliveInterval)
             .orElse(null);
-    Subscription subscription = stream.openSubscription(fromMillis, lastPosition);
+    Subscription subscription = stream.openSubscription(fromEndMillis, lastPosition);
     if (keepAliveInterval != null) {
       response.setHeader(KEEP_ALIVE_MILLIS, Long.toString(keepAliveInterval.toMillis()));
     }
