@@ -74,6 +74,24 @@ final class ArrowStreamParser {
     return parser.builder.buildBatch(null);
   }
 
+  /** Counts only up to the first error, at which the parser stops too. */
+  static long countRows(byte[] body) {
+    long rowCount = 0;
+    ByteBuffer stream = ByteBuffer.wrap(body);
+    try {
+      Optional<ArrowMessage> next = ArrowMessage.readMessage(stream);
+      for (; next.isPresent(); next = ArrowMessage.readMessage(stream)) {
+        if (next.get().metadata().headerType() == MessageHeader.RecordBatch) {
+          long length = readHeader(next.get(), new RecordBatch()).length();
+          rowCount += Math.clamp(length, 0, Integer.MAX_VALUE);
+        }
+      }
+    } catch (RuntimeException _) {
+      // The parser reports it.
+    }
+    return rowCount;
+  }
+
   private void readMessages(ByteBuffer stream) {
     Optional<ArrowMessage> next = ArrowMessage.readMessage(stream);
     for (; next.isPresent(); next = ArrowMessage.readMessage(stream)) {

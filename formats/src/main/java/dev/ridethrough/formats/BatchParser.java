@@ -18,6 +18,15 @@ public final class BatchParser {
     return InputFormat.findFormat(contentType).isPresent();
   }
 
+  /** Returns an upper bound on the rows that parsing {@code body} creates, without allocating. */
+  public static long countMaxRows(InputFormat format, byte[] body) {
+    return switch (format) {
+      case ARROW -> ArrowStreamParser.countRows(body);
+      case CSV, NDJSON -> 1L + Utf8.countDelimiters(body, '\n', '\r');
+      case JSON -> 1L + Utf8.countDelimiters(body, ',', ',');
+    };
+  }
+
   /** An empty body is a batch with no rows. The batch keeps a reference to {@code body}. */
   public static RowBatch parseBatch(String contentType, byte[] body, JobPlan plan) {
     return parseBatch(contentType, body, plan, _ -> {});

@@ -61,6 +61,19 @@ final class Utf8 {
     return position;
   }
 
+  /** Returns at least the number of bytes that equal {@code first} or {@code second}. */
+  static int countDelimiters(byte[] bytes, char first, char second) {
+    int count = bytes.length % Long.BYTES;
+    for (int position = 0; position <= bytes.length - Long.BYTES; position += Long.BYTES) {
+      long word = loadWord(bytes, position);
+      count +=
+          Long.bitCount(
+              markBytesBelow(word ^ LOW_BITS * first, 1)
+                  | markBytesBelow(word ^ LOW_BITS * second, 1));
+    }
+    return count;
+  }
+
   /** Returns the index of the first CR or LF, or {@code end}. */
   static int findLineEnd(byte[] bytes, int start, int end) {
     int position = start;

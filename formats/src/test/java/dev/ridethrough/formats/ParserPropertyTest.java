@@ -56,7 +56,10 @@ class ParserPropertyTest {
             ? readArrowFixture(ARROW_FIXTURES.get(random.nextInt(ARROW_FIXTURES.size())))
             : writeRows(format, generateRows(random)).getBytes(UTF_8);
     try {
-      RowBatch batch = BatchParser.parseBatch(format, mutateBytes(body, random), SCHEMA);
+      byte[] mutatedBody = mutateBytes(body, random);
+      long maxRowCount = BatchParser.countMaxRows(format, mutatedBody);
+      RowBatch batch = BatchParser.parseBatch(format, mutatedBody, SCHEMA);
+      assertThat(maxRowCount).isGreaterThanOrEqualTo(batch.getRowCount());
       assertThat(listValidRows(batch)).hasSize(batch.getRowCount() - batch.getRejectedCount());
       batch
           .listRejections()

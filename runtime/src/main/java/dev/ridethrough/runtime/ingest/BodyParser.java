@@ -6,6 +6,7 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.runtime.http.ProblemException;
@@ -19,8 +20,8 @@ import java.util.regex.Pattern;
 final class BodyParser {
   private static final Duration PARSE_MEMORY_TIMEOUT = Duration.ofSeconds(3);
 
-  /** The shortest text record is one character and a separator. */
-  private static final int MIN_RECORD_BYTES = 2;
+  /** A column and its old array, while it grows. */
+  private static final int GROWTH_FACTOR = 2;
 
   /** A parsed value and its packed copy. */
   private static final int VALUE_BYTES = 12;
@@ -43,7 +44,12 @@ final class BodyParser {
   /** Reserves for the most rows that the body can hold, then for those that it does hold. */
   RowBatch parseRows(JobPlan plan) {
     long rowBytes = (long) VALUE_BYTES * plan.countBatchColumns() + ROW_BYTES;
-    memory.resizeReservation(body.length / MIN_RECORD_BYTES * rowBytes, PARSE_MEMORY_TIMEOUT);
+    long maxRowCount =
+        InputFormat.findFormat(contentType)
+            .map(format -> BatchParser.countMaxRows(format, body))
+            .orElse(0L);
+    memory.resizeReservation(
+        GROWTH_FACTOR * (body.length + maxRowCount * rowBytes), PARSE_MEMORY_TIMEOUT);
     ExpansionMemory expansion = new ExpansionMemory(memory, body.length, PARSE_MEMORY_TIMEOUT);
     RowBatch rows;
     try {
