@@ -41,6 +41,7 @@ public class BrokerLog implements Log, Agent {
       Transport transport,
       MemoryPool memory) {
     orderedClient = new OrderedClient(bootstrapAddresses, clock, random, transport);
+    orderedClient.setRack(rack);
     blockClient =
         new BlockClient(
             new StoreEnvironment(

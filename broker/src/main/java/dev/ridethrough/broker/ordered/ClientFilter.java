@@ -72,7 +72,8 @@ final class ClientFilter implements MessageLink.Receiver {
               context.clock().getMonotonicMillis() + RETENTION_MILLIS);
       waitingMessages.add(waiting);
       waitingBytes += waiting.measureBytes();
-      needsProbe |= raft.isLeader();
+      // A follower may have committed an entry of this log first.
+      needsProbe |= raft.isLeader() && position.index() > raft.getLastIndex();
     }
   }
 

@@ -23,6 +23,7 @@ final class MetadataCache {
   private final List<String> bootstrapAddresses;
   private final Clock clock;
   private final MessageLink link;
+  private @Nullable String rack;
   private Members members;
   private BrokerMetadata metadata = BrokerMetadata.EMPTY;
   private Message.@Nullable Status status;
@@ -54,6 +55,20 @@ final class MetadataCache {
   /** Returns a guess until {@link #findStatus} is present. */
   List<String> listVoters() {
     return members.voters();
+  }
+
+  void setRack(String ownRack) {
+    rack = ownRack;
+  }
+
+  /** Returns a voter in this client's rack, or null. */
+  @Nullable String findLocalVoter() {
+    for (BrokerMetadata.Broker broker : metadata.brokers()) {
+      if (broker.rack().equals(rack) && listVoters().contains(broker.address())) {
+        return broker.address();
+      }
+    }
+    return null;
   }
 
   BrokerMetadata getMetadata() {

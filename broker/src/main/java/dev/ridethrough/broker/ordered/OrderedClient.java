@@ -132,6 +132,13 @@ public final class OrderedClient implements Agent {
     }
   }
 
+  /**
+   * Makes cursors try the voter in {@code rack}, which is the first to answer if racks are distant.
+   */
+  public void setRack(String rack) {
+    view.setRack(rack);
+  }
+
   /** Returns the ID of this client's cluster, or 0 while it is unknown. */
   public long getClusterId() {
     return binding.getClusterId();

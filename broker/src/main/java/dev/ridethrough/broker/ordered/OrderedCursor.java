@@ -33,6 +33,9 @@ final class OrderedCursor implements LogCursor {
   private static final long MIN_OFFER_DELAY_MILLIS = 80;
   private static final long MAX_OFFER_DELAY_MILLIS = 640;
 
+  /** A distant source that answers before the hedge would otherwise never be replaced. */
+  private static final long LOCAL_PROBE_INTERVAL_MILLIS = 2_000;
+
   private final long cursorId;
   private final String topic;
   private final Clock clock;
@@ -50,6 +53,7 @@ final class OrderedCursor implements LogCursor {
   private long retryMillis;
   private long switchMillis;
   private long fetchStartMillis;
+  private long localProbeMillis = Long.MIN_VALUE;
   private boolean isDelayTolerant;
   private boolean isFetching;
   private boolean isClosed;
@@ -107,6 +111,18 @@ final class OrderedCursor implements LogCursor {
       hedgeMillis = nowMillis + hedgeDelayMillis;
       retryDelayMillis = Math.max(MIN_RETRY_DELAY_MILLIS, 2 * offerDelayMillis);
       fetchFromSource(nowMillis);
+      probeLocalVoter(nowMillis);
+    }
+  }
+
+  private void probeLocalVoter(long nowMillis) {
+    if (nowMillis >= localProbeMillis && !isDelayTolerant) {
+      localProbeMillis = nowMillis + LOCAL_PROBE_INTERVAL_MILLIS;
+      String address = view.findLocalVoter();
+      if (address != null && !address.equals(sourceAddress)) {
+        link.sendMessage(
+            address, new Message.Fetch(cursorId, topic, nextOffset, HEDGE_FETCH_BYTES));
+      }
     }
   }
 
@@ -158,6 +174,10 @@ final class OrderedCursor implements LogCursor {
         offerDelayMillis = Math.clamp(delayMillis, MIN_OFFER_DELAY_MILLIS, MAX_OFFER_DELAY_MILLIS);
       }
       addRecords(reply);
+      if (!address.equals(sourceAddress) && sourceAddress.equals(view.findLocalVoter())) {
+        // The local voter may have lost only one race.
+        localProbeMillis = Long.MIN_VALUE;
+      }
       sourceAddress = address;
       hedgeDelayMillis = HEDGE_DELAY_MILLIS + reply.readerCount() / READERS_PER_HEDGE_MILLI;
       offerAddresses.clear();

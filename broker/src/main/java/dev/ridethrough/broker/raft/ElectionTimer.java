@@ -92,7 +92,8 @@ final class ElectionTimer {
   void yieldToRival(RaftState state) {
     if (PreVoteGrants.isRequired(state) && isBreakingTie(state)) {
       grants.abandonPreVote();
-      preVoteMillis = peers.getActiveMillis() + 2 * PRE_VOTE_INTERVAL_MILLIS;
+      abstentionEndMillis =
+          Math.max(abstentionEndMillis, peers.getActiveMillis() + 2 * PRE_VOTE_INTERVAL_MILLIS);
     }
   }
 

@@ -25,6 +25,11 @@ final class PeerLink {
       new RecordCodec<>(HistoryComparison.Sample.class);
   private static final int VERSION = 1;
 
+  private static final RecordCodec<LogPosition> POSITIONS = new RecordCodec<>(LogPosition.class);
+  private static final int RAFT_MESSAGE = 0;
+  private static final int REPORT = 1;
+  private static final int LEADER_SYNC = 2;
+
   interface Receiver {
     /** Reports a process that has not heard of this one, or that this one has not heard of. */
     void handleNewPeer(String address);
@@ -39,6 +44,9 @@ final class PeerLink {
     void handleForeignReport(PeerReport report);
 
     void handleRaftMessage(RaftMessage message);
+
+    /** See {@link FollowerCommit}. */
+    void handleLeaderSync(String address, LogPosition position);
   }
 
   private final Transport transport;
@@ -54,15 +62,21 @@ final class PeerLink {
   }
 
   void sendReport(String address, PeerReport report, HistoryComparison.Sample sample) {
-    ByteWriter writer = startMessage(address).writeBoolean(true);
+    ByteWriter writer = startMessage(address).writeByte(REPORT);
     REPORTS.writeValue(writer, report);
     SAMPLES.writeValue(writer, sample);
     transport.sendMessage(address, Transport.Channel.RAFT, writer.toByteArray());
   }
 
+  void sendLeaderSync(String address, LogPosition position) {
+    ByteWriter writer = startMessage(address).writeByte(LEADER_SYNC);
+    POSITIONS.writeValue(writer, position);
+    transport.sendMessage(address, Transport.Channel.RAFT, writer.toByteArray());
+  }
+
   /** Addresses {@code message} to the present process at {@code address}, and returns its send. */
   Runnable prepareSend(String address, RaftMessage message, long commitIndex) {
-    ByteWriter writer = startMessage(address).writeBoolean(false);
+    ByteWriter writer = startMessage(address).writeByte(RAFT_MESSAGE);
     RaftCodec.writeMessage(writer, message, commitIndex);
     Transport.Channel channel =
         message instanceof InstallSnapshotRequest request && request.getSnapshotChunk() != null
@@ -86,9 +100,9 @@ final class PeerLink {
       long clusterId = reader.readLong();
       long peerIncarnation = reader.readLong();
       long targetIncarnation = reader.readLong();
-      boolean isReport = reader.readBoolean();
+      int type = reader.readByte();
       if (isForeign(address, clusterId)) {
-        if (isReport) {
+        if (type == REPORT) {
           receiver.handleForeignReport(REPORTS.readValue(reader));
         }
         return;
@@ -99,7 +113,9 @@ final class PeerLink {
       }
       if (targetIncarnation != incarnation) {
         receiver.handleNewPeer(address);
-      } else if (isReport) {
+      } else if (type == LEADER_SYNC) {
+        receiver.handleLeaderSync(address, POSITIONS.readValue(reader));
+      } else if (type == REPORT) {
         receiver.handleReport(
             address,
             clusterId,

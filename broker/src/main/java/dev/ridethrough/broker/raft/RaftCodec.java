@@ -160,7 +160,7 @@ final class RaftCodec {
     }
   }
 
-  private static List<LogEntry> limitEntries(List<LogEntry> entries) {
+  static List<LogEntry> limitEntries(List<LogEntry> entries) {
     int entryCount = 0;
     for (long byteCount = 0;
         entryCount < entries.size() && byteCount < MAX_APPEND_BYTES;

@@ -32,9 +32,9 @@ import java.util.random.RandomGenerator;
 
 /**
  * One MicroRaft node on an event loop. The library decides every vote and append, and every commit
- * but those of {@link MajorityCommit}; this class only delays or drops its messages, and tells it
- * how far the journal is synced. See {@code journal/raft-library.md} for each use of the library's
- * implementation classes.
+ * but those of {@link MajorityCommit} and {@link FollowerCommit}; this class only delays or drops
+ * its messages, and tells it how far the journal is synced. See {@code journal/raft-library.md} for
+ * each use of the library's implementation classes.
  */
 final class RaftMember implements io.microraft.transport.Transport {
   private static final long COMMIT_BROADCAST_INTERVAL_MILLIS = 200;
@@ -64,11 +64,14 @@ final class RaftMember implements io.microraft.transport.Transport {
   private final InlineExecutor executor;
   private final ElectionTimer timer;
   private final FailureLatch failures = new FailureLatch();
+  private final AppendPipeline pipeline = new AppendPipeline();
+  private final FollowerCommit followerCommit = new FollowerCommit();
   private final RaftNodeImpl node;
   private final RaftState state;
   private final Map<RaftEndpoint, Long> nextSnapshotSendMillis = new HashMap<>();
   private LogPosition confirmedPosition = LogPosition.EMPTY;
   private long broadcastMillis = Long.MIN_VALUE;
+  private boolean isRetransmitting;
 
   RaftMember(Context context, RecoveryFence fence, JournalFrame restored) {
     this.context = context;
@@ -217,7 +220,9 @@ final class RaftMember implements io.microraft.transport.Transport {
     if (fence.tryRelease(getPosition())) {
       journal.markChanged();
     }
+    isRetransmitting = true;
     executor.runDueTimer(nowMillis);
+    isRetransmitting = false;
     timer.checkTimeouts(node, () -> journal.isDurable() && !isAwaitingVotes() && isEligible());
     if (state.role() == RaftRole.LEADER && nowMillis >= broadcastMillis) {
       broadcastMillis = nowMillis + COMMIT_BROADCAST_INTERVAL_MILLIS;
@@ -228,6 +233,9 @@ final class RaftMember implements io.microraft.transport.Transport {
   void writeJournal() {
     checkFailure();
     if (fence.isAdmitted()) {
+      if (state.role() == RaftRole.LEADER) {
+        pipeline.sendEntries(node, context.clock().getMonotonicMillis());
+      }
       journal.setIdentity(context.identity().getIdentity());
       journal.writeChanges(state, fence.isCurrent());
     }
@@ -240,7 +248,29 @@ final class RaftMember implements io.microraft.transport.Transport {
     long lastIndex = frame.firstIndex() + frame.entries().size() - 1;
     if (leader != null && frame.term() == state.term() && lastIndex > leader.flushedLogIndex()) {
       leader.flushedLogIndex(lastIndex);
+      announceSync(lastIndex);
       MajorityCommit.tryAdvanceCommitIndex(node);
+    }
+    followerCommit.advanceCommitIndex(node, journal);
+  }
+
+  private void announceSync(long lastIndex) {
+    if (lastIndex > state.commitIndex() && FollowerCommit.isPossible(state)) {
+      for (RaftEndpoint voter : state.remoteVotingMembers()) {
+        if (pipeline.isDistant(voter)) {
+          context
+              .link()
+              .sendLeaderSync(
+                  MemberEndpoint.getAddress(voter), new LogPosition(state.term(), lastIndex));
+        }
+      }
+    }
+  }
+
+  void handleLeaderSync(String address, LogPosition position) {
+    if (fence.isAdmitted() && isFollowing(address)) {
+      followerCommit.recordLeaderSync(position);
+      followerCommit.advanceCommitIndex(node, journal);
     }
   }
 
@@ -321,6 +351,8 @@ final class RaftMember implements io.microraft.transport.Transport {
       node.toFollower(message.getTerm());
     }
     if (message instanceof AppendEntriesSuccessResponse response) {
+      pipeline.handleAcknowledgement(
+          response.getSender(), response.getLastLogIndex(), context.clock().getMonotonicMillis());
       MajorityCommit.interceptResponse(node, response);
     }
     node.handle(message);
@@ -368,6 +400,7 @@ final class RaftMember implements io.microraft.transport.Transport {
   private void rewindFollower(AppendEntriesFailureResponse rejection) {
     FollowerState follower = state.leaderState().getFollowerStateOrNull(rejection.getSender());
     if (follower != null) {
+      pipeline.forgetRequests(rejection.getSender());
       follower.matchIndex(0);
       follower.nextIndex(Math.min(rejection.getExpectedNextIndex(), getPosition().index() + 1));
       follower.resetRequestBackoff();
@@ -377,7 +410,17 @@ final class RaftMember implements io.microraft.transport.Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    failures.runChecked(() -> sendWhenDurable(target, message));
+    failures.runChecked(() -> sendWhenDurable(target, omitEntriesInFlight(target, message)));
+  }
+
+  private RaftMessage omitEntriesInFlight(RaftEndpoint target, RaftMessage message) {
+    if (!(message instanceof AppendEntriesRequest request)) {
+      return message;
+    }
+    if (isRetransmitting) {
+      pipeline.forgetRequests(target);
+    }
+    return pipeline.prepareRequest(target, request, context.clock().getMonotonicMillis());
   }
 
   private void sendWhenDurable(RaftEndpoint target, RaftMessage message) {

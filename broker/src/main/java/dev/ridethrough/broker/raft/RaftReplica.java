@@ -470,6 +470,13 @@ public final class RaftReplica {
     }
 
     @Override
+    public void handleLeaderSync(String address, LogPosition position) {
+      if (member != null && !histories.hasDiverged(address)) {
+        member.handleLeaderSync(address, position);
+      }
+    }
+
+    @Override
     public void handleRaftMessage(RaftMessage message) {
       if (member != null
           && !histories.hasDiverged(MemberEndpoint.getAddress(message.getSender()))) {

@@ -188,15 +188,16 @@ final class OrderedCluster {
         id,
         NodeIdentity.Role.GATEWAY,
         getRack(id),
-        environment ->
-            new CheckingClient(
-                scheduler,
-                new OrderedClient(
-                    bootstrapAddresses,
-                    environment.clock(),
-                    environment.random(),
-                    addLinkDelays(environment)),
-                history));
+        environment -> {
+          OrderedClient client =
+              new OrderedClient(
+                  bootstrapAddresses,
+                  environment.clock(),
+                  environment.random(),
+                  addLinkDelays(environment));
+          client.setRack(getRack(id));
+          return new CheckingClient(scheduler, client, history);
+        });
   }
 
   private Transport addLinkDelays(NodeEnvironment environment) {

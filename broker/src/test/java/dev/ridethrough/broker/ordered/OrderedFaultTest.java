@@ -49,7 +49,7 @@ class OrderedFaultTest {
   void keepsEveryAcknowledgedRecordInOrder(long seed) {
     boolean changesMembers = seed % 2 == 1;
     cluster = new OrderedCluster(seed, changesMembers ? 5 : 3);
-    runRounds(changesMembers);
+    runRounds(0, changesMembers);
     if (!changesMembers) {
       cluster.readFromEachVoter(ledger);
       cluster.readFromEachVoter(results);
@@ -63,11 +63,21 @@ class OrderedFaultTest {
     boolean changesMembers = seed % 2 == 1;
     int brokerCount = changesMembers ? 7 : 5;
     cluster = new OrderedCluster(seed, brokerCount, brokerCount, 2);
-    runRounds(changesMembers);
+    runRounds(seed / 2 % 2 == 0 ? 0 : 20, changesMembers);
   }
 
-  private void runRounds(boolean changesMembers) {
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsEveryAcknowledgedRecordInOrderAcrossDistantRacks(long seed) {
+    boolean changesMembers = seed % 2 == 1;
+    cluster = new OrderedCluster(seed, changesMembers ? 5 : 3);
+    runRounds(20, changesMembers);
+  }
+
+  private void runRounds(long rackDelayMillis, boolean changesMembers) {
     random = cluster.scheduler.getRandom();
+    // Distant racks get pipelined appends, and their followers commit by themselves.
+    cluster.rackDelayMillis = rackDelayMillis;
     List<CheckingClient> ledgerClients = cluster.startClients(ledger);
     List<CheckingClient> resultClients = cluster.startClients(results);
     List<CheckingClient> clients =
