@@ -23,7 +23,7 @@ import java.util.Queue;
  */
 public final class BlockClient implements Agent {
   /** The bytes that one cursor fetches ahead of its reader, memory permitting. */
-  public static final int FETCH_LIMIT_BYTES = 4 << 20;
+  public static final int FETCH_LIMIT_BYTES = 16 << 20;
 
   /** The offset that every append reports. */
   public static final long APPEND_OFFSET = OffsetClock.START_OFFSET;

@@ -31,6 +31,13 @@ final class SubscriptionTable implements EntryIndex.Listener {
   private static final long KEEP_ALIVE_INTERVAL_MILLIS = 20_000;
 
   private static final int PUSH_BYTES = 256 << 10;
+
+  /**
+   * Each read costs two wake-ups, so those of a cursor that is far behind double up to this size.
+   * The first is small, since the cursor replaces a source that is slow to start.
+   */
+  private static final int MAX_READ_BYTES = 2 << 20;
+
   private static final int MAX_PENDING_READ_COUNT = 4;
 
   private static final class Subscription {
@@ -53,6 +60,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
     long limitBytes;
     long expiryMillis;
     boolean isReading;
+    int readBytes = PUSH_BYTES;
 
     Subscription(String address, Subscribe request, EntryIds offeredIds) {
       this.address = address;
@@ -201,14 +209,15 @@ final class SubscriptionTable implements EntryIndex.Listener {
     while (subscription.canPush()) {
       List<Entry> entries = new ArrayList<>();
       for (StoredEntry location :
-          takeEntries(subscription, entry -> entry.findInMemory() != null)) {
+          takeEntries(subscription, PUSH_BYTES, entry -> entry.findInMemory() != null)) {
         entries.add(Objects.requireNonNull(location.findInMemory()));
       }
       if (entries.isEmpty()) {
         getReadQueue(subscription).subscriptions().add(subscription);
         break;
       }
-      sendPush(subscription, entries);
+      entries.forEach(entry -> holdEntry(subscription, entry));
+      finishPush(subscription);
     }
     if (!subscription.pendingIds.isEmpty()) {
       dueOffers.add(subscription);
@@ -224,7 +233,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
         queue
             .reader()
             .readEntries(
-                takeEntries(subscription, _ -> true),
+                takeEntries(subscription, subscription.readBytes, _ -> true),
                 entries -> finishRead(subscription, List.copyOf(entries.values())));
       }
     }
@@ -233,14 +242,19 @@ final class SubscriptionTable implements EntryIndex.Listener {
   private void finishRead(Subscription subscription, List<Entry> entries) {
     subscription.isReading = false;
     if (subscription.limitBytes > 0) {
-      sendPush(subscription, entries);
+      entries.forEach(entry -> holdEntry(subscription, entry));
+      finishPush(subscription);
+      subscription.readBytes =
+          subscription.pendingIds.isEmpty()
+              ? PUSH_BYTES
+              : Math.min(2 * subscription.readBytes, MAX_READ_BYTES);
       changedSubscriptions.add(subscription);
     }
   }
 
   private List<StoredEntry> takeEntries(
-      Subscription subscription, Predicate<StoredEntry> condition) {
-    long limitBytes = Math.min(PUSH_BYTES, subscription.limitBytes - subscription.sentBytes);
+      Subscription subscription, int maxBytes, Predicate<StoredEntry> condition) {
+    long limitBytes = Math.min(maxBytes, subscription.limitBytes - subscription.sentBytes);
     return index
         .getPartition(subscription.request.partition())
         .takeEntries(subscription.pendingIds, limitBytes, condition);
@@ -258,13 +272,20 @@ final class SubscriptionTable implements EntryIndex.Listener {
     }
   }
 
-  private void sendPush(Subscription subscription, List<Entry> entries) {
-    subscription.heldEntries.addAll(entries);
-    subscription.heldBytes += Entry.sumBytes(entries);
-    subscription.sentBytes += Entry.sumBytes(entries);
-    if (!subscription.lingers
-        || subscription.heldBytes >= PUSH_BYTES
-        || subscription.sentBytes >= subscription.limitBytes) {
+  private void holdEntry(Subscription subscription, Entry entry) {
+    subscription.heldEntries.add(entry);
+    subscription.heldBytes += entry.header().byteCount();
+    subscription.sentBytes += entry.header().byteCount();
+    if (subscription.heldBytes >= PUSH_BYTES) {
+      flushPush(subscription);
+    }
+  }
+
+  private void finishPush(Subscription subscription) {
+    if (subscription.heldEntries.isEmpty()) {
+      return;
+    }
+    if (!subscription.lingers || subscription.sentBytes >= subscription.limitBytes) {
       flushPush(subscription);
     } else if (lingeringPushes.add(subscription)) {
       subscription.pushMillis = nowMillis + LINGER_MILLIS;

@@ -83,7 +83,7 @@ final class StoreClientTest {
     RecordReader reader = new RecordReader(cluster, "s0");
     reader.setPaused(true);
     RecordWriter writer = new RecordWriter(cluster, "s1", StoreCluster.TOPIC, 50_000);
-    scheduler.runFor(4_000);
+    scheduler.runFor(16_000);
     Set<Long> recordIds = writer.finishAppends();
     assertThat(network.getSentBytes(Channel.STORE_LIVE))
         .isLessThan(StoreCluster.PARTITION_COUNT * (BlockClient.FETCH_LIMIT_BYTES + 500_000L));
