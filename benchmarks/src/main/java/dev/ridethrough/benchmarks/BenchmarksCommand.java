@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       LatenessScenario.class,
       FanInScenario.class,
       LongReplayScenario.class,
+      DailyTotalScenario.class,
       TradeScenario.class,
       OperatorBenchmarks.class,
       FormatsBenchmark.class,

@@ -32,13 +32,21 @@ final class UsageMonitor implements AutoCloseable {
     REPLAY_ROWS,
     BACKUP_BYTES,
     BACKUP_CPU_SECONDS,
-    BUSY_SECONDS
+    CHECKPOINT_CPU_SECONDS,
+    BUSY_SECONDS,
+
+    /** A gauge: the input and checkpoints of the brokers that answer. */
+    LOG_BYTES
   }
 
   /** The totals over all processes at one time. */
   record Sample(long timeMillis, Map<Counter, Double> totals) {
+    double getTotal(Counter counter) {
+      return totals.getOrDefault(counter, 0.0);
+    }
+
     double getIncrease(Counter counter, Sample earlier) {
-      return totals.getOrDefault(counter, 0.0) - earlier.totals.getOrDefault(counter, 0.0);
+      return getTotal(counter) - earlier.getTotal(counter);
     }
 
     double getSecondsSince(Sample earlier) {
@@ -54,7 +62,7 @@ final class UsageMonitor implements AutoCloseable {
           Counter.LIVE_ROWS,
           Counter.REPLAY_ROWS,
           Counter.BACKUP_BYTES,
-          Counter.BACKUP_CPU_SECONDS,
+          Counter.BACKUP_CPU_SECONDS, Counter.CHECKPOINT_CPU_SECONDS,
           Counter.BUSY_SECONDS);
 
   private final LocalCluster cluster;
@@ -69,6 +77,7 @@ final class UsageMonitor implements AutoCloseable {
 
   synchronized Sample takeSample() {
     long timeMillis = System.currentTimeMillis();
+    values.keySet().removeIf(key -> key.counter() == Counter.LOG_BYTES);
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       cluster.listNodes().stream()
           .filter(Node::isAlive)
@@ -79,6 +88,10 @@ final class UsageMonitor implements AutoCloseable {
     Sample sample = new Sample(timeMillis, totals);
     samples.add(sample);
     return sample;
+  }
+
+  double findPeak(Counter counter) {
+    return samples.stream().mapToDouble(sample -> sample.getTotal(counter)).reduce(0, Math::max);
   }
 
   /** Returns the counter's largest increase within {@code span}, from {@code first} on. */
@@ -109,18 +122,24 @@ final class UsageMonitor implements AutoCloseable {
                 values.put(
                     new Key(node.pid(), Counter.valueOf(node.role() + "_CPU_SECONDS")),
                     cpu.toMillis() / 1000.0));
-    if (node.role() != Role.WORKER) {
+    if (node.role() != Role.WORKER && node.role() != Role.BROKER) {
       return;
     }
     try {
       Map<String, Double> metrics =
           cluster.getClient(node).withTimeout(METRICS_TIMEOUT).fetchMetrics();
+      if (node.role() == Role.BROKER) {
+        values.put(
+            new Key(node.pid(), Counter.LOG_BYTES),
+            metrics.getOrDefault("ridethrough_broker_input_bytes", 0.0));
+        return;
+      }
       for (Counter counter : WORKER_METRICS) {
         String name = "ridethrough_worker_" + counter.name().toLowerCase(Locale.ROOT) + "_total";
         values.put(new Key(node.pid(), counter), Objects.requireNonNull(metrics.get(name), name));
       }
     } catch (UncheckedIOException _) {
-      // The worker is paused or still starting.
+      // The node is paused or still starting.
     }
   }
 }

@@ -40,6 +40,21 @@ class FaultsIT {
         "--late-percent=3");
   }
 
+  @Test
+  void keepsRunningTotalsFromCheckpointsThroughALossOfAllNodes() throws Exception {
+    assertNoViolation(
+        "--faults=^kill:cluster$",
+        "--overlap-percent=0",
+        "--meters=10000",
+        "--rate=40000",
+        "--long-window=4s",
+        "--running-total=1h",
+        // A small log makes checkpoints due every few seconds.
+        "--set=source.max_log_size=32MiB",
+        "--set=replay.max_records_per_second=1000000",
+        "--allow-exact-only");
+  }
+
   private static void assertNoViolation(String... options) throws Exception {
     List<String> arguments =
         new ArrayList<>(

@@ -49,12 +49,28 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
                 formatText(status, "unassigned_partition_count"),
                 formatText(status, "unprotected_partition_count")));
     printField("Backup mode", formatText(status, "backup_mode"));
+    status.path("checkpoints").forEach(this::printCheckpoints);
     printQueries();
     printLateWindows();
     new UpdatePrinter(output).printUpdates(status.path("updates"));
     printRecoveries();
     status.path("operators").forEach(this::printOperator);
     output.flush();
+  }
+
+  private void printCheckpoints(JsonNode operator) {
+    printField(
+        "Checkpoints",
+        "%s until %s: %s bytes, %s old, at a cost of %s of the input"
+            .formatted(
+                joinStrings(operator.path("queries")),
+                formatText(operator, "covers_until"),
+                formatNumber(operator.path("size_bytes")),
+                formatMillis(operator.path("age_millis")),
+                formatNumber(
+                        100 * operator.path("written_bytes").asDouble()
+                            / Math.max(1, operator.path("input_bytes").asDouble()))
+                    + "%"));
   }
 
   private void printErrors() {

@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.server;
 
+import dev.ridethrough.runtime.api.view.CheckpointView;
+import java.util.Objects;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.NodeState;
@@ -38,6 +40,10 @@ final class GatewayMetrics implements MultiCollector {
     JOB_LAST_REJECTION_TIMESTAMP_SECONDS("When a record was last rejected for the reason"),
     JOB_LAST_REFUSAL_TIMESTAMP_SECONDS("When a limit of the job last refused or paused input"),
     JOB_MISSING_INPUT_RANGES("Event time ranges with acknowledged blocks that are on no replica"),
+    JOB_INPUT_NEEDED_FROM_TIMESTAMP_SECONDS("The event time up to which the log may be trimmed"),
+    JOB_CHECKPOINT_AGE_SECONDS("The age of the oldest of the partitions' latest checkpoints"),
+    JOB_CHECKPOINT_BYTES("The size of the partitions' latest checkpoints"),
+    JOB_CHECKPOINT_COST_RATIO("The bytes written for checkpoints, for each byte of input"),
     JOB_SOURCE_FAILING("1 while the Kafka source cannot be read"),
     JOB_SOURCE_GAP("1 once the Kafka source has lost messages"),
     JOB_SOURCE_LAG_MESSAGES("Unread messages of the Kafka source; absent while unknown"),
@@ -102,6 +108,7 @@ final class GatewayMetrics implements MultiCollector {
       // Prometheus reserves the label `job` for the target.
       Labels jobLabels = Labels.of("job_name", view.name());
       addJobSamples(view, jobLabels);
+      addCheckpointSamples(view, jobLabels);
       if (view.kafkaSource() != null) {
         addSourceSamples(view.kafkaSource(), jobLabels);
       }
@@ -171,6 +178,24 @@ final class GatewayMetrics implements MultiCollector {
             labels,
             latest.status() == ResultStatus.UNAVAILABLE ? 1 : 0);
       }
+    }
+  }
+
+  private void addCheckpointSamples(JobView view, Labels jobLabels) {
+    addTime(Gauge.JOB_INPUT_NEEDED_FROM_TIMESTAMP_SECONDS, jobLabels, view.inputNeededFrom());
+    long ageMillis = 0;
+    long sizeBytes = 0;
+    double costRatio = 0;
+    for (CheckpointView operator : view.checkpoints()) {
+      ageMillis = Math.max(ageMillis, Objects.requireNonNullElse(operator.ageMillis(), 0L));
+      sizeBytes += operator.sizeBytes();
+      costRatio += (double) operator.writtenBytes() / Math.max(1, operator.inputBytes());
+    }
+
+    if (!view.checkpoints().isEmpty()) {
+      addSample(Gauge.JOB_CHECKPOINT_AGE_SECONDS, jobLabels, ageMillis / 1e3);
+      addSample(Gauge.JOB_CHECKPOINT_BYTES, jobLabels, sizeBytes);
+      addSample(Gauge.JOB_CHECKPOINT_COST_RATIO, jobLabels, costRatio);
     }
   }
 

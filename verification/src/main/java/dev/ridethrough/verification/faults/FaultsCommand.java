@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.faults;
 
+import dev.ridethrough.verification.job.JobShape;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.generator.RateProfile;
@@ -156,6 +157,9 @@ public final class FaultsCommand implements Callable<Integer> {
 
   private Map<String, @Nullable Object> runFaults(List<Fault> faults, ProcessFaults processFaults) {
     try (Testbed testbed = new Testbed(options)) {
+      JobShape shape = options.job.createShape();
+      options.job.runningTotalStartMillis =
+          shape.findLongWindowEnd(System.currentTimeMillis()) - shape.longWindowMillis();
       testbed.submitJob(JOB_NAME);
       long startMillis = Testbed.getNextStartMillis();
       long rate = options.workload.rate;
@@ -176,6 +180,9 @@ public final class FaultsCommand implements Callable<Integer> {
         FaultInjector injector =
             new FaultInjector(testbed, run, processFaults, random, options.faultTolerance);
         try {
+          if (options.job.runningTotal != null) {
+            waitForCheckpoints(testbed, startMillis + shape.shortWindowMillis());
+          }
           injectFaults(injector, faults, random);
           if (!allowsExactOnly) {
             requireApproximateVersion(injector, run);
@@ -211,6 +218,14 @@ public final class FaultsCommand implements Callable<Integer> {
     fields.put("checked_revision_count", revisionCount);
     fields.put("revision_delay_p50_ms", revisions.computeNormalDelays(run.listFaults()).median());
     return fields;
+  }
+
+  /** Waits until only checkpoints have the running totals' input before {@code timeMillis}. */
+  private static void waitForCheckpoints(Testbed testbed, long timeMillis) {
+    Waits.waitUntil(
+        "checkpoints to release the input",
+        Testbed.RECOVERY_TIMEOUT,
+        () -> testbed.fetchStatus(JOB_NAME).getInputFloorMillis() >= timeMillis);
   }
 
   /** A run without an approximate version would check no bound. */

@@ -24,7 +24,7 @@ final class ResultParser {
         json.required("query").asString().equals(query.getName()),
         "query differs from the request");
     requireRule(
-        endMillis - startMillis == query.windowMillis() && startMillis % query.windowMillis() == 0,
+        startMillis == query.findStartMillis(endMillis) && endMillis % query.windowMillis() == 0,
         "the window has the wrong length or alignment");
     Map<Long, Group> groups = new HashMap<>();
     long previousKey = Long.MIN_VALUE;

@@ -40,6 +40,15 @@ public final class JobOptions {
           "The job's source.allowed_lateness, at least --max-lateness if readings are late.")
   public @Nullable Duration allowedLateness;
 
+  @Option(
+      names = "--running-total",
+      converter = DurationConverter.class,
+      description = "Adds totals by feeder and by meter over this period, at each short window.")
+  public @Nullable Duration runningTotal;
+
+  /** The start of any period of {@link #runningTotal}. */
+  public long runningTotalStartMillis;
+
   /** What the job must allow if its file has no {@code allowed_lateness}. */
   public Duration defaultLateness = Duration.ZERO;
 
@@ -57,7 +66,10 @@ public final class JobOptions {
         shortWindow.toMillis(),
         longWindow.toMillis(),
         new ErrorBudget(relativeErrorPercent, absoluteError),
-        Objects.requireNonNullElse(allowedLateness, defaultLateness).toMillis());
+        Objects.requireNonNullElse(allowedLateness, defaultLateness).toMillis(),
+        runningTotal == null
+            ? null
+            : new TotalPeriod(runningTotal.toMillis(), runningTotalStartMillis % runningTotal.toMillis()));
   }
 
   /** Adds a query to the six that the window lengths imply. */

@@ -1,11 +1,12 @@
 package dev.ridethrough.verification.job;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What the checker must know of a job: its two window lengths, its budget and its lateness. */
+/** What the checker must know of a job: its windows, its budget and its lateness. */
 public record JobShape(
-    long shortWindowMillis, long longWindowMillis, ErrorBudget budget, long allowedLatenessMillis) {
+    long shortWindowMillis, long longWindowMillis, ErrorBudget budget, long allowedLatenessMillis, @Nullable TotalPeriod totalPeriod) {
   public JobShape {
     if (shortWindowMillis < 1_000
         || shortWindowMillis % 1_000 != 0
@@ -17,16 +18,34 @@ public record JobShape(
     }
   }
 
+  public JobShape(long shortWindowMillis, long longWindowMillis, ErrorBudget budget, long allowedLatenessMillis) {
+    this(shortWindowMillis, longWindowMillis, budget, allowedLatenessMillis, null);
+  }
+
   public JobShape(long shortWindowMillis, long longWindowMillis, ErrorBudget budget) {
     this(shortWindowMillis, longWindowMillis, budget, 0);
   }
 
   public List<Query> listQueries() {
-    return Stream.of(shortWindowMillis, longWindowMillis)
-        .flatMap(
-            windowMillis ->
-                Stream.of(QueryKind.values()).map(kind -> new Query(kind, windowMillis)))
+    return Stream.of(
+            listTumblingQueries(shortWindowMillis),
+            listTumblingQueries(longWindowMillis),
+            listTotalQueries())
+        .flatMap(List::stream)
         .toList();
+  }
+
+  public static List<Query> listTumblingQueries(long windowMillis) {
+    return Stream.of(QueryKind.values()).map(kind -> new Query(kind, windowMillis)).toList();
+  }
+
+  /** Returns the running totals, whose step is the short window. */
+  public List<Query> listTotalQueries() {
+    return totalPeriod == null
+        ? List.of()
+        : Stream.of(QueryKind.FEEDER_LOAD, QueryKind.DISTRICT_TOP20)
+            .map(kind -> new Query(kind, shortWindowMillis, totalPeriod))
+            .toList();
   }
 
   /** Returns the first end of a short window at or after {@code timeMillis}. */

@@ -1,21 +1,37 @@
 package dev.ridethrough.verification.job;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Locale;
 
-/** One aggregation over tumbling windows of a whole number of seconds. */
-public record Query(QueryKind kind, long windowMillis) {
-  /** Returns a name such as feeder_load_10s or district_top20_5m. */
+/**
+ * One aggregation over windows that end every {@code windowMillis}, a whole number of seconds.
+ *
+ * @param period null for tumbling windows; else each window starts with its period
+ */
+public record Query(QueryKind kind, long windowMillis, @Nullable TotalPeriod period) {
+  public Query(QueryKind kind, long windowMillis) {
+    this(kind, windowMillis, null);
+  }
+
+  /** Returns the start of the window that ends at {@code endMillis}. */
+  public long findStartMillis(long endMillis) {
+    return period == null ? endMillis - windowMillis : period.findStartMillis(endMillis);
+  }
+
+  /** Returns a name such as feeder_load_10s, district_top20_5m or feeder_load_total. */
   public String getName() {
     return kind.name().toLowerCase(Locale.ROOT)
-        + "_"
-        + getWindowLength()
-        + (hasWholeMinutes() ? "m" : "s");
+        + "_" + (period == null ? getWindowLength() + (hasWholeMinutes() ? "m" : "s") : "total");
   }
 
   public String formatSql() {
+    String interval =
+        "INTERVAL '%d' %s".formatted(getWindowLength(), hasWholeMinutes() ? "MINUTE" : "SECOND");
     String source =
-        " FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '%d' %s))"
-            .formatted(getWindowLength(), hasWholeMinutes() ? "MINUTE" : "SECOND");
+        period == null
+            ? " FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), %s))".formatted(interval)
+            : " FROM TABLE(CUMULATE(TABLE readings, DESCRIPTOR(ts), %s, INTERVAL '%d' SECOND, INTERVAL '%d' SECOND))"
+                .formatted(interval, period.lengthMillis() / 1_000, period.offsetMillis() / 1_000);
     String keys = "window_start, window_end, " + kind.getKeyColumn();
     String template =
         switch (kind) {

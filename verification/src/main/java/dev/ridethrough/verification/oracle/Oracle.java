@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.oracle;
 
+import org.jspecify.annotations.Nullable;
 import dev.ridethrough.generator.BatchOutcome;
 import dev.ridethrough.generator.ReadingBatch;
 import dev.ridethrough.generator.ReadingSource;
@@ -49,6 +50,7 @@ public final class Oracle {
   private final WindowTable shortTable;
 
   private final WindowTable longTable;
+  private final @Nullable WindowTable totalTable;
   private long nextEndMillis;
 
   public Oracle(
@@ -65,6 +67,7 @@ public final class Oracle {
     }
     shortTable = new WindowTable(workload.population());
     longTable = new WindowTable(workload.population());
+    totalTable = shape.totalPeriod() == null ? null : new WindowTable(workload.population());
     nextEndMillis = shape.findShortWindowEnd(workload.startMillis() + 1);
   }
 
@@ -79,17 +82,26 @@ public final class Oracle {
         Math.min(nextEndMillis + workload.getMaxDelayMillis(), loadEndMillis));
   }
 
-  /** Reports the next short window, and the long one if it ends at the same time. */
+  /** Reports the next short window, and the other windows that end at the same time. */
   public void computeNextWindow(long loadEndMillis) {
     long batchCount = countRequiredBatches(loadEndMillis);
     long startMillis = nextEndMillis - shape.shortWindowMillis();
     addAcknowledgedBatches(startMillis, Math.min(batchCount, countOnTimeBatches()));
 
-    reportWindow(shortTable, shape.shortWindowMillis(), batchCount);
+    reportWindow(shortTable, JobShape.listTumblingQueries(shape.shortWindowMillis()), batchCount);
+
+    if (totalTable != null) {
+      if (shape.listTotalQueries().getFirst().findStartMillis(nextEndMillis) == startMillis) {
+        totalTable.clearTable();
+      }
+      totalTable.addTable(shortTable);
+      reportWindow(totalTable, shape.listTotalQueries(), batchCount);
+    }
+
     longTable.addTable(shortTable);
     shortTable.clearTable();
     if (nextEndMillis % shape.longWindowMillis() == 0) {
-      reportWindow(longTable, shape.longWindowMillis(), batchCount);
+      reportWindow(longTable, JobShape.listTumblingQueries(shape.longWindowMillis()), batchCount);
       longTable.clearTable();
     }
     nextEndMillis += shape.shortWindowMillis();
@@ -159,8 +171,8 @@ public final class Oracle {
     }
   }
 
-  private void reportWindow(WindowTable onTimeTable, long windowMillis, long batchCount) {
-    long startMillis = nextEndMillis - windowMillis;
+  private void reportWindow(WindowTable onTimeTable, List<Query> queries, long batchCount) {
+    long startMillis = queries.getFirst().findStartMillis(nextEndMillis);
     List<BatchOutcome> unknownBatches = listUnknownBatches(startMillis, batchCount);
     WindowTable table = onTimeTable;
     TableRange beforeFinal = null;
@@ -181,11 +193,12 @@ public final class Oracle {
     TableRange range =
         unknownBatches.isEmpty() ? new TableRange(table, table) : TableRange.copyTable(table);
     visitRejectedRows(unknownBatches, startMillis, range::addOptionalRow);
-    for (QueryKind kind : QueryKind.values()) {
+    for (Query query : queries) {
+      QueryKind kind = query.kind();
       Set<Long> nearZeroGroups =
           kind == QueryKind.FEEDER_LOAD ? table.findNearZeroFeeders() : Set.of();
       listener.acceptExpectedResult(
-          new Query(kind, windowMillis),
+          query,
           nextEndMillis,
           range.computeResult(
               kind,

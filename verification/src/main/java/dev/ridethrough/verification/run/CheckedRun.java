@@ -164,9 +164,13 @@ public final class CheckedRun implements AutoCloseable {
    * of the windows that have ended by then are checked, but not their delays.
    */
   public void waitForCatchUp() {
+    waitForCatchUp(Duration.ofMillis(shape.longWindowMillis()));
+  }
+
+  public void waitForCatchUp(Duration timeout) {
     Waits.waitUntil(
         "the backlog to be processed",
-        Duration.ofMillis(shape.longWindowMillis()),
+        timeout,
         () ->
             isIngestCurrent()
                 && isExactThrough(

@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.run;
 
+import java.time.Instant;
 import dev.ridethrough.verification.cluster.Node;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,19 @@ public record JobStatus(JsonNode json) {
             .valueStream()
             .allMatch(recovery -> recovery.hasNonNull("ended_at"))
         && streamPartitions().noneMatch(partition -> partition.hasNonNull("successor"));
+  }
+
+  /** Sums a field of {@code checkpoints} over the operators. */
+  public long sumCheckpoints(String field) {
+    return json.required("checkpoints")
+        .valueStream()
+        .mapToLong(operator -> operator.required(field).asLong())
+        .sum();
+  }
+
+  /** Returns the time before which the job needs no input. */
+  public long getInputFloorMillis() {
+    return Instant.parse(json.path("input_needed_from").asString(Instant.EPOCH.toString())).toEpochMilli();
   }
 
   public boolean hasAllStandbys() {

@@ -32,7 +32,8 @@ record Poller(
       long sentAtMillis = System.currentTimeMillis();
       String failure = null;
       try {
-        if (random.nextBoolean()) {
+        // A range selects by the start, and so would return the whole period of a running total.
+        if (random.nextBoolean() || query.period() != null) {
           readLatest(query);
         } else {
           List<ResultVersion> seen = history.listCurrentVersions(query);

@@ -62,6 +62,8 @@ public record JobView(
     RecoveryPlan.BackupMode backupMode,
     List<RecoveryView> recoveries,
     List<OperatorSummary> operators,
+    @Nullable Instant inputNeededFrom,
+    List<CheckpointView> checkpoints,
     SourceView source,
     List<QueryView> queries,
     List<QueryView> removedQueries,
@@ -187,6 +189,8 @@ public record JobView(
         plan.recovery().backupMode(),
         job.listRecoveries().stream().map(RecoveryView::fromRecovery).toList(),
         report.operators(),
+ CheckpointView.findInputFloor(job),
+ CheckpointView.listOperators(job),
         SourceView.fromPlan(plan),
         QueryView.describeQueries(
             job,
