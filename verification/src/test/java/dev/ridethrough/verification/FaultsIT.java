@@ -46,11 +46,12 @@ class FaultsIT {
         "--faults=^kill:cluster$",
         "--overlap-percent=0",
         "--meters=10000",
-        "--rate=40000",
+        "--rate=80000",
         "--long-window=4s",
         "--running-total=1h",
         // A small log makes checkpoints due every few seconds.
-        "--set=source.max_log_size=32MiB",
+        "--set=source.log_partitions=1",
+"--set=source.max_log_size=64MiB",
         "--set=replay.max_records_per_second=1000000",
         "--allow-exact-only");
   }

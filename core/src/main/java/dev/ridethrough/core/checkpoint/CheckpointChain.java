@@ -9,15 +9,16 @@ import org.jspecify.annotations.Nullable;
  * so either of the two verified checkpoints restores the state.
  *
  * @param candidate one that is durable, but has not been read back
- * @param operatorInputBytes {@link OperatorCheckpoints#inputBytes} when {@code latest} was verified
+ * @param inputBytesAtPrevious {@link OperatorCheckpoints#inputBytes} when that one was verified
+ * @param inputBytesAtLatest likewise
  */
 public record CheckpointChain(
     @Nullable Checkpoint previous,
     @Nullable Checkpoint latest,
     @Nullable Checkpoint candidate,
-    long operatorInputBytes) {
+    long inputBytesAtPrevious, long inputBytesAtLatest) {
 
-  public static final CheckpointChain EMPTY = new CheckpointChain(null, null, null, 0);
+  public static final CheckpointChain EMPTY = new CheckpointChain(null, null, null, 0, 0);
 
   /** Returns the time of the latest verified checkpoint, or 0. */
   public long findLatestMillis() {
@@ -27,6 +28,14 @@ public record CheckpointChain(
   /** Returns the time before which this chain needs no input. */
   public long findReleasedMillis() {
     return previous == null ? 0 : previous.timeMillis();
+  }
+
+  /**
+   * Returns whether a checkpoint at {@code timeMillis} would release input. One at the time of the
+   * latest does, as its second copy.
+   */
+  public boolean isAdvancedBy(long timeMillis) {
+    return timeMillis >= findLatestMillis() && timeMillis > findReleasedMillis();
   }
 
   /** Returns the checkpoints that hold any pane from {@code startMillis} on. */

@@ -49,7 +49,7 @@ public record OperatorCheckpoints(
         replaceChain(
             partition,
             new CheckpointChain(
-                chain.previous(), chain.latest(), candidate, chain.operatorInputBytes())),
+                chain.previous(), chain.latest(), candidate, chain.inputBytesAtPrevious(), chain.inputBytesAtLatest())),
         verifiedCount,
         writtenBytes,
         inputBytes);
@@ -67,7 +67,7 @@ public record OperatorCheckpoints(
     return new OperatorCheckpoints(
         key,
         replaceChain(
-            partition, new CheckpointChain(chain.latest(), candidate, null, totalInputBytes)),
+            partition, new CheckpointChain(chain.latest(), candidate, null, chain.inputBytesAtLatest(), totalInputBytes)),
         verifiedCount + 1,
         writtenBytes + candidate.cost().writtenBytes(),
         totalInputBytes);

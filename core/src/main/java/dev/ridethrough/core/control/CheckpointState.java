@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.checkpoint.Checkpoint;
 import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import dev.ridethrough.core.checkpoint.OperatorKey;
@@ -73,11 +74,12 @@ public final class CheckpointState {
         && (lastPosition == null || lastPosition.isBefore(findMinPosition(key)));
   }
 
-  /** Returns whether {@code checkpoint} is older than the partition's latest, or is not needed. */
+  /** Returns whether {@code checkpoint} is superseded, is not needed, or may be trimmed already. */
   public boolean isObsolete(OperatorKey key, int partition, Checkpoint checkpoint) {
-    return checkpoint.timeMillis()
-            <= Math.max(
-                findNeededStartMillis(key), getOperator(key).getChain(partition).findLatestMillis())
+    CheckpointChain chain = getOperator(key).getChain(partition);
+    return !chain.isAdvancedBy(checkpoint.timeMillis())
+        || (chain.latest() != null && chain.latest().index().equals(checkpoint.index()))
+        || checkpoint.timeMillis() <= findNeededStartMillis(key)
         || checkpoint.minTimestampMillis() < findTrimTimeMillis();
   }
 

@@ -26,25 +26,40 @@ public record CheckpointPolicy(
   /** The log holds two intervals, and up to as many again for partitions with little input. */
   private static final int MIN_INTERVALS_PER_LOG = 16;
 
+  private static final double FILLING_LOG_SHARE = 0.25;
+
   /**
    * What one operator in one partition has seen since its last checkpoint.
    *
    * @param inputBytes the partition's share of the log, or the mean share if that is larger
+   * @param retainedBytes likewise since the checkpoint before, which is what the log holds
    * @param stateBytes the expected size of what a checkpoint would write again
    * @param maxLogBytes the partition's share of {@code max_log_size}
    * @param holdsLog false if other operators need much older input, so that none would be trimmed
    */
   record Inputs(
-      long inputBytes,
-      long stateBytes,
+      long inputBytes, long retainedBytes, long stateBytes,
       long elapsedMillis,
       long maxLogBytes,
       int partitionCount,
       boolean holdsLog) {}
 
+  /**
+   * Returns whether one long interval, as after an outage, needs a checkpoint to release it. A full
+   * log may admit no further input that would make one due.
+   */
+  boolean isLogFilling(Inputs inputs) {
+    return inputs.retainedBytes()
+        >= Math.max(FILLING_LOG_SHARE * inputs.maxLogBytes(), (double) minInputRatio * inputs.stateBytes());
+  }
+
   /** {@code staggerFactor} lengthens the interval, so that partitions are not due together. */
   boolean isDue(Inputs inputs, double staggerFactor) {
-    double inputBytes = inputs.inputBytes() / staggerFactor;
+    if (isLogFilling(inputs)) {
+ return true;
+ }
+
+double inputBytes = inputs.inputBytes() / staggerFactor;
     boolean isUrgent =
         inputs.elapsedMillis() / staggerFactor >= maxIntervalMillis
             || inputBytes * MIN_INTERVALS_PER_LOG >= inputs.maxLogBytes();

@@ -2,7 +2,6 @@ package dev.ridethrough.worker.checkpoint;
 
 import dev.ridethrough.core.checkpoint.Checkpoint;
 import dev.ridethrough.core.checkpoint.CheckpointChain;
-import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.worker.state.partition.PartitionState;
 
@@ -69,21 +68,42 @@ final class CheckpointSchedule {
       staggerFactor = environment.random().nextDouble(1, MAX_STAGGER_FACTOR);
     }
 
-    // Other partitions tell how much log waits for one with little input. The estimate is halved,
-    // because partitions that write together would otherwise make each other due again.
-    OperatorCheckpoints checkpoints = target.getCheckpoints();
-    CheckpointChain chain = checkpoints.getChain(target.partition());
-    long meanInputBytes =
-        (checkpoints.inputBytes() - chain.operatorInputBytes()) / target.getPartitionCount() / 2;
-    return policy.isDue(
-        new CheckpointPolicy.Inputs(
-            Math.max(countInputBytes(), meanInputBytes),
-            estimateStateBytes(chain),
-            environment.clock().getMonotonicMillis() - startMillis,
-            getMaxLogBytes(),
-            target.getPartitionCount(),
-            holdsLog(chain)),
-        staggerFactor);
+    return policy.isDue(measureInputs(), staggerFactor);
+  }
+
+  boolean isLogFilling() {
+    return policy.isLogFilling(measureInputs());
+  }
+
+  private CheckpointPolicy.Inputs measureInputs() {
+    CheckpointChain chain = target.getChain();
+    long retainedBytes = countInputBytes();
+    Checkpoint latest = chain.latest();
+    long stateBytes = ESTIMATED_KEY_BYTES * target.getAggregation(state).getAggregatedKeyCount();
+    if (latest != null && latest.timeMillis() > target.findNeededStartMillis()) {
+      stateBytes = latest.cost().rewrittenBytes();
+      retainedBytes =
+          Math.max(
+              retainedBytes + latest.cost().inputBytes(),
+              estimateMeanInputBytes(chain.inputBytesAtPrevious()));
+    }
+
+    return new CheckpointPolicy.Inputs(
+        Math.max(countInputBytes(), estimateMeanInputBytes(chain.inputBytesAtLatest())),
+        retainedBytes,
+        stateBytes,
+        environment.clock().getMonotonicMillis() - startMillis,
+        getMaxLogBytes(),
+        target.getPartitionCount(),
+        holdsLog(chain));
+  }
+
+  /**
+   * Other partitions tell how much log waits for one with little input. The estimate is halved,
+   * because partitions that write together would otherwise make each other due again.
+   */
+  private long estimateMeanInputBytes(long earlierInputBytes) {
+    return (target.getCheckpoints().inputBytes() - earlierInputBytes) / target.getPartitionCount() / 2;
   }
 
   /** Returns whether the input that it needs starts in the oldest quarter of the log. */
@@ -92,13 +112,6 @@ final class CheckpointSchedule {
     long neededMillis = Math.max(target.findNeededStartMillis(), chain.findReleasedMillis());
     return neededMillis - floorMillis
         <= (state.getLiveAssembler().getSealedTimeMillis() - floorMillis) / 4;
-  }
-
-  private long estimateStateBytes(CheckpointChain chain) {
-    Checkpoint latest = chain.latest();
-    return latest == null || latest.timeMillis() <= target.findNeededStartMillis()
-        ? ESTIMATED_KEY_BYTES * target.getAggregation(state).getAggregatedKeyCount()
-        : latest.cost().rewrittenBytes();
   }
 
   private long getMaxLogBytes() {

@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.checkpoint;
 
+import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.checkpoint.Checkpoint;
 import dev.ridethrough.core.checkpoint.ObjectWriter;
 import dev.ridethrough.core.checkpoint.StoredObject;
@@ -130,7 +131,7 @@ final class CheckpointWriter {
             target.findNonFinalPanes(timeMillis));
     capture.cancelRequest();
     needsIndex = false;
-    if (!capture.getNeededPanes().hasAny() || timeMillis <= findLastTimeMillis()) {
+    if (!capture.getNeededPanes().hasAny() || !isNewTime(timeMillis)) {
       return false;
     }
 
@@ -161,10 +162,13 @@ final class CheckpointWriter {
         && environment.clock().getMonotonicMillis() < verificationDeadlineMillis;
   }
 
-  private long findLastTimeMillis() {
+  /** Without a newer seal, only a log that is filling up justifies a second checkpoint. */
+  private boolean isNewTime(long timeMillis) {
     Checkpoint unreported = unreportedCheckpoints.peekLast();
-    return Math.max(
-        target.getChain().findLatestMillis(), unreported == null ? 0 : unreported.timeMillis());
+    CheckpointChain chain = target.getChain();
+    return (unreported == null || timeMillis > unreported.timeMillis())
+        && chain.isAdvancedBy(timeMillis)
+        && (timeMillis > chain.findLatestMillis() || schedule.isLogFilling());
   }
 
   /**
