@@ -52,7 +52,7 @@ public final class InputMaintenance {
     }
     if (!state.needsInputUpgrade()) {
       stopUpgrade();
-      trimmer.trimIfDue(state.getManifests());
+      trimmer.trimIfDue(state.getManifests(), state.getClosedInput());
       return 0;
     }
     if (upgrade == null) {

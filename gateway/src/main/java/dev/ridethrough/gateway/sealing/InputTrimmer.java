@@ -1,5 +1,7 @@
 package dev.ridethrough.gateway.sealing;
 
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.ledger.ClosedInput;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.Topics;
@@ -23,7 +25,8 @@ final class InputTrimmer {
   /** A stale broker may trim too little without an error, and a full log advances no floor. */
   private static final long REPEAT_INTERVAL_MILLIS = 30_000;
 
-  private static final long MAX_LAG_MILLIS = 600_000;
+  /** Input that is older than the floor by this much, as after a backfill, is released at once. */
+  private static final long MAX_LAG_MILLIS = 300_000;
 
   private final NodeEnvironment environment;
   private final JobState job;
@@ -40,7 +43,7 @@ final class InputTrimmer {
     this.commandSubmitter = commandSubmitter;
   }
 
-  void trimIfDue(ManifestTable manifests) {
+  void trimIfDue(ManifestTable manifests, ClosedInput input) {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis >= nextReleaseMillis) {
       nextReleaseMillis = nowMillis + INTERVAL_MILLIS;
@@ -50,7 +53,7 @@ final class InputTrimmer {
         commandSubmitter.submitCommand(
             new LedgerCommand.ReleasePanes(releaseMillis), _ -> {}, _ -> {});
       }
-      targetMillis = chooseTarget(Math.max(targetMillis, manifests.getReleasedMillis()));
+      targetMillis = chooseTarget(Math.max(targetMillis, manifests.getReleasedMillis()), input);
       trimCheckpoints();
     }
     if (manifests.getReleasedMillis() > trimmedMillis || nowMillis >= nextRepeatMillis) {
@@ -86,16 +89,13 @@ final class InputTrimmer {
     }
   }
 
-  /**
-   * Stays at most the longest window behind the floor, as a job's earlier past may span years. It
-   * also stays within {@link #MAX_LAG_MILLIS}, as checkpoints release a backfilled day at once.
-   */
-  private long chooseTarget(long previousMillis) {
+  /** Skips the time without rows, as a job's earlier past may span years. */
+  private long chooseTarget(long previousMillis, ClosedInput input) {
     long floorMillis = job.findInputFloorMillis();
-    long oldestMillis =
-        floorMillis - Math.min(MAX_LAG_MILLIS, job.getPlan().getLongestWindowMillis());
-    return job.isLive()
-        ? Math.min(floorMillis, Math.max(previousMillis, oldestMillis) + STEP_MILLIS)
+    TimeRanges panes =
+        input.findPossiblePanes(Math.max(previousMillis, floorMillis - Math.min(MAX_LAG_MILLIS, job.getPlan().getLongestWindowMillis())));
+    return job.isLive() && panes.hasAny()
+        ? Math.min(floorMillis, panes.ranges().getFirst().startMillis() + STEP_MILLIS)
         : floorMillis;
   }
 }
