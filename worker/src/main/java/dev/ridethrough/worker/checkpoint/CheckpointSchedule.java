@@ -49,18 +49,22 @@ final class CheckpointSchedule {
 
   /** Returns whether the operator needs checkpoints at all. */
   boolean isEnabled() {
-    long neededStartMillis = target.findNeededStartMillis();
-    if (neededStartMillis > startSealedMillis) {
-      // The input so far is released without a checkpoint.
-      startInterval();
+    if (target.getSpanMillis() > policy.minSpanMillis()) {
+      return true;
     }
 
+    long neededStartMillis = target.findNeededStartMillis();
     long sealedMillis = state.getLiveAssembler().getSealedTimeMillis() - startSealedMillis;
-    return target.getSpanMillis() > policy.minSpanMillis()
-        || (sealedMillis > 0
-            && (double) countInputBytes() / sealedMillis * target.getSpanMillis()
-                > getMaxLogBytes())
-        || target.getCheckpoints().streamCheckpointsAfter(neededStartMillis).findAny().isPresent();
+    boolean isEnabled =
+        (sealedMillis > 0
+                && (double) countInputBytes() / sealedMillis * target.getSpanMillis()
+                    > getMaxLogBytes())
+            || target.getCheckpoints().streamCheckpointsAfter(neededStartMillis).findAny().isPresent();
+    if (!isEnabled && neededStartMillis > startSealedMillis) {
+      // The input so far is released without a checkpoint, and the rate is measured anew.
+      startInterval();
+    }
+    return isEnabled;
   }
 
   boolean isDue() {

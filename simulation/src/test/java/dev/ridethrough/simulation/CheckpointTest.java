@@ -1,0 +1,216 @@
+package dev.ridethrough.simulation;
+
+import static dev.ridethrough.simulation.CheckpointFixture.EAGER_POLICY;
+import static dev.ridethrough.simulation.CheckpointFixture.formatWindow;
+import static dev.ridethrough.simulation.CheckpointFixture.getMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.checkpoint.CheckpointChain;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.simulator.RecordDefect;
+import dev.ridethrough.simulator.SimulatedLog;
+import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Checkpoints replace the input of open windows, and of closed ones that take late rows. */
+final class CheckpointTest {
+  private static final int ITEM_COUNT = 10;
+  private static final String ONE_PARTITION = "partitions: 1";
+  private static final String TUMBLING_WINDOW = formatWindow("TUMBLE", 20);
+
+  static Stream<String> streamWindows() {
+    return Stream.of(TUMBLING_WINDOW, formatWindow("HOP", 2, 20), formatWindow("CUMULATE", 2, 20));
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamWindows")
+  void finishesWindowAfterItsInputIsTrimmedAndAllWorkersAreLost(String window) {
+    CheckpointFixture fixture = new CheckpointFixture(EAGER_POLICY, window, "partitions: 3");
+    fixture.runUntilMinute(13, ITEM_COUNT);
+    assertThat(fixture.findOldestInputMinute()).isGreaterThanOrEqualTo(10);
+
+    fixture.killWorkers();
+    fixture.startWorkers();
+    fixture.runUntilMinute(20, ITEM_COUNT);
+
+    fixture.assertCounts(20, ITEM_COUNT, 20 * ITEM_COUNT);
+  }
+
+  @Test
+  void restoresStateOfManyChunks() {
+    CheckpointFixture fixture = new CheckpointFixture(EAGER_POLICY, TUMBLING_WINDOW, ONE_PARTITION);
+    fixture.runUntilMinute(1, 200_000);
+    fixture.runUntilMinute(4, ITEM_COUNT);
+    assertThat(fixture.findOldestInputMinute()).isPositive();
+
+    fixture.killWorkers();
+    fixture.startWorkers();
+    fixture.closeUntilMinute(20);
+
+    fixture.assertCounts(20, 200_000, 200_000 + 3 * ITEM_COUNT);
+  }
+
+  @Test
+  void readsTheOnlyIntactReplicaOfBothCheckpoints() {
+    CheckpointFixture fixture = startAndKillWorkers();
+    fixture.damageCheckpoint(fixture.getChain().latest(), RecordDefect.CORRUPT, 0, 1);
+    fixture.damageCheckpoint(fixture.getChain().previous(), RecordDefect.SKIPPED, 0, 1, 2);
+
+    assertRecovers(fixture);
+  }
+
+  @Test
+  void usesPreviousCheckpointIfNoReplicaHasTheLatest() {
+    CheckpointFixture fixture = startAndKillWorkers();
+    fixture.damageCheckpoint(fixture.getChain().latest(), RecordDefect.CORRUPT, 0, 1, 2);
+
+    assertRecovers(fixture);
+  }
+
+  @Test
+  void reportsMissingInputUntilAReplicaOfEitherCheckpointReturns() {
+    CheckpointFixture fixture = startAndKillWorkers();
+    CheckpointChain chain = fixture.getChain();
+    fixture.damageCheckpoint(chain.latest(), RecordDefect.SKIPPED, 0, 1, 2);
+    fixture.damageCheckpoint(chain.previous(), RecordDefect.TRUNCATED, 0, 1, 2);
+
+    fixture.startWorkers();
+    fixture.closeUntilMinute(20);
+    fixture.scheduler.runFor(60_000);
+    assertThat(fixture.findExactCounts(20)).isEmpty();
+    assertThat(fixture.job.findLostPanes().containsTime(getMillis(0))).isTrue();
+
+    fixture.getCheckpointTopic().repairReplica(2);
+    fixture.assertCounts(20, ITEM_COUNT, 5 * ITEM_COUNT);
+    fixture.scheduler.runFor(5_000);
+    assertThat(fixture.job.findLostPanes().ranges()).isEmpty();
+  }
+
+  @Test
+  void keepsInputUntilTheStandbyHasReadTheCheckpointsBack() {
+    CheckpointFixture fixture = new CheckpointFixture(EAGER_POLICY, TUMBLING_WINDOW, ONE_PARTITION);
+    NodeIdentity standby = fixture.job.getAssignment(0).standby();
+    SimulatedLog standbyLog =
+        fixture.workers.stream()
+            .filter(worker -> worker.getIdentity().equals(standby))
+            .findFirst()
+            .orElseThrow()
+            .getLog();
+
+    standbyLog.setBlockedReadPartitions(Set.of(Topics.getCheckpoints(fixture.job.getId(), 0)));
+    fixture.runUntilMinute(12, ITEM_COUNT);
+    assertThat(fixture.getChain().candidate()).isNotNull();
+    assertThat(fixture.findOldestInputMinute()).isZero();
+
+    standbyLog.setBlockedReadPartitions(Set.of());
+    fixture.runUntilMinute(16, ITEM_COUNT);
+    assertThat(fixture.findOldestInputMinute()).isGreaterThanOrEqualTo(12);
+  }
+
+  @Test
+  void trimsSupersededCheckpoints() {
+    CheckpointFixture fixture = new CheckpointFixture(EAGER_POLICY, TUMBLING_WINDOW, ONE_PARTITION);
+    fixture.runUntilMinute(10, ITEM_COUNT);
+
+    assertThat(fixture.getCheckpointTopic().getTrimTimeMillis())
+        .isEqualTo(fixture.getChain().findReleasedMillis())
+        .isEqualTo(getMillis(9));
+  }
+
+  @Test
+  void revisesWindowsOfHoursAgoWithoutTheirInput() {
+    CheckpointFixture fixture =
+        new CheckpointFixture(
+            EAGER_POLICY, formatWindow("TUMBLE", 15), "partitions: 2", "allowed_lateness: 24h");
+    fixture.runUntilMinute(20, ITEM_COUNT);
+    fixture.postRows(3, 100, 2);
+    fixture.assertCounts(15, ITEM_COUNT + 2, 15 * ITEM_COUNT + 2);
+    fixture.closeUntilMinute(600);
+    fixture.runUntilMinute(604, ITEM_COUNT);
+    assertThat(fixture.findOldestInputMinute()).isGreaterThanOrEqualTo(600);
+
+    fixture.killWorkers();
+    fixture.startWorkers();
+    fixture.postRows(7, 101, 2);
+    fixture.postRows(16, 0, 1);
+
+    fixture.assertCounts(15, ITEM_COUNT + 3, 15 * ITEM_COUNT + 4);
+    fixture.assertCounts(30, ITEM_COUNT, 5 * ITEM_COUNT + 1);
+  }
+
+  @Test
+  void revisesCumulativeStepsAfterTheFinalOnesAreTrimmed() {
+    CheckpointFixture fixture =
+        new CheckpointFixture(
+            EAGER_POLICY, formatWindow("CUMULATE", 1, 60), ONE_PARTITION, "allowed_lateness: 3m");
+    fixture.runUntilMinute(5, ITEM_COUNT);
+    fixture.postRows(3, 100, 1);
+    fixture.runUntilMinute(15, ITEM_COUNT);
+    assertThat(fixture.findOldestInputMinute()).isGreaterThanOrEqualTo(8);
+
+    fixture.killWorkers();
+    fixture.startWorkers();
+    fixture.postRows(13, 101, 1);
+
+    fixture.assertCounts(14, ITEM_COUNT + 2, 14 * ITEM_COUNT + 2);
+    fixture.assertCounts(13, ITEM_COUNT + 1, 13 * ITEM_COUNT + 1);
+  }
+
+  @Test
+  void writesNoCheckpointOfFiveMinuteWindowsByDefault() {
+    CheckpointFixture fixture =
+        new CheckpointFixture(CheckpointPolicy.DEFAULT, formatWindow("TUMBLE", 5), ONE_PARTITION);
+    fixture.runUntilMinute(2, ITEM_COUNT);
+    fixture.scheduler.runFor(600_000);
+
+    assertThat(fixture.getCheckpointTopic()).isNull();
+  }
+
+  @Test
+  void trimsInputOfPartitionsWithoutRowsByDefault() {
+    CheckpointFixture fixture =
+        new CheckpointFixture(CheckpointPolicy.DEFAULT, TUMBLING_WINDOW, "partitions: 4");
+    for (int minute = 0; minute < 3; minute++) {
+      for (int count = 0; count < 20; count++) {
+        fixture.postRows(minute, 0, 1);
+      }
+      fixture.closeUntilMinute(minute + 1);
+      fixture.scheduler.runFor(400_000);
+    }
+
+    assertThat(fixture.findOldestInputMinute()).isEqualTo(2);
+  }
+
+  @Test
+  void releasesOneIntervalThatFillsTheLogWithoutFurtherInput() {
+    CheckpointFixture fixture =
+        new CheckpointFixture(
+            CheckpointPolicy.DEFAULT, TUMBLING_WINDOW, ONE_PARTITION, "max_log_size: 64MiB");
+    for (int count = 0; count < 120; count++) {
+      fixture.postRows(0, 0, 20_000);
+    }
+    fixture.closeUntilMinute(1);
+    fixture.scheduler.runFor(10_000);
+
+    assertThat(fixture.job.findInputFloorMillis()).isEqualTo(getMillis(1));
+  }
+
+  private static CheckpointFixture startAndKillWorkers() {
+    CheckpointFixture fixture = new CheckpointFixture(EAGER_POLICY, TUMBLING_WINDOW, ONE_PARTITION);
+    fixture.runUntilMinute(5, ITEM_COUNT);
+    assertThat(fixture.findOldestInputMinute()).isGreaterThanOrEqualTo(3);
+    fixture.killWorkers();
+    return fixture;
+  }
+
+  private static void assertRecovers(CheckpointFixture fixture) {
+    fixture.startWorkers();
+    fixture.closeUntilMinute(20);
+    fixture.assertCounts(20, ITEM_COUNT, 5 * ITEM_COUNT);
+  }
+}
