@@ -688,6 +688,21 @@ components:
         unassigned_partition_count: {type: integer}
         unprotected_partition_count: {type: integer}
         backup_mode: {type: string}
+        input_needed_from: {$ref: "#/components/schemas/OptionalTime"}
+        checkpoints:
+          type: array
+          description: One element for each operator that has had a checkpoint.
+          items:
+            type: object
+            properties:
+              queries: {type: array, items: {type: string}}
+              partition_count: {type: integer}
+              covers_until: {$ref: "#/components/schemas/OptionalTime"}
+              age_millis: {type: [integer, "null"], format: int64}
+              size_bytes: {type: integer, format: int64}
+              verified_count: {type: integer, format: int64}
+              written_bytes: {type: integer, format: int64}
+              input_bytes: {type: integer, format: int64}
         recoveries:
           type: array
           items:

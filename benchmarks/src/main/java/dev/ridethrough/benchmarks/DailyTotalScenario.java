@@ -78,7 +78,8 @@ final class DailyTotalScenario extends Scenario {
           Math.round(backfilledCount / live.getSecondsSince(first)));
       report.put(
           "log_peak_minutes",
-          computeRatio(measureLogBytes(monitor.findPeak(Counter.LOG_BYTES)), 60 * rate * bytesPerReading));
+          computeRatio(
+              measureLogBytes(monitor.findPeak(Counter.LOG_BYTES)), 60 * rate * bytesPerReading));
       report.put("checkpoint_count", status.sumCheckpoints("verified_count"));
       report.put("checkpoint_state_bytes", status.sumCheckpoints("size_bytes"));
       report.put(

@@ -62,7 +62,8 @@ final class UsageMonitor implements AutoCloseable {
           Counter.LIVE_ROWS,
           Counter.REPLAY_ROWS,
           Counter.BACKUP_BYTES,
-          Counter.BACKUP_CPU_SECONDS, Counter.CHECKPOINT_CPU_SECONDS,
+          Counter.BACKUP_CPU_SECONDS,
+          Counter.CHECKPOINT_CPU_SECONDS,
           Counter.BUSY_SECONDS);
 
   private final LocalCluster cluster;

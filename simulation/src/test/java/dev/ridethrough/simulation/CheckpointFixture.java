@@ -120,7 +120,9 @@ final class CheckpointFixture {
     }
   }
 
-  /** Fills and closes the minutes before {@code endMinute}, with time for checkpoints after each. */
+  /**
+   * Fills and closes the minutes before {@code endMinute}, with time for checkpoints after each.
+   */
   void runUntilMinute(int endMinute, int itemCount) {
     while (closedMinute < endMinute) {
       postRows(closedMinute, 0, itemCount);
@@ -130,7 +132,9 @@ final class CheckpointFixture {
 
   void closeUntilMinute(int minute) {
     closedMinute = minute;
-    gateway.getIngestService().closeWindows(job.getId(), getMillis(minute), Callback.ignoreOutcome());
+    gateway
+        .getIngestService()
+        .closeWindows(job.getId(), getMillis(minute), Callback.ignoreOutcome());
     scheduler.runFor(4_000);
   }
 
@@ -177,7 +181,8 @@ final class CheckpointFixture {
   /** Returns the minute of the oldest record that the input still has. */
   long findOldestInputMinute() {
     StoredPartition input = cluster.getBroker().findPartition(Topics.getInput(job.getId(), 0));
-    return LongStream.range(input.getOffsetRange().startOffset(), input.getOffsetRange().endOffset())
+    return LongStream.range(
+            input.getOffsetRange().startOffset(), input.getOffsetRange().endOffset())
         .map(offset -> (input.getRecord(offset).timestampMillis() - START_MILLIS) / MINUTE_MILLIS)
         .min()
         .orElse(closedMinute);

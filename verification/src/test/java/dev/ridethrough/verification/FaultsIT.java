@@ -51,7 +51,7 @@ class FaultsIT {
         "--running-total=1h",
         // A small log makes checkpoints due every few seconds.
         "--set=source.log_partitions=1",
-"--set=source.max_log_size=64MiB",
+        "--set=source.max_log_size=64MiB",
         "--set=replay.max_records_per_second=1000000",
         "--allow-exact-only");
   }

@@ -68,7 +68,8 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
                 formatNumber(operator.path("size_bytes")),
                 formatMillis(operator.path("age_millis")),
                 formatNumber(
-                        100 * operator.path("written_bytes").asDouble()
+                        100
+                            * operator.path("written_bytes").asDouble()
                             / Math.max(1, operator.path("input_bytes").asDouble()))
                     + "%"));
   }

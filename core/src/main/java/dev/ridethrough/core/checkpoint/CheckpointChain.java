@@ -16,7 +16,8 @@ public record CheckpointChain(
     @Nullable Checkpoint previous,
     @Nullable Checkpoint latest,
     @Nullable Checkpoint candidate,
-    long inputBytesAtPrevious, long inputBytesAtLatest) {
+    long inputBytesAtPrevious,
+    long inputBytesAtLatest) {
 
   public static final CheckpointChain EMPTY = new CheckpointChain(null, null, null, 0, 0);
 

@@ -49,7 +49,11 @@ public record OperatorCheckpoints(
         replaceChain(
             partition,
             new CheckpointChain(
-                chain.previous(), chain.latest(), candidate, chain.inputBytesAtPrevious(), chain.inputBytesAtLatest())),
+                chain.previous(),
+                chain.latest(),
+                candidate,
+                chain.inputBytesAtPrevious(),
+                chain.inputBytesAtLatest())),
         verifiedCount,
         writtenBytes,
         inputBytes);
@@ -67,7 +71,9 @@ public record OperatorCheckpoints(
     return new OperatorCheckpoints(
         key,
         replaceChain(
-            partition, new CheckpointChain(chain.latest(), candidate, null, chain.inputBytesAtLatest(), totalInputBytes)),
+            partition,
+            new CheckpointChain(
+                chain.latest(), candidate, null, chain.inputBytesAtLatest(), totalInputBytes)),
         verifiedCount + 1,
         writtenBytes + candidate.cost().writtenBytes(),
         totalInputBytes);

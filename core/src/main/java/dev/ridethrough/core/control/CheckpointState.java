@@ -1,7 +1,7 @@
 package dev.ridethrough.core.control;
 
-import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.checkpoint.Checkpoint;
+import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import dev.ridethrough.core.checkpoint.OperatorKey;
 import dev.ridethrough.core.plan.Reduction;

@@ -1,13 +1,13 @@
 package dev.ridethrough.gateway.sealing;
 
-import dev.ridethrough.core.time.TimeRanges;
-import dev.ridethrough.gateway.ledger.ClosedInput;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.entry.LedgerCommand;
+import dev.ridethrough.gateway.ledger.ClosedInput;
 import dev.ridethrough.gateway.ledger.CommandSubmitter;
 import dev.ridethrough.gateway.ledger.ManifestTable;
 
@@ -93,7 +93,10 @@ final class InputTrimmer {
   private long chooseTarget(long previousMillis, ClosedInput input) {
     long floorMillis = job.findInputFloorMillis();
     TimeRanges panes =
-        input.findPossiblePanes(Math.max(previousMillis, floorMillis - Math.min(MAX_LAG_MILLIS, job.getPlan().getLongestWindowMillis())));
+        input.findPossiblePanes(
+            Math.max(
+                previousMillis,
+                floorMillis - Math.min(MAX_LAG_MILLIS, job.getPlan().getLongestWindowMillis())));
     return job.isLive() && panes.hasAny()
         ? Math.min(floorMillis, panes.ranges().getFirst().startMillis() + STEP_MILLIS)
         : floorMillis;

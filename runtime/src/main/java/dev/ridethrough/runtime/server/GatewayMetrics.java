@@ -1,7 +1,5 @@
 package dev.ridethrough.runtime.server;
 
-import dev.ridethrough.runtime.api.view.CheckpointView;
-import java.util.Objects;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.NodeState;
@@ -13,6 +11,7 @@ import dev.ridethrough.gateway.batch.LatePanes;
 import dev.ridethrough.gateway.entry.SourceStatus;
 import dev.ridethrough.gateway.ingest.IngestStatus;
 import dev.ridethrough.gateway.ledger.RejectionTable;
+import dev.ridethrough.runtime.api.view.CheckpointView;
 import dev.ridethrough.runtime.api.view.JobView;
 import dev.ridethrough.runtime.api.view.QueryView;
 import dev.ridethrough.runtime.ingest.IngestCounters;
@@ -26,6 +25,7 @@ import java.time.Instant;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package dev.ridethrough.verification.faults;
 
-import dev.ridethrough.verification.job.JobShape;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.history.Promise;
 import dev.ridethrough.verification.history.RevisionHistory;
+import dev.ridethrough.verification.job.JobShape;
 import dev.ridethrough.verification.run.CheckedRun;
 import dev.ridethrough.verification.run.JobUpdater;
 import dev.ridethrough.verification.run.Progress;

@@ -69,7 +69,8 @@ public final class JobOptions {
         Objects.requireNonNullElse(allowedLateness, defaultLateness).toMillis(),
         runningTotal == null
             ? null
-            : new TotalPeriod(runningTotal.toMillis(), runningTotalStartMillis % runningTotal.toMillis()));
+            : new TotalPeriod(
+                runningTotal.toMillis(), runningTotalStartMillis % runningTotal.toMillis()));
   }
 
   /** Adds a query to the six that the window lengths imply. */

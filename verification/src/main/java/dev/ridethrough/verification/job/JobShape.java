@@ -1,12 +1,16 @@
 package dev.ridethrough.verification.job;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the checker must know of a job: its windows, its budget and its lateness. */
 public record JobShape(
-    long shortWindowMillis, long longWindowMillis, ErrorBudget budget, long allowedLatenessMillis, @Nullable TotalPeriod totalPeriod) {
+    long shortWindowMillis,
+    long longWindowMillis,
+    ErrorBudget budget,
+    long allowedLatenessMillis,
+    @Nullable TotalPeriod totalPeriod) {
   public JobShape {
     if (shortWindowMillis < 1_000
         || shortWindowMillis % 1_000 != 0
@@ -18,7 +22,11 @@ public record JobShape(
     }
   }
 
-  public JobShape(long shortWindowMillis, long longWindowMillis, ErrorBudget budget, long allowedLatenessMillis) {
+  public JobShape(
+      long shortWindowMillis,
+      long longWindowMillis,
+      ErrorBudget budget,
+      long allowedLatenessMillis) {
     this(shortWindowMillis, longWindowMillis, budget, allowedLatenessMillis, null);
   }
 

@@ -1,7 +1,7 @@
 package dev.ridethrough.verification.job;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One aggregation over windows that end every {@code windowMillis}, a whole number of seconds.
@@ -21,7 +21,8 @@ public record Query(QueryKind kind, long windowMillis, @Nullable TotalPeriod per
   /** Returns a name such as feeder_load_10s, district_top20_5m or feeder_load_total. */
   public String getName() {
     return kind.name().toLowerCase(Locale.ROOT)
-        + "_" + (period == null ? getWindowLength() + (hasWholeMinutes() ? "m" : "s") : "total");
+        + "_"
+        + (period == null ? getWindowLength() + (hasWholeMinutes() ? "m" : "s") : "total");
   }
 
   public String formatSql() {

@@ -1,6 +1,5 @@
 package dev.ridethrough.verification.oracle;
 
-import org.jspecify.annotations.Nullable;
 import dev.ridethrough.generator.BatchOutcome;
 import dev.ridethrough.generator.ReadingBatch;
 import dev.ridethrough.generator.ReadingSource;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the true result of each window by regenerating the batches. Not thread-safe. */
 public final class Oracle {

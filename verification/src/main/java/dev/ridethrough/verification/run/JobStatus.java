@@ -1,7 +1,7 @@
 package dev.ridethrough.verification.run;
 
-import java.time.Instant;
 import dev.ridethrough.verification.cluster.Node;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -38,7 +38,8 @@ public record JobStatus(JsonNode json) {
 
   /** Returns the time before which the job needs no input. */
   public long getInputFloorMillis() {
-    return Instant.parse(json.path("input_needed_from").asString(Instant.EPOCH.toString())).toEpochMilli();
+    return Instant.parse(json.path("input_needed_from").asString(Instant.EPOCH.toString()))
+        .toEpochMilli();
   }
 
   public boolean hasAllStandbys() {

@@ -38,7 +38,9 @@ public record CheckpointPolicy(
    * @param holdsLog false if other operators need much older input, so that none would be trimmed
    */
   record Inputs(
-      long inputBytes, long retainedBytes, long stateBytes,
+      long inputBytes,
+      long retainedBytes,
+      long stateBytes,
       long elapsedMillis,
       long maxLogBytes,
       int partitionCount,
@@ -50,16 +52,17 @@ public record CheckpointPolicy(
    */
   boolean isLogFilling(Inputs inputs) {
     return inputs.retainedBytes()
-        >= Math.max(FILLING_LOG_SHARE * inputs.maxLogBytes(), (double) minInputRatio * inputs.stateBytes());
+        >= Math.max(
+            FILLING_LOG_SHARE * inputs.maxLogBytes(), (double) minInputRatio * inputs.stateBytes());
   }
 
   /** {@code staggerFactor} lengthens the interval, so that partitions are not due together. */
   boolean isDue(Inputs inputs, double staggerFactor) {
     if (isLogFilling(inputs)) {
- return true;
- }
+      return true;
+    }
 
-double inputBytes = inputs.inputBytes() / staggerFactor;
+    double inputBytes = inputs.inputBytes() / staggerFactor;
     boolean isUrgent =
         inputs.elapsedMillis() / staggerFactor >= maxIntervalMillis
             || inputBytes * MIN_INTERVALS_PER_LOG >= inputs.maxLogBytes();

@@ -59,7 +59,11 @@ final class CheckpointSchedule {
         (sealedMillis > 0
                 && (double) countInputBytes() / sealedMillis * target.getSpanMillis()
                     > getMaxLogBytes())
-            || target.getCheckpoints().streamCheckpointsAfter(neededStartMillis).findAny().isPresent();
+            || target
+                .getCheckpoints()
+                .streamCheckpointsAfter(neededStartMillis)
+                .findAny()
+                .isPresent();
     if (!isEnabled && neededStartMillis > startSealedMillis) {
       // The input so far is released without a checkpoint, and the rate is measured anew.
       startInterval();
@@ -107,7 +111,9 @@ final class CheckpointSchedule {
    * because partitions that write together would otherwise make each other due again.
    */
   private long estimateMeanInputBytes(long earlierInputBytes) {
-    return (target.getCheckpoints().inputBytes() - earlierInputBytes) / target.getPartitionCount() / 2;
+    return (target.getCheckpoints().inputBytes() - earlierInputBytes)
+        / target.getPartitionCount()
+        / 2;
   }
 
   /** Returns whether the input that it needs starts in the oldest quarter of the log. */

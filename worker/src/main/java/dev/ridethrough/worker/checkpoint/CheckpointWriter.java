@@ -1,7 +1,7 @@
 package dev.ridethrough.worker.checkpoint;
 
-import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.checkpoint.Checkpoint;
+import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.checkpoint.ObjectWriter;
 import dev.ridethrough.core.checkpoint.StoredObject;
 import dev.ridethrough.core.control.CheckpointState;

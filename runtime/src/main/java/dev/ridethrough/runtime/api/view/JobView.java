@@ -189,8 +189,8 @@ public record JobView(
         plan.recovery().backupMode(),
         job.listRecoveries().stream().map(RecoveryView::fromRecovery).toList(),
         report.operators(),
- CheckpointView.findInputFloor(job),
- CheckpointView.listOperators(job),
+        CheckpointView.findInputFloor(job),
+        CheckpointView.listOperators(job),
         SourceView.fromPlan(plan),
         QueryView.describeQueries(
             job,
