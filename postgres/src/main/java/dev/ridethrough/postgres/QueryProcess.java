@@ -31,7 +31,12 @@ final class QueryProcess implements AutoCloseable {
   private static final Path NICE = Path.of("/usr/bin/nice");
   private static final long START_TIMEOUT_SECONDS = 60;
 
-  private record Child(Process process, Path directory) {}
+  private record Child(Process process, Path directory) {
+    SocketChannel openConnection() throws IOException {
+      return SocketChannel.open(
+          UnixDomainSocketAddress.of(directory.resolve(QueryProcessMain.SESSION_SOCKET)));
+    }
+  }
 
   private final ResultSource source;
   private final QueryLimits limits;
@@ -43,11 +48,16 @@ final class QueryProcess implements AutoCloseable {
   }
 
   synchronized SocketChannel openConnection() throws IOException {
-    if (child == null || !child.process.isAlive()) {
-      child = startChild();
+    if (child != null) {
+      try {
+        return child.openConnection();
+      } catch (IOException _) {
+        // The child has ended, although the JVM may not have noticed yet.
+        child.process.destroyForcibly();
+      }
     }
-    return SocketChannel.open(
-        UnixDomainSocketAddress.of(child.directory.resolve(QueryProcessMain.SESSION_SOCKET)));
+    child = startChild();
+    return child.openConnection();
   }
 
   @Override

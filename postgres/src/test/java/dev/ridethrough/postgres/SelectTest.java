@@ -130,6 +130,8 @@ class SelectTest {
           WITH l AS (SELECT * FROM feeder_load_latest) SELECT l.energy_wh - a.energy_wh FROM l LEFT JOIN feeder_load a USING (feeder_id) WHERE a.feeder_id = 3 AND a.window_start = date '2027-01-01' => 12000
           SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY energy_wh) FROM feeder_load_latest => 12499
           SELECT floor(extract(epoch from window_start)/60)*60 AS "time", avg(energy_wh) FROM grid.feeder_load WHERE window_start BETWEEN '2027-01-01T00:00:00Z' AND '2027-01-01T00:00:59.5Z' GROUP BY 1 ORDER BY 1 => 1798761600|2999.5
+          SELECT "grid"."feeder_load_latest"."energy_wh" FROM grid.feeder_load_latest WHERE grid.feeder_load_latest.feeder_id = 5 => 12005
+          SELECT timestamptz '1969-12-31 23:59:59.5Z', NULL::timestamptz => 1969-12-31 23:59:59.5+00|null
           SELECT 7 / 2, 7 / 2.0, 0.12345::numeric = 0.12345, 16777217::float => 3|3.5|t|16777217
           SELECT 'abc' ~ 'b', 'abc' !~* 'B', 'a%' LIKE 'a_', E'a\\'b', $x$;'$x$ /* a /* b */ */ => t|f|t|a'b|;'
           SELECT x FROM (VALUES (1), (NULL)) v(x) ORDER BY x DESC LIMIT 1 => null
@@ -159,6 +161,7 @@ class SelectTest {
           SET missing = 1 | 42704
           SET client_encoding = 'LATIN1' | 0A000
           BEGIN ISOLATION LEVEL SERIALIZABLE | 0A000
+          SELECT 'ab' SIMILAR TO 'a' | 0A000
           SUBSCRIBE grid.feeder_load | 0A000
           SELECT * FROM read_text('pom.xml') | 42883
           SELECT * FROM 'pom.xml' | 42P01
@@ -168,7 +171,7 @@ class SelectTest {
           SELECT 1 ORDER BY (SELECT getenv('HOME')) | 42883
           SELECT * FROM (DESCRIBE SELECT 1) | 0A000
           COPY (SELECT 1) TO 'output.csv' | 42501
-          INSTALL httpfs | 42601
+          INSTALL './local.duckdb_extension' | 42601
           SET enable_external_access = true | 42704
           SET statement_timeout = 200; SELECT count(*) FROM generate_series(1, 1000000000000) | 57014
           SET statement_timeout = 500; SELECT * FROM generate_series(1, 1000000000000) i WHERE i % 1000000000000 < 200000 | 57014

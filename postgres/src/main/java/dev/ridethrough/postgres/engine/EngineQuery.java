@@ -8,6 +8,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -91,14 +92,25 @@ public final class EngineQuery implements RowCursor {
       }
       @Nullable Object[] row = new Object[fields.size()];
       for (int index = 0; index < row.length; index++) {
-        row[index] =
-            fields.get(index).type() == PostgresType.TIMESTAMP
-                ? results.getObject(index + 1, LocalDateTime.class)
-                : EngineConnection.convertValue(results.getObject(index + 1));
+        row[index] = readValue(results, index);
       }
       batch.add(row);
     }
     return false;
+  }
+
+  private @Nullable Object readValue(ResultSet row, int index) throws SQLException {
+    return switch (fields.get(index).type()) {
+      case TIMESTAMP -> row.getObject(index + 1, LocalDateTime.class);
+      case TIMESTAMPTZ -> {
+        // The driver's own conversion copies the default time zone for each value.
+        long micros = row.getLong(index + 1);
+        yield row.wasNull()
+            ? null
+            : Instant.ofEpochSecond(micros / 1_000_000, micros % 1_000_000 * 1_000);
+      }
+      default -> EngineConnection.convertValue(row.getObject(index + 1));
+    };
   }
 
   private static List<Field> listFields(ResultSetMetaData metadata) throws SQLException {

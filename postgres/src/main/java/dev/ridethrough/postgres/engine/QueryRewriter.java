@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -68,6 +69,10 @@ final class QueryRewriter {
           && !hasClass(item, "COLUMN_REF")) {
         ((ObjectNode) item).put("alias", deriveColumnName(item));
       }
+    }
+    if (object.path("column_names") instanceof ArrayNode names && names.size() == 3) {
+      // A scan is known only by its table's name, without the schema.
+      names.remove(0);
     }
     convertAnyToIn(object);
     convertArrayLiteral(object);

@@ -91,6 +91,9 @@ final class QueryText {
       sql.add(oid);
       return 3;
     }
+    if (token.matchesText("similar") && hasText(index + 1, "to")) {
+      throw SqlState.NOT_SUPPORTED.createError("SIMILAR TO is not supported; use LIKE or ~");
+    }
     if (token.kind() == Kind.PARAMETER) {
       int number = Integer.parseInt(token.text());
       if (number < 1 || number > parameters.size()) {

@@ -66,7 +66,8 @@ final class RowEncoder {
   private byte[] encodeText(int index, Object value, UnaryOperator<String> escaper) {
     if (!value.equals(previousValues[index])) {
       previousValues[index] = value;
-      previousTexts[index] = escaper.apply(TextValues.formatValue(value, zone)).getBytes(UTF_8);
+      String text = TextValues.formatValue(value, zone);
+      previousTexts[index] = (value instanceof Number ? text : escaper.apply(text)).getBytes(UTF_8);
     }
     return previousTexts[index];
   }

@@ -1,0 +1,69 @@
+# The PostgreSQL protocol
+
+## Problem
+
+psql, JDBC and Grafana could not connect. They need the wire protocol, PostgreSQL's catalogs, and a full `SELECT`.
+A query must not delay ingest, read the gateway's files, or fill its heap. The targets are one feeder's latest value
+in 10 ms, its last hour in 100 ms, and 1M rows/s in a scan.
+
+## The engine
+
+Only DuckDB was built. The other two rows are reasoning from their designs, not measurements of a prototype.
+
+| option | for | against |
+| --- | --- | --- |
+| Calcite | Already shipped. It pushes conditions down itself. | It took about 20 ms to convert a query on its second call, and then compiles Java for each statement. Its sorts and hash tables have no memory limit. Its core parser has no `::` or `~`, which all catalog queries use. |
+| H2 | Pure Java, with quick planning. | Groups stay on the heap without a limit. Joins are nested loops, and there is no `FULL JOIN`. |
+| **DuckDB 1.5** | PostgreSQL's grammar, a memory limit, hash joins, and a syntax tree as JSON. | An 85 MB jar of native code. Its Java table functions get no filters. `avg` and decimal division are doubles. |
+
+The tree from `json_serialize_sql` is rewritten and written back as SQL. Every table becomes a call of one Java table function,
+every function is checked against a list, and the catalogs are macros over a table of columns. The same pass finds the conditions on
+times and keys. It only narrows what is read, and the engine still evaluates them, so a missed case is slow, not wrong.
+Parameters become constants at Bind, so they narrow a scan too.
+
+## A process of its own
+
+The first design ran the engine inside the gateway. DuckDB's limit does not count the text in its vectors, and the driver copies 2,048 values
+to the heap at once. So nested `replace` calls, or a long literal selected for every row, could have ended the gateway. A guard around each function that
+lengthens text covered only the cases that we had thought of, and no native crash. It was deleted.
+
+| boundary | verdict |
+| --- | --- |
+| Only the engine in the child | Each row would be encoded and decoded twice more. Not built. |
+| **Sessions in the child** | The gateway relays bytes, and serves undecoded records through `ResultSource`. It never parses SQL or decodes a row for a session. |
+
+The child starts with the first session, in 2 s, and then takes about 270 MB. It halts if its resident size passes a limit, which it reads from `/proc`,
+or if a canceled query does not stop in 10 s. That ends all sessions of that gateway. It ends with the gateway, because its input closes.
+
+## What failed
+
+- `Statement.cancel` does nothing unless that very statement is inside `execute`, so the first timeout never fired. The connection's `interrupt` needs a lock
+  that a streaming fetch holds. `Interrupts` calls the native method by reflection, and a test covers each phase.
+- The engine rejects `pg_catalog.text` as a type, reads `numeric` as three fractional digits, and matches the whole text in `~`. `QueryText` and `FunctionRewriter` correct these.
+- `x = ANY(column)` becomes a correlated `unnest`, which the engine refuses. psql's `\d` needs it, so it becomes `array_contains`.
+
+## Measurements
+
+An hour of 4,000 feeders in 10 s windows, 1.44M rows, on a cluster of eight processes. The client was psycopg, or psql for `COPY`. Values were checked, and row counts for the full scans.
+The 32-core machine was shared and overloaded, so these are not figures to publish. There are three rounds, and the first includes warm-up.
+
+| load average 140 to 225 | round 1 | round 2 | round 3 | target |
+| --- | --- | --- | --- | --- |
+| a feeder's latest value, median (p90) in ms | 15.8 (30) | 8.3 (17) | 9.4 (16) | 10 |
+| its last hour, median (p90) in ms | 51 (82) | 37 (47) | 50 (66) | 100 |
+| `SELECT *`, million rows/s | 0.72 | 0.39 | 0.53 | 1 |
+| `COPY`, million rows/s | 0.54 | 0.56 | 0.11 | 1 |
+| `sum` over all rows, million rows/s | 5.6 | 5.9 | 3.8 | |
+| CSV over HTTP, million rows/s | 1.2 | 0.9 | 1.7 | |
+
+A filtered read decodes only the blocks of 128 groups whose key range can match (`KeyRangeIndex`). Its gain was not measured by itself.
+In a scan, about a quarter of the Java samples fill the engine's vectors, over a quarter read them back, and the same again encodes text. All of it is on one thread.
+
+## Open
+
+- `results.kafka.format: rows` is still refused. It must delete the rows of the last version that the sink *wrote*, and the sink skips versions and changes gateways.
+  So it needs that version's keys after a failover: either its fragments stay in the log until the sink has passed its successor, or the sink reads its topic back.
+  `SinkMessages.findPosition` must also find a position in a message without a value.
+- Grafana itself was not run; tests have queries with the constructs that its source shows. DBeaver's catalogs and `regclass` are missing.
+- All sessions read through one principal with the read right. Tokens that are limited to some jobs must be passed to `SourceServer`.
+- The relay's buffers, a few hundred kB for each session at most, are not in the gateway's memory pool.
