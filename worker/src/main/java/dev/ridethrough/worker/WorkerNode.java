@@ -11,6 +11,7 @@ import dev.ridethrough.core.node.FailureLatch;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.node.WakingLog;
 import dev.ridethrough.core.status.StatusRelay;
 import dev.ridethrough.worker.backup.BackupMessage;
 import dev.ridethrough.worker.backup.WorkerSpeed;

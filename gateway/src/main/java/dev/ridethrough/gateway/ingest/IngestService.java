@@ -7,6 +7,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.JobPoller;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
@@ -65,6 +66,7 @@ public final class IngestService implements Agent {
 
   private record Departure(NodeIdentity gateway, long confirmationMillis) {}
 
+  private final JobPoller poller;
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final PeerMonitor peers;
@@ -86,7 +88,8 @@ public final class IngestService implements Agent {
       Function<JobState, ResultIndexLimit> indexLimitFactory) {
     this.indexLimitFactory = indexLimitFactory;
     this.peers = peers;
-    this.environment = environment;
+    poller = new JobPoller(environment);
+    this.environment = poller.getEnvironment();
     this.controlClient = controlClient;
     ledgerMemory = new LedgerMemory(environment);
   }
@@ -98,19 +101,18 @@ public final class IngestService implements Agent {
     List<NodeIdentity> gateways = new ArrayList<>(memberGateways);
     departures.forEach(departure -> gateways.add(departure.gateway));
     boolean isReachable = isWarm.getAsBoolean() && isReady();
-    int workCount = 0;
-    boolean hasCatchUpProgress = false;
-    for (JobIngest job : List.copyOf(jobs.values())) {
-      boolean wasCatchingUp = !job.isCaughtUp();
-      int jobWorkCount = job.doWork(gateways, isReachable);
-      hasCatchUpProgress |= wasCatchingUp && jobWorkCount > 0;
-      workCount += jobWorkCount;
-    }
-    if (hasCatchUpProgress) {
+    int workCount = poller.pollJobs(jobs, job -> runStep(job, gateways, isReachable));
+    ledgerMemory.measureIfDue(jobs.values());
+    return workCount;
+  }
+
+  private int runStep(JobIngest job, List<NodeIdentity> gateways, boolean isReachable) {
+    boolean wasCatchingUp = !job.isCaughtUp();
+    int workCount = job.doWork(gateways, isReachable);
+    if (wasCatchingUp && workCount > 0) {
       catchUpDeadlineMillis =
           environment.clock().getMonotonicMillis() + CATCH_UP_STALL_TIMEOUT_MILLIS;
     }
-    ledgerMemory.measureIfDue(jobs.values());
     return workCount;
   }
 
@@ -408,6 +410,7 @@ public final class IngestService implements Agent {
 
   private Optional<JobIngest> findJob(UUID jobId) {
     updateJobs();
+    poller.wakeJob(jobId);
     return Optional.ofNullable(jobs.get(jobId));
   }
 
@@ -447,6 +450,7 @@ public final class IngestService implements Agent {
     }
     for (UUID jobId : List.copyOf(jobs.keySet())) {
       if (state.findJob(jobId) == null) {
+        poller.wakeJob(jobId);
         Objects.requireNonNull(jobs.remove(jobId)).handleDeletion(createDeletedException(jobId));
       }
     }

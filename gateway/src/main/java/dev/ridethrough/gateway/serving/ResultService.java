@@ -3,6 +3,7 @@ package dev.ridethrough.gateway.serving;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.JobPoller;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.codec.ResultRecord;
@@ -60,6 +61,7 @@ public final class ResultService implements Agent {
       List<Long> oldestInexactEndsMillis,
       @Nullable ResultVersion latest) {}
 
+  private final JobPoller poller;
   private final NodeEnvironment environment;
   private final FragmentStore fragmentStore;
   private final SortedMap<UUID, JobResults> jobs = new TreeMap<>();
@@ -68,7 +70,8 @@ public final class ResultService implements Agent {
   private final SortedMap<UUID, FinalizationPublisher> finalizers = new TreeMap<>();
 
   public ResultService(NodeEnvironment environment) {
-    this.environment = environment;
+    poller = new JobPoller(environment);
+    this.environment = poller.getEnvironment();
     this.fragmentStore = new FragmentStore(environment);
     this.admission = new IndexAdmission(environment.memory(), jobs.values());
   }
@@ -88,6 +91,7 @@ public final class ResultService implements Agent {
 
   /** Fails the job's pending reads, and ends its streams. */
   public void closeJob(UUID jobId) {
+    poller.wakeJob(jobId);
     publishers.remove(jobId);
     finalizers.remove(jobId);
     JobResults job = jobs.remove(jobId);
@@ -316,11 +320,7 @@ public final class ResultService implements Agent {
 
   @Override
   public int doWork() {
-    int workCount = 0;
-    for (JobResults job : List.copyOf(jobs.values())) {
-      workCount += job.doWork();
-    }
-    return workCount + fragmentStore.doWork();
+    return poller.pollJobs(jobs, JobResults::doWork) + fragmentStore.doWork();
   }
 
   private void callAfterBarrier(
@@ -338,6 +338,7 @@ public final class ResultService implements Agent {
     if (job == null) {
       callback.handleFailure(ServingException.ofUnknownJob(jobId.toString()));
     } else {
+      poller.wakeJob(jobId);
       call.accept(job);
     }
   }

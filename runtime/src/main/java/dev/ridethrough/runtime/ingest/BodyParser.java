@@ -30,6 +30,7 @@ final class BodyParser {
   static final int ROW_BYTES = 40;
 
   private static final Pattern SOURCE_COLUMNS = Pattern.compile("; ?source-columns=(\\d{1,9})");
+  private static final InputSchemaCache SCHEMAS = new InputSchemaCache();
 
   private final String contentType;
   private final byte[] body;
@@ -44,10 +45,9 @@ final class BodyParser {
   /** Reserves for the most rows that the body can hold, then for those that it does hold. */
   RowBatch parseRows(JobPlan plan) {
     long rowBytes = (long) VALUE_BYTES * plan.countBatchColumns() + ROW_BYTES;
-    long maxRowCount =
-        InputFormat.findFormat(contentType)
-            .map(format -> BatchParser.countMaxRows(format, body))
-            .orElse(0L);
+    // The caller has refused any other type, unless the body is empty.
+    InputFormat format = InputFormat.findFormat(contentType).orElse(InputFormat.NDJSON);
+    long maxRowCount = BatchParser.countMaxRows(format, body);
     memory.resizeReservation(
         GROWTH_FACTOR * (body.length + maxRowCount * rowBytes), PARSE_MEMORY_TIMEOUT);
     ExpansionMemory expansion = new ExpansionMemory(memory, body.length, PARSE_MEMORY_TIMEOUT);
@@ -58,7 +58,9 @@ final class BodyParser {
               ? RowBatch.fromRows(plan, List.of())
               : AddedColumnReader.readRows(
                   plan,
-                  each -> BatchParser.parseBatch(contentType, body, each, expansion::reserveText));
+                  each ->
+                      BatchParser.parseBatch(
+                          format, body, SCHEMAS.getSchema(each), expansion::reserveText));
     } catch (MalformedBatchException e) {
       throw new ProblemException(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
     }

@@ -1,9 +1,8 @@
-package dev.ridethrough.worker;
+package dev.ridethrough.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.log.LogCursor;
-import dev.ridethrough.core.node.Log;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 

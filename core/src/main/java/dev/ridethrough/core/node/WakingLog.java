@@ -1,4 +1,4 @@
-package dev.ridethrough.worker;
+package dev.ridethrough.core.node;
 
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
@@ -6,16 +6,14 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
-import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.node.Log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The log of a worker's jobs. A record or a callback for a job's topic wakes that job's tasks. */
-final class WakingLog implements Log {
+/** The log of a node's jobs. A record or a callback for a job's topic wakes that job's tasks. */
+public final class WakingLog implements Log {
   private final class Cursor implements LogCursor {
     private final LogCursor cursor;
     private final Runnable listener;
@@ -64,13 +62,13 @@ final class WakingLog implements Log {
   private final Consumer<UUID> jobWaker;
   private final List<Cursor> cursors = new ArrayList<>();
 
-  WakingLog(Log log, Consumer<UUID> jobWaker) {
+  public WakingLog(Log log, Consumer<UUID> jobWaker) {
     this.log = log;
     this.jobWaker = jobWaker;
   }
 
   /** Wakes the jobs whose cursors have a new record. One that a job leaves unread wakes it once. */
-  void pollCursors() {
+  public void pollCursors() {
     for (int index = 0; index < cursors.size(); index++) {
       Cursor cursor = cursors.get(index);
       if (!cursor.hasWokenJob && cursor.mayHaveRecord()) {

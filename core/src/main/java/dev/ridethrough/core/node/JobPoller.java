@@ -1,0 +1,69 @@
+package dev.ridethrough.core.node;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.ToIntFunction;
+
+/**
+ * Keeps the cost of a wake-up from growing with the number of jobs. A job takes a step after each
+ * of its events and while it has work, and otherwise at an interval that grows with that number.
+ */
+public final class JobPoller {
+  /** Fewer jobs all take a step at every wake-up. */
+  private static final int JOBS_PER_INTERVAL_STEP = 8;
+
+  private static final long INTERVAL_STEP_MILLIS = 5;
+  private static final long MAX_INTERVAL_MILLIS = 60;
+
+  private final WakingLog log;
+  private final NodeEnvironment environment;
+
+  /** The time of the next step of each job that has had no event or work since its last. */
+  private final Map<UUID, Long> dueMillisByJob = new HashMap<>();
+
+  public JobPoller(NodeEnvironment base) {
+    log = new WakingLog(base.log(), this::wakeJob);
+    environment =
+        new NodeEnvironment(
+            base.identity(),
+            base.clock(),
+            base.random(),
+            log,
+            base.transport(),
+            base.tasks(),
+            base.memory());
+  }
+
+  /** Returns the jobs' environment, whose log wakes them. */
+  public NodeEnvironment getEnvironment() {
+    return environment;
+  }
+
+  /** Must be called for each event that is not from the log, and when a job is removed. */
+  public void wakeJob(UUID jobId) {
+    dueMillisByJob.remove(jobId);
+  }
+
+  /** Runs {@code step} on the jobs that are due, and returns the sum of its work counts. */
+  public <T> int pollJobs(Map<UUID, T> jobs, ToIntFunction<T> step) {
+    log.pollCursors();
+    long nowMillis = environment.clock().getMonotonicMillis();
+    long intervalMillis =
+        Math.min(MAX_INTERVAL_MILLIS, jobs.size() / JOBS_PER_INTERVAL_STEP * INTERVAL_STEP_MILLIS);
+    int workCount = 0;
+    for (UUID jobId : List.copyOf(jobs.keySet())) {
+      Long dueMillis = dueMillisByJob.get(jobId);
+      if ((dueMillis == null || nowMillis >= dueMillis) && jobs.get(jobId) instanceof T job) {
+        dueMillisByJob.put(jobId, nowMillis + intervalMillis);
+        int jobWorkCount = step.applyAsInt(job);
+        if (jobWorkCount > 0) {
+          wakeJob(jobId);
+        }
+        workCount += jobWorkCount;
+      }
+    }
+    return workCount;
+  }
+}
