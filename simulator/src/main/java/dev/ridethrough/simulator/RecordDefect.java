@@ -11,10 +11,5 @@ public enum RecordDefect {
   /** One byte of the value differs. */
   CORRUPT,
   /** The value lacks a suffix. */
-  TRUNCATED,
-  /**
-   * One bit of the offset is flipped, which Kafka's CRC does not detect. If the offset increases,
-   * the cursor skips the stored records up to it.
-   */
-  CORRUPT_OFFSET
+  TRUNCATED
 }

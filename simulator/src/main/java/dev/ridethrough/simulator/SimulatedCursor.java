@@ -18,7 +18,6 @@ final class SimulatedCursor implements LogCursor {
   private static final long MAX_STALE_LEADER_MILLIS = 1_500;
   private static final long MAX_REORDER_DELAY_MILLIS = 800;
   private static final int HEADER_BYTES = 4;
-  private static final int OFFSET_BITS = 16;
 
   private final Scheduler scheduler;
   private final SimulatedBroker broker;
@@ -117,11 +116,6 @@ final class SimulatedCursor implements LogCursor {
         case REORDERED -> deliverAfterDelay(record);
         case CORRUPT -> fetchedRecords.add(corruptValue(record));
         case TRUNCATED -> fetchedRecords.add(truncateValue(record));
-        case CORRUPT_OFFSET -> {
-          long offset = record.offset() ^ (1L << scheduler.getRandom().nextInt(OFFSET_BITS));
-          fetchedRecords.add(new LogRecord(offset, record.timestampMillis(), record.value()));
-          nextOffset = Math.clamp(offset + 1, nextOffset, range.endOffset());
-        }
       }
     }
     if (fetchedRecords.isEmpty()) {

@@ -92,7 +92,7 @@ final class SimulatedTimestampCursor implements LogCursor {
     byte[] value = record.value().clone();
     switch (defect) {
       case null -> {}
-      case REORDERED, CORRUPT_OFFSET -> {}
+      case REORDERED -> {}
       case REPEATED -> fetchedRecords.add(record);
       case CORRUPT -> value[random.nextInt(value.length)] ^= (byte) random.nextInt(1, 256);
       case TRUNCATED -> value = Arrays.copyOf(value, random.nextInt(value.length));

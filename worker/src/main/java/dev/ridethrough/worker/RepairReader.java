@@ -12,20 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a part of a log partition again, from one replica after another, for a scan that lacks
- * records. A damaged record can hide the intact ones after it, so an attempt that has read up to a
- * later gap starts a new round of attempts at that gap.
+ * records.
  */
 final class RepairReader {
   private static final int ATTEMPT_COUNT = 4;
   private static final long IDLE_TIMEOUT_MILLIS = 1_000;
-
-  /**
-   * After a corrupt offset, a cursor waits at the log's end. So a few attempts of each round that
-   * are idle beyond the gap end early. They do not count towards {@link #ATTEMPT_COUNT}.
-   */
-  private static final int SHORT_ATTEMPT_COUNT = 3;
-
-  private static final long SHORT_IDLE_TIMEOUT_MILLIS = 100;
 
   /** A record may trail the manifest that follows it in another replica by this much. */
   private static final long REORDERING_MILLIS = 20;
@@ -40,17 +31,9 @@ final class RepairReader {
   private @Nullable TimedCursor cursor;
   private int nextAttempt;
   private int attemptCount;
-  private int shortAttemptCount;
-  private boolean hasPassedGap;
   private long nextAttemptMillis;
   private boolean exhausted;
   private boolean hasReadQuorum;
-  private long roundStartOffset;
-
-  /** The first offset at which no attempt has read an intact record. */
-  private long gapOffset;
-
-  private boolean hasReachedEndWithoutGap;
 
   /** Each attempt reads from {@code start} to a manifest that reaches {@code endMillis}. */
   RepairReader(
@@ -82,8 +65,6 @@ final class RepairReader {
     this.readClass = readClass;
     this.start = start;
     this.endMillis = endMillis;
-    roundStartOffset = start.offset();
-    gapOffset = start.offset();
     // Repeated repairs thus reach every replica, however many there are.
     nextAttempt = 1 + environment.random().nextInt(60);
     nextAttemptMillis = environment.clock().getMonotonicMillis() + REORDERING_MILLIS;
@@ -111,13 +92,6 @@ final class RepairReader {
     if (nowMillis >= nextAttemptMillis
         || (cursor != null && cursor.getIdleMillis() >= IDLE_TIMEOUT_MILLIS * attemptCount)) {
       startAttempt();
-    } else if (cursor != null
-        && hasPassedGap
-        && shortAttemptCount < SHORT_ATTEMPT_COUNT
-        && cursor.getIdleMillis() >= SHORT_IDLE_TIMEOUT_MILLIS) {
-      shortAttemptCount++;
-      attemptCount--;
-      startAttempt();
     }
     LogRecord record = cursor == null ? null : cursor.pollRecord();
     hasReadQuorum |= cursor != null && cursor.hasReadQuorum();
@@ -125,13 +99,7 @@ final class RepairReader {
       return false;
     }
     InputRecord decoded = filter.addRecord(record);
-    boolean isEnd = decoded != null && endCondition.test(decoded);
-    if (decoded != null && record.offset() == gapOffset) {
-      gapOffset++;
-      hasReachedEndWithoutGap |= isEnd;
-    }
-    hasPassedGap |= record.offset() > gapOffset;
-    if (isEnd) {
+    if (decoded != null && endCondition.test(decoded)) {
       nextAttemptMillis = Math.min(nextAttemptMillis, nowMillis + REORDERING_MILLIS);
     }
     return true;
@@ -147,19 +115,12 @@ final class RepairReader {
   private void startAttempt() {
     close();
     nextAttemptMillis = Long.MAX_VALUE;
-    hasPassedGap = false;
-    if (gapOffset > roundStartOffset && !hasReachedEndWithoutGap) {
-      roundStartOffset = gapOffset;
-      attemptCount = 0;
-      shortAttemptCount = 0;
-    }
     exhausted = attemptCount == ATTEMPT_COUNT;
     if (!exhausted) {
       attemptCount++;
-      InputPosition position = new InputPosition(roundStartOffset, start.timeMillis());
       cursor =
           new TimedCursor(
-              environment.log().openInputCursor(logPartition, position, readClass, nextAttempt++),
+              environment.log().openInputCursor(logPartition, start, readClass, nextAttempt++),
               environment.clock());
     }
   }

@@ -178,10 +178,10 @@ class LogScanTest {
   }
 
   @Test
-  void reachesIntactCopiesThatFollowCorruptOffsets() {
+  void readsTheOnlyIntactCopyOfEveryRecord() {
     for (int offset = 0; offset < RECORDS.size(); offset++) {
-      setDefect(offset % REPLICA_COUNT, offset, RecordDefect.CORRUPT_OFFSET);
-      setDefect((offset + 1) % REPLICA_COUNT, offset, RecordDefect.CORRUPT_OFFSET);
+      setDefect(offset % REPLICA_COUNT, offset, RecordDefect.CORRUPT);
+      setDefect((offset + 1) % REPLICA_COUNT, offset, RecordDefect.SKIPPED);
     }
     appendRecords(RECORDS);
 
