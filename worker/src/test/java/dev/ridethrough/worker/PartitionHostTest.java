@@ -1,5 +1,6 @@
 package dev.ridethrough.worker;
 
+import dev.ridethrough.worker.table.CopiedTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.InputRecordCodec;
@@ -107,6 +108,7 @@ class PartitionHostTest {
               member.getControlClient(),
               member.getPeerMonitor(),
               new JobMemory(base.memory(), "job"),
+CopiedTables.NONE,
               job,
               operators);
       WorkerTables tables = new WorkerTables(environment, job);

@@ -21,9 +21,7 @@ public final class PlanValidator {
   /** Throws {@link UnsupportedPlanException} unless the operators compute certain bounds for it. */
   public static void checkQuery(QueryPlan query) {
 
-    if (query.streamExpressions().anyMatch(Lookup::containsLookup)) {
-      throw new UnsupportedPlanException("a join with a table after an aggregation");
-    }
+    
     if (!(query.root() instanceof PlanNode.Project project)) {
       throw new UnsupportedPlanException("a root node other than Project");
     }

@@ -30,8 +30,7 @@ public record JobSpec(
     boolean throttlesReplay,
     boolean expiresResults,
     long latenessMillis,
-    boolean hasTextItems,
-    int amountScale,
+    boolean hasTables, boolean hasTextItems, int amountScale,
     BigDecimal relativeBudget,
     BigDecimal absoluteBudget,
     List<QuerySpec> queries) {
@@ -56,8 +55,7 @@ public record JobSpec(
       String name,
       int workerCount,
       boolean favorsApproximation,
-      boolean allowsLateness,
-      RandomGenerator random) {
+      boolean allowsLateness, boolean hasTables, RandomGenerator random) {
     boolean bulk = random.nextInt(500) == 0 && workerCount < 10;
     ZoneId calendarZone = !bulk && random.nextInt(10) == 0 ? WindowShape.drawZone(random) : null;
     boolean hasTextItems = random.nextInt(4) == 0;
@@ -99,7 +97,8 @@ public record JobSpec(
       yaml.append("replay: {max_records_per_second: %d}\n".formatted(rowsPerSecond));
     }
     boolean expiresResults = random.nextInt(8) == 0;
-    yaml.append(expiresResults ? "results: {retention: 3s}\n" : "").append("queries:\n");
+    yaml.append(expiresResults ? "results: {retention: 3s}\n" : "");
+yaml.append(hasTables ? TableJoins.formatTables(hasTextItems) : "").append("queries:\n");
     List<QuerySpec> queries = new ArrayList<>();
     int paneSeconds = Draws.drawElement(random, 1, 1, 2);
     for (int index = random.nextInt(bulk ? 1 : 0, 3); index >= 0; index--) {
@@ -108,7 +107,7 @@ public record JobSpec(
           calendarZone == null
               ? WindowShape.drawShape(queryPaneMillis, favorsApproximation, random)
               : WindowShape.drawCalendarShape(calendarZone, random);
-      QuerySpec query = drawQuery(window, random);
+      QuerySpec query = drawQuery(window, hasTables, random);
       yaml.append(query.formatYaml("query_" + queries.size()));
       queries.add(query);
     }
@@ -122,8 +121,7 @@ public record JobSpec(
         calendarZone,
         throttlesReplay,
         expiresResults,
-        latenessMillis,
-        hasTextItems,
+        latenessMillis, hasTables, hasTextItems,
         amountScale,
         new BigDecimal(relativePercent).movePointLeft(2),
         BigDecimal.valueOf(absoluteBudget),
@@ -156,7 +154,7 @@ public record JobSpec(
     return Draws.drawElement(random, "", "replay_speed", "replay_speed, rate_ratio");
   }
 
-  static QuerySpec drawQuery(WindowShape window, RandomGenerator random) {
+  static QuerySpec drawQuery(WindowShape window, boolean hasTables, RandomGenerator random) {
     boolean ranked = random.nextInt(5) < 2;
     Field member = random.nextInt(4) == 0 ? Field.TAG : Field.ITEM;
     List<Field> groupFields = new ArrayList<>();
@@ -181,6 +179,6 @@ public record JobSpec(
         List.copyOf(groupFields),
         List.copyOf(aggregates),
         random.nextInt(12) == 0 ? random.nextInt(2, 5) : 1,
-        ranked ? new QuerySpec.Ranking(member, random.nextInt(4) > 0, random.nextInt(1, 6)) : null);
+        ranked ? new QuerySpec.Ranking(member, random.nextInt(4) > 0, random.nextInt(1, 6)) : null, hasTables ? Draws.drawElement(random, TableJoins.Kind.values()) : TableJoins.Kind.NONE);
   }
 }

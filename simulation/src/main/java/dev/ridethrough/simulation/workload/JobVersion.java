@@ -62,7 +62,7 @@ public record JobVersion(
             .replace("area: INT", "area: INT" + (hasExtra ? EXTRA_COLUMN : ""))
             .replaceFirst("error_budget: .*", "error_budget: " + newBudget.formatYaml())
             .replace("retention: 3s", "retention: " + Draws.drawElement(random, "3s", "5s", "1h"))
-        + Draws.drawElement(random, "", "recovery: {delay_target: 1600ms}\n")
+        + (job.hasTables() && random.nextBoolean() ? TableJoins.SPARE_TABLE : "") + Draws.drawElement(random, "", "recovery: {delay_target: 1600ms}\n")
         + "queries:\n";
   }
 
@@ -76,7 +76,7 @@ public record JobVersion(
     QuerySpec query =
         random.nextInt(3) == 0
             ? Draws.drawFromList(random, List.copyOf(queries.values()))
-            : JobSpec.drawQuery(window, random);
+            : JobSpec.drawQuery(window, job.hasTables(), random);
     List<Row.Field> fields = new ArrayList<>(query.groupFields());
     if (hasExtra && !fields.contains(Row.Field.EXTRA) && random.nextInt(3) == 0) {
       fields.add(Row.Field.EXTRA);
@@ -86,7 +86,7 @@ public record JobVersion(
       aggregates.add(QuerySpec.Aggregate.SUM_QUOTIENTS);
     }
     return new QuerySpec(
-        window, query.positiveOnly(), fields, aggregates, query.minRowCount(), query.ranking());
+        window, query.positiveOnly(), fields, aggregates, query.minRowCount(), query.ranking(), query.join());
   }
 
   /** Two queries of other columns are certain to differ for the planner too. */

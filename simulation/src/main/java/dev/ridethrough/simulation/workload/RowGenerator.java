@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowGenerator {
   private static final long FUTURE_LIMIT_MILLIS = 60_000;
   private static final long BULK_AGE_MILLIS = 30 * 86_400_000L;
-  private static final List<String> TAGS =
+  public static final List<String> TAGS =
       List.of("", "a", "ab", "b", "\u00e9", "\uffee", "\ud83d\udd0c");
 
   private final Scheduler scheduler;
@@ -98,12 +98,15 @@ public final class RowGenerator {
     return rows;
   }
 
-  private Row drawRow() {
-    // Drifting items leave dead keys in the dictionaries.
-    long itemIndex = Draws.drawLogUniform(random, itemCount) + (itemsDrift ? nextRowId / 2 : 0);
-    long itemId = itemIndex * 0x9E3779B97F4A7C15L;
-    Object item =
-        job.hasTextItems() ? TAGS.get((int) (itemIndex % TAGS.size())) + itemIndex : itemId;
+  public Object drawItem() { return getItem(drawItemIndex()); }
+
+/** Drifting items leave dead keys in the dictionaries. */
+private long drawItemIndex() { return Draws.drawLogUniform(random, itemCount) + (itemsDrift ? nextRowId / 2 : 0); }
+
+private Object getItem(long itemIndex) {
+long itemId = itemIndex * 0x9E3779B97F4A7C15L; return job.hasTextItems() ? TAGS.get((int) (itemIndex % TAGS.size())) + itemIndex : itemId; }
+
+private Row drawRow() { long itemIndex = drawItemIndex(); Object item = getItem(itemIndex);
     long area = random.nextInt(20) == 0 ? random.nextInt(areaCount) : itemIndex % areaCount;
     long magnitude = Draws.drawLogUniform(random, maxAmount) - random.nextInt(2);
     return new Row(

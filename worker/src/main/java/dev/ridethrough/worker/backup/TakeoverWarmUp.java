@@ -1,5 +1,7 @@
 package dev.ridethrough.worker.backup;
 
+import dev.ridethrough.worker.execution.ResultTables;
+import dev.ridethrough.core.expression.TableReader;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PlanNode;
@@ -124,8 +126,7 @@ public final class TakeoverWarmUp {
       tables.add(merger.buildTable(exchange));
     }
     WindowResult result =
-        new ResultBuilder(plan, queryIndex)
-            .buildResult(query.window().getLastEnd(0), 0, false, tables);
+        ResultTables.buildWithTables(TableReader.EMPTY, () -> new ResultBuilder(plan, queryIndex).buildResult(query.window().getLastEnd(0), 0, false, tables));
     new ResultRecordCodec(plan).encodeCandidate(result, 0);
   }
 }

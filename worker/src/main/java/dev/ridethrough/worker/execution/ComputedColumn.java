@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression over the columns of a table. An arithmetic error gives NULL. */
 final class ComputedColumn implements IntervalColumn {
-  /** The tables of the result that this thread is building. */
-  static final ScopedValue<TableReader> TABLES = ScopedValue.newInstance();
+  
 
   private final IntervalTable input;
   private final Expression expression;
@@ -69,7 +68,7 @@ final class ComputedColumn implements IntervalColumn {
     return new ExpressionCompiler<Integer>(
             column -> input.columns().get(column.index())::getValue,
             ExpressionCompiler.ErrorMode.RETURN_NULL,
-            TABLES::get)
+            ResultTables::getReader)
         .compileExpression(subtree);
   }
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.merge;
 
+import dev.ridethrough.worker.table.CopiedTables;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
@@ -45,6 +46,7 @@ public final class MergeService {
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final JobMemory memory;
+private final CopiedTables tables;
   private final MergeTree tree;
 
   private final PartialOutbox outbox;
@@ -71,12 +73,11 @@ public final class MergeService {
       NodeEnvironment environment,
       ControlClient controlClient,
       PeerMonitor peers,
-      JobMemory memory,
-      JobState job,
+      JobMemory memory, CopiedTables tables, JobState job,
       List<OperatorPlan> operators) {
     this.environment = environment;
     this.controlClient = controlClient;
-    this.memory = memory;
+    this.memory = memory; this.tables = tables;
     this.job = job;
     incarnation = environment.random().nextLong();
     tree = job.getMergeTree();
@@ -254,7 +255,7 @@ public final class MergeService {
             key.id,
             key.round,
             key.id.equals(tree.getRoot())
-                ? new ResultPublisher(environment, controlClient, memory, job, plan, key.round)
+                ? new ResultPublisher(environment, controlClient, memory, tables, job, plan, key.round)
                 : null);
     merger.applyPlan(plan, operators, tree);
     merger.dropFinishedWindows(job, operators);

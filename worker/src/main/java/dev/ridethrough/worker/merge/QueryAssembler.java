@@ -1,5 +1,9 @@
 package dev.ridethrough.worker.merge;
 
+import dev.ridethrough.worker.table.CopiedTables;
+import dev.ridethrough.core.plan.Lookup;
+import dev.ridethrough.worker.execution.ResultTables;
+import dev.ridethrough.core.expression.TableReader;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.plan.ErrorBudget;
@@ -62,6 +66,7 @@ final class QueryAssembler {
   private final int queryIndex;
   private final TaskRunner tasks;
   private final JobMemory memory;
+private final CopiedTables tables;
 
   private final Map<Integer, Input> inputsByAggregation = new TreeMap<>();
   private final Set<Long> changedApproximateEnds = new TreeSet<>();
@@ -122,12 +127,12 @@ final class QueryAssembler {
       int queryIndex,
       List<OperatorPlan> operators,
       TaskRunner tasks,
-      JobMemory memory) {
-    this.memory = memory;
+      JobMemory memory, CopiedTables copiedTables) { this.memory = memory;
     this.queryIndex = queryIndex;
     this.tasks = tasks;
     query = plan.queries().get(queryIndex);
     this.plan = plan;
+tables = query.streamExpressions().anyMatch(Lookup::containsLookup) ? copiedTables : CopiedTables.NONE;
     builder = new ResultBuilder(plan, queryIndex);
     for (OperatorPlan operator : operators) {
       if (operator.queryIndexes().contains(queryIndex)) {
@@ -195,7 +200,8 @@ final class QueryAssembler {
     for (Iterator<Long> ends = changedApproximateEnds.iterator();
         candidate == null && ends.hasNext(); ) {
       long endMillis = ends.next();
-      ends.remove();
+if (endMillis > tables.getCompleteUntilMillis()) { break; }
+ends.remove();
       candidate = createApproximateCandidate(endMillis);
     }
     return candidate;
@@ -223,7 +229,8 @@ final class QueryAssembler {
         hasRows = true;
       }
     }
-    WindowInput window = hasRows ? collectWindow(endMillis, true) : null;
+    if (hasRows && endMillis > tables.getCompleteUntilMillis()) { return null; }
+WindowInput window = hasRows ? collectWindow(endMillis, true) : null;
     if (window != null && fitsHeap(window) && !memory.requestRoom(computeUnreservedBytes(window))) {
       return null;
     }
@@ -245,10 +252,8 @@ final class QueryAssembler {
     long outputBytes =
         Math.min(
             window.uncertainBytes, (memory.getFreeBytes() - computeUnreservedBytes(window)) / 2);
-    return new Candidate(
-        window.isInline(),
-        window.buildBytes + outputBytes,
-        () -> buildResult(window, status, outputBytes),
+    TableReader reader = tables.openReader();
+return new Candidate(window.isInline(), window.buildBytes + outputBytes, () -> ResultTables.buildWithTables(reader, () -> buildResult(window, status, outputBytes)),
         finishedEnds);
   }
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.merge;
 
+import dev.ridethrough.worker.table.CopiedTables;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
@@ -54,6 +55,7 @@ final class ResultPublisher {
   private final BitSet buildingQueries = new BitSet();
   private final ControlClient controlClient;
   private final JobMemory memory;
+private final CopiedTables tables;
   private final UUID jobId;
   private final RevisionState revisions;
   private final long round;
@@ -75,15 +77,14 @@ final class ResultPublisher {
   ResultPublisher(
       NodeEnvironment environment,
       ControlClient controlClient,
-      JobMemory memory,
-      JobState job,
+      JobMemory memory, CopiedTables tables, JobState job,
       JobPlan plan,
       long round) {
     this.round = round;
     revisions = job.getRevisions();
     this.environment = environment;
     this.controlClient = controlClient;
-    this.memory = memory;
+    this.memory = memory; this.tables = tables;
     jobId = job.getId();
     oversizeReporter = new OversizeReporter(environment, controlClient, job, round);
     appender = new ResultAppender(environment, controlClient, latch, jobId);
@@ -97,7 +98,7 @@ final class ResultPublisher {
     codec = new ResultRecordCodec(plan);
     assemblers.forEach(assembler -> assembler.applyPlan(plan));
     for (int queryIndex = assemblers.size(); queryIndex < plan.queries().size(); queryIndex++) {
-      assemblers.add(new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory));
+      assemblers.add(new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory, tables));
 
       unreportedEnds.add(TimeRanges.EMPTY);
     }

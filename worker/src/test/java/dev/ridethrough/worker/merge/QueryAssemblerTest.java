@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.merge;
 
+import dev.ridethrough.worker.table.CopiedTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.node.NodeIdentity.Role;
@@ -37,7 +38,7 @@ class QueryAssemblerTest {
     List<OperatorPlan> operators = OperatorPlan.listOperators(plan);
     QueryAssembler assembler =
         new QueryAssembler(
-            plan, 0, operators, worker, new JobMemory(worker.getMemoryPool(), "job"));
+            plan, 0, operators, worker, new JobMemory(worker.getMemoryPool(), "job"), CopiedTables.NONE);
     assembler.addBatch(operators.getFirst(), createBatch(false));
     assertThat(assembler.getRetainedBytes()).isEqualTo(100);
 
