@@ -713,6 +713,23 @@ components:
               workers: {type: array, items: {type: string}}
               pending_partition_count: {type: integer}
         operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
+        tables:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              primary_key: {type: string}
+              partitioned: {type: boolean, description: Otherwise every worker has a copy.}
+              kafka:
+                type: [object, "null"]
+                properties:
+                  topic: {type: string}
+                  loaded: {type: boolean, description: It has been read up to its end at the start.}
+                  unread_offset_count: {type: integer, format: int64}
+                  invalid_message_count: {type: integer, format: int64}
+                  last_invalid_message: {type: [string, "null"]}
+                  error: {type: [string, "null"]}
         source:
           type: object
           properties:

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.api.view;
 
+import dev.ridethrough.gateway.table.TableStatus;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.Recovery;
@@ -65,6 +66,7 @@ public record JobView(
     @Nullable Instant inputNeededFrom,
     List<CheckpointView> checkpoints,
     SourceView source,
+ List<TableStatus> tables,
     List<QueryView> queries,
     List<QueryView> removedQueries,
     List<PartitionView> partitions,
@@ -192,6 +194,7 @@ public record JobView(
         CheckpointView.findInputFloor(job),
         CheckpointView.listOperators(job),
         SourceView.fromPlan(plan),
+ ingest == null ? List.of() : ingest.tables(),
         QueryView.describeQueries(
             job,
             plan.listCurrentQueryIndexes(),
