@@ -55,6 +55,12 @@ public final class GenerateCommand implements Callable<Integer> {
   private LoadGenerator createGenerator() {
     try {
       Workload workload = options.createWorkload();
+      if (workload.population().schema() == ReadingSchema.TOPOLOGY
+          && options.createDelivery().shardIndex() == 0) {
+        new TopologyWriter(new ReadingSource(workload), options.createDelivery()).loadMeters();
+        // A live workload starts now, after the load.
+        workload = options.createWorkload();
+      }
       LoadGenerator generator =
           new LoadGenerator(
               new ReadingSource(workload), options.createDelivery(), this::countOutcome);

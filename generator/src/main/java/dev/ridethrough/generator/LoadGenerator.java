@@ -8,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the producers of a workload, one thread each, and paces their batches. */
 public final class LoadGenerator implements Load {
@@ -28,6 +29,7 @@ public final class LoadGenerator implements Load {
   private final double speed;
   private final Consumer<BatchOutcome> listener;
   private final List<Producer> producers;
+  private final @Nullable TopologyWriter topology;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("producer-", 0).factory());
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -39,6 +41,10 @@ public final class LoadGenerator implements Load {
     this.listener = listener;
     workload = source.getWorkload();
     speed = delivery.speed();
+    topology =
+        workload.population().schema() == ReadingSchema.TOPOLOGY && delivery.shardIndex() == 0
+            ? new TopologyWriter(source, delivery)
+            : null;
     producers =
         IntStream.range(0, workload.producerCount())
             .filter(delivery::includesProducer)
@@ -59,6 +65,13 @@ public final class LoadGenerator implements Load {
           // All producers hold the first window before any of them can close it.
           for (Producer producer : producers) {
             producer.sendHeartbeat(workload.startMillis());
+          }
+          if (topology instanceof TopologyWriter writer) {
+            writer.sendInitialMoves(
+                batchCount == Long.MAX_VALUE
+                    ? Long.MAX_VALUE
+                    : workload.getIntervalStartMillis(batchCount));
+            submitTask(() -> writer.sendChanges(completion::isDone));
           }
           long originMillis = Math.max(System.currentTimeMillis(), workload.startMillis());
           for (Producer producer : producers) {

@@ -16,7 +16,9 @@ public enum ReadingSchema {
   INTEGER_IDS,
   STRING_METER_ID,
   /** Three string IDs and five decimals, as a meter data system has. */
-  REAL;
+  REAL,
+  /** No feeder and no district: the table of {@link TopologyWriter} has them. */
+  TOPOLOGY;
 
   static final IdType METER_ID = new IdType("M", 16, true);
 
@@ -42,13 +44,15 @@ public enum ReadingSchema {
     Type energyType = this == REAL ? new DecimalType(12, 0) : BIGINT;
     List<ReadingColumn> columns = new ArrayList<>();
     columns.add(
-        this == INTEGER_IDS
+        this == INTEGER_IDS || this == TOPOLOGY
             ? new ReadingColumn("meter_id", BIGINT, (batch, row) -> batch.meterIds[row])
             : new ReadingColumn(
                 "meter_id", METER_ID, (batch, row) -> batch.meterIds[row] ^ Long.MIN_VALUE));
-    columns.add(new ReadingColumn("feeder_id", feederType, (batch, row) -> batch.feederIds[row]));
-    columns.add(
-        new ReadingColumn("district_id", districtType, (batch, row) -> batch.districtIds[row]));
+    if (this != TOPOLOGY) {
+      columns.add(new ReadingColumn("feeder_id", feederType, (batch, row) -> batch.feederIds[row]));
+      columns.add(
+          new ReadingColumn("district_id", districtType, (batch, row) -> batch.districtIds[row]));
+    }
     columns.add(new ReadingColumn("ts", TIMESTAMP, (batch, row) -> batch.timesMillis[row]));
     columns.add(new ReadingColumn("energy_wh", energyType, (batch, row) -> batch.energiesWh[row]));
     if (this == REAL) {

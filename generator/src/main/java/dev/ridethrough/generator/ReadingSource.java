@@ -20,6 +20,7 @@ public final class ReadingSource {
   private static final int FEEDER_SLOT_COUNT = 1 << 17;
   private static final int LOAD_CLASS_COUNT = 1 << 12;
   private static final int BUSY_METER_COUNT = 16;
+  private static final int MOVE_PERIOD_MILLIS = 1 << 15;
 
   private final Workload workload;
   private final char[] feederBySlot;
@@ -96,10 +97,35 @@ public final class ReadingSource {
     }
   }
 
+  /**
+   * Sets a row's meter, feeder and district to those of {@code meterIndex} at {@code timeMillis}.
+   */
+  void fillTopologyRow(int meterIndex, long timeMillis, ReadingBatch batch, int row) {
+    long meterId = workload.population().getMeterId(meterIndex);
+    batch.meterIds[row] = meterId;
+    batch.feederIds[row] = selectFeeder(mixBits(meterId), timeMillis);
+    batch.districtIds[row] = districtByFeeder[batch.feederIds[row]];
+    batch.timesMillis[row] = timeMillis;
+  }
+
+  /** Returns the meter's first change of feeder after {@code timeMillis}, or Long.MAX_VALUE. */
+  long findNextMoveMillis(int meterIndex, long timeMillis) {
+    long attributes = mixBits(workload.population().getMeterId(meterIndex));
+    return isMoving(attributes)
+        ? timeMillis
+            + MOVE_PERIOD_MILLIS
+            - (timeMillis + (attributes >>> 44) & MOVE_PERIOD_MILLIS - 1)
+        : Long.MAX_VALUE;
+  }
+
+  private static boolean isMoving(long attributes) {
+    return (attributes >>> 17 & 1023) == 0;
+  }
+
   /** One meter in 1,024 alternates between two feeders, every 33 seconds. */
   private int selectFeeder(long attributes, long timeMillis) {
     int slot = (int) attributes;
-    if ((attributes >>> 17 & 1023) == 0 && (timeMillis + (attributes >>> 44) & 1 << 15) != 0) {
+    if (isMoving(attributes) && (timeMillis + (attributes >>> 44) & MOVE_PERIOD_MILLIS) != 0) {
       slot = (int) mixBits(attributes);
     }
     return feederBySlot[slot & FEEDER_SLOT_COUNT - 1];

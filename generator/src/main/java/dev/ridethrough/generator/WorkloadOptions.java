@@ -26,6 +26,11 @@ public final class WorkloadOptions {
   @Option(names = "--real-schema", description = "Send three string IDs and five decimals.")
   public boolean usesRealSchema;
 
+  @Option(
+      names = "--topology",
+      description = "Send feeder and district to the job's table `meters`, not in the readings.")
+  public boolean usesTopology;
+
   @Option(names = "--solar-percent", description = "Share of meters that can export.")
   public int solarPercent = 15;
 
@@ -67,6 +72,12 @@ public final class WorkloadOptions {
   }
 
   public ReadingSchema getSchema() {
+    if (usesTopology) {
+      if (usesRealSchema || stringIds) {
+        throw new IllegalArgumentException("--topology excludes --real-schema and --string-ids");
+      }
+      return ReadingSchema.TOPOLOGY;
+    }
     return usesRealSchema ? ReadingSchema.REAL : ReadingSchema.fromStringIds(stringIds);
   }
 

@@ -50,7 +50,7 @@ public final class Simulation {
   private final RunReport report;
   private final int workerCount;
   private final boolean allowsLateness;
-private final boolean hasTables;
+  private final boolean hasTables;
   private final BrokerFleet brokers;
   private final Fleet fleet;
   private final List<JobDriver> jobs = new ArrayList<>();
@@ -59,7 +59,7 @@ private final boolean hasTables;
       long seed, LogKind logKind, @Nullable Integer fixedWorkerCount, @Nullable PrintWriter trace) {
     cluster = new SimulatedCluster(seed);
     allowsLateness = allowsLateness(seed);
-hasTables = Math.floorMod(seed, 5) == 3;
+    hasTables = Math.floorMod(seed, 5) == 3;
     scheduler = cluster.getScheduler();
     random = scheduler.getRandom().split();
     report = new RunReport(scheduler, trace);
@@ -156,7 +156,8 @@ hasTables = Math.floorMod(seed, 5) == 3;
 
   private JobDriver startJob(String name, FaultProfile profile) {
     JobSpec spec =
-        JobSpec.drawJob(name, workerCount, profile.holdsReplay(), allowsLateness, hasTables, random);
+        JobSpec.drawJob(
+            name, workerCount, profile.holdsReplay(), allowsLateness, hasTables, random);
     report.traceEvent(spec::yaml);
     jobs.add(
         new JobDriver(

@@ -38,7 +38,13 @@ record JobContext(
     WorkerTables tables = new WorkerTables(environment, job);
     MergeService mergeService =
         new MergeService(
-            environment, controlClient, worker.peerMonitor(), memory, tables, job, applied.listOperators());
+            environment,
+            controlClient,
+            worker.peerMonitor(),
+            memory,
+            tables,
+            job,
+            applied.listOperators());
     StandbyStore standbyStore = new StandbyStore(environment);
     BackupScheduler backups =
         new BackupScheduler(environment, job, mergeService, speed, worker.backupSessionNumbers());

@@ -1,6 +1,5 @@
 package dev.ridethrough.worker;
 
-import dev.ridethrough.worker.table.CopiedTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.InputRecordCodec;
@@ -35,6 +34,7 @@ import dev.ridethrough.worker.merge.FinishedWindows;
 import dev.ridethrough.worker.merge.MergeService;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.partial.PartialMerger;
+import dev.ridethrough.worker.table.CopiedTables;
 import dev.ridethrough.worker.table.WorkerTables;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -108,7 +108,7 @@ class PartitionHostTest {
               member.getControlClient(),
               member.getPeerMonitor(),
               new JobMemory(base.memory(), "job"),
-CopiedTables.NONE,
+              CopiedTables.NONE,
               job,
               operators);
       WorkerTables tables = new WorkerTables(environment, job);

@@ -50,7 +50,7 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
                 formatText(status, "unprotected_partition_count")));
     printField("Backup mode", formatText(status, "backup_mode"));
     status.path("checkpoints").forEach(this::printCheckpoints);
- status.path("tables").forEach(this::printTable);
+    status.path("tables").forEach(this::printTable);
     printQueries();
     printLateWindows();
     new UpdatePrinter(output).printUpdates(status.path("updates"));
@@ -76,11 +76,16 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
   }
 
   private void printTable(JsonNode table) {
- printField("Table", "%s, %s".formatted(formatText(table, "name"), table.path("partitioned").asBoolean() ? "partitioned" : "copied to every worker"));
- printOptionalField("  Last invalid", table.at("/kafka/last_invalid_message"));
-}
+    printField(
+        "Table",
+        "%s, %s"
+            .formatted(
+                formatText(table, "name"),
+                table.path("partitioned").asBoolean() ? "partitioned" : "copied to every worker"));
+    printOptionalField("  Last invalid", table.at("/kafka/last_invalid_message"));
+  }
 
-private void printErrors() {
+  private void printErrors() {
     status.path("problems").forEach(this::printProblem);
     for (JsonNode range : status.path("missing_input")) {
       printField(

@@ -21,7 +21,6 @@ public final class PlanValidator {
   /** Throws {@link UnsupportedPlanException} unless the operators compute certain bounds for it. */
   public static void checkQuery(QueryPlan query) {
 
-    
     if (!(query.root() instanceof PlanNode.Project project)) {
       throw new UnsupportedPlanException("a root node other than Project");
     }

@@ -61,8 +61,8 @@ public final class CountedRows {
   private final Map<Integer, LatePosition> countedPositions = new HashMap<>();
 
   private final TableModel tables = new TableModel();
-private long lastTimeMillis;
-private long acknowledgedEndMillis;
+  private long lastTimeMillis;
+  private long acknowledgedEndMillis;
 
   public CountedRows(SimulatedBroker broker, UUID jobId, JobPlan plan) {
     codec = new InputRecordCodec(plan);
@@ -98,12 +98,17 @@ private long acknowledgedEndMillis;
     readLog();
     checkPromise(storedIds.get((int) row.rowId()), "P1: acknowledged %s is not in the log", row);
     unsealedAcknowledgedRows.add(row);
-acknowledgedEndMillis = Math.max(acknowledgedEndMillis, row.timeMillis() + 1); }
+    acknowledgedEndMillis = Math.max(acknowledgedEndMillis, row.timeMillis() + 1);
+  }
 
-/** Returns a time after every acknowledged row, or 0. */
-public long getAcknowledgedEndMillis() { return acknowledgedEndMillis; }
+  /** Returns a time after every acknowledged row, or 0. */
+  public long getAcknowledgedEndMillis() {
+    return acknowledgedEndMillis;
+  }
 
-public TableModel getTables() { return tables; }
+  public TableModel getTables() {
+    return tables;
+  }
 
   /** Checks, now and from now on, that a row is not counted. */
   public void checkRejected(Row row) {

@@ -71,7 +71,13 @@ record RevisionChecker(JobSpec job, QueryScope scope, CountedRows rows) {
     return Oracle.evaluateQuery(
         scope.getQuery(),
         job.amountScale(),
-        rows.getTables().joinRows(scope.getQuery(), endMillis, listRows(endMillis).stream() .filter(row -> rows.getPosition(row).isBefore(position)) .toList()));
+        rows.getTables()
+            .joinRows(
+                scope.getQuery(),
+                endMillis,
+                listRows(endMillis).stream()
+                    .filter(row -> rows.getPosition(row).isBefore(position))
+                    .toList()));
   }
 
   private List<Row> listRows(long endMillis) {

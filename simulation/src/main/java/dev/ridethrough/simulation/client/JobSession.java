@@ -32,7 +32,7 @@ final class JobSession {
   private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
   private final Map<String, QueryScope> scopesByName = new HashMap<>();
   private final SimulatedUpdater updater;
-private final @Nullable SimulatedTableWriter tableWriter;
+  private final @Nullable SimulatedTableWriter tableWriter;
   private final DelayLimit delayLimit;
 
   /**
@@ -56,8 +56,11 @@ private final @Nullable SimulatedTableWriter tableWriter;
     for (int index = context.scheduler.getRandom().nextInt(3); index >= 0; index--) {
       producers.add(new SimulatedProducer(context, jobId, plan, generator, countedRows));
     }
-    tableWriter = spec.hasTables() ? new SimulatedTableWriter(context, setup, jobId, plan, generator, countedRows) : null;
-closesByClock = generator.isLive() && context.scheduler.drawBoolean(0.3);
+    tableWriter =
+        spec.hasTables()
+            ? new SimulatedTableWriter(context, setup, jobId, plan, generator, countedRows)
+            : null;
+    closesByClock = generator.isLive() && context.scheduler.drawBoolean(0.3);
     delayLimit = generator.isLive() ? setup.delayLimit() : DelayLimit.NONE;
     maxEndMillis =
         spec.calendarZone() == null
@@ -75,7 +78,12 @@ closesByClock = generator.isLive() && context.scheduler.drawBoolean(0.3);
   @Nullable String continueShutdown() {
     producers.forEach(SimulatedProducer::stopProducing);
     updater.stopUpdating();
-if (tableWriter != null) { tableWriter.stopWriting(); if (tableWriter.hasPendingRequest()) { return "a table change has no definite reply"; } }
+    if (tableWriter != null) {
+      tableWriter.stopWriting();
+      if (tableWriter.hasPendingRequest()) {
+        return "a table change has no definite reply";
+      }
+    }
     if (producers.stream().anyMatch(SimulatedProducer::hasPendingBatches)) {
       return "a batch has no definite reply";
     }

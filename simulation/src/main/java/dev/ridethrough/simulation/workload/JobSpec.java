@@ -30,7 +30,9 @@ public record JobSpec(
     boolean throttlesReplay,
     boolean expiresResults,
     long latenessMillis,
-    boolean hasTables, boolean hasTextItems, int amountScale,
+    boolean hasTables,
+    boolean hasTextItems,
+    int amountScale,
     BigDecimal relativeBudget,
     BigDecimal absoluteBudget,
     List<QuerySpec> queries) {
@@ -55,7 +57,9 @@ public record JobSpec(
       String name,
       int workerCount,
       boolean favorsApproximation,
-      boolean allowsLateness, boolean hasTables, RandomGenerator random) {
+      boolean allowsLateness,
+      boolean hasTables,
+      RandomGenerator random) {
     boolean bulk = random.nextInt(500) == 0 && workerCount < 10;
     ZoneId calendarZone = !bulk && random.nextInt(10) == 0 ? WindowShape.drawZone(random) : null;
     boolean hasTextItems = random.nextInt(4) == 0;
@@ -98,7 +102,7 @@ public record JobSpec(
     }
     boolean expiresResults = random.nextInt(8) == 0;
     yaml.append(expiresResults ? "results: {retention: 3s}\n" : "");
-yaml.append(hasTables ? TableJoins.formatTables(hasTextItems) : "").append("queries:\n");
+    yaml.append(hasTables ? TableJoins.formatTables(hasTextItems) : "").append("queries:\n");
     List<QuerySpec> queries = new ArrayList<>();
     int paneSeconds = Draws.drawElement(random, 1, 1, 2);
     for (int index = random.nextInt(bulk ? 1 : 0, 3); index >= 0; index--) {
@@ -121,7 +125,9 @@ yaml.append(hasTables ? TableJoins.formatTables(hasTextItems) : "").append("quer
         calendarZone,
         throttlesReplay,
         expiresResults,
-        latenessMillis, hasTables, hasTextItems,
+        latenessMillis,
+        hasTables,
+        hasTextItems,
         amountScale,
         new BigDecimal(relativePercent).movePointLeft(2),
         BigDecimal.valueOf(absoluteBudget),
@@ -179,6 +185,7 @@ yaml.append(hasTables ? TableJoins.formatTables(hasTextItems) : "").append("quer
         List.copyOf(groupFields),
         List.copyOf(aggregates),
         random.nextInt(12) == 0 ? random.nextInt(2, 5) : 1,
-        ranked ? new QuerySpec.Ranking(member, random.nextInt(4) > 0, random.nextInt(1, 6)) : null, hasTables ? Draws.drawElement(random, TableJoins.Kind.values()) : TableJoins.Kind.NONE);
+        ranked ? new QuerySpec.Ranking(member, random.nextInt(4) > 0, random.nextInt(1, 6)) : null,
+        hasTables ? Draws.drawElement(random, TableJoins.Kind.values()) : TableJoins.Kind.NONE);
   }
 }

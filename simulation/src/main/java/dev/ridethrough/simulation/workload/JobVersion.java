@@ -62,7 +62,8 @@ public record JobVersion(
             .replace("area: INT", "area: INT" + (hasExtra ? EXTRA_COLUMN : ""))
             .replaceFirst("error_budget: .*", "error_budget: " + newBudget.formatYaml())
             .replace("retention: 3s", "retention: " + Draws.drawElement(random, "3s", "5s", "1h"))
-        + (job.hasTables() && random.nextBoolean() ? TableJoins.SPARE_TABLE : "") + Draws.drawElement(random, "", "recovery: {delay_target: 1600ms}\n")
+        + (job.hasTables() && random.nextBoolean() ? TableJoins.SPARE_TABLE : "")
+        + Draws.drawElement(random, "", "recovery: {delay_target: 1600ms}\n")
         + "queries:\n";
   }
 
@@ -86,7 +87,13 @@ public record JobVersion(
       aggregates.add(QuerySpec.Aggregate.SUM_QUOTIENTS);
     }
     return new QuerySpec(
-        window, query.positiveOnly(), fields, aggregates, query.minRowCount(), query.ranking(), query.join());
+        window,
+        query.positiveOnly(),
+        fields,
+        aggregates,
+        query.minRowCount(),
+        query.ranking(),
+        query.join());
   }
 
   /** Two queries of other columns are certain to differ for the planner too. */

@@ -19,7 +19,8 @@ public record QuerySpec(
     List<Field> groupFields,
     List<Aggregate> aggregates,
     int minRowCount,
-    @Nullable Ranking ranking, TableJoins.Kind join) {
+    @Nullable Ranking ranking,
+    TableJoins.Kind join) {
   /** An aggregate function with its argument. */
   public enum Aggregate {
     SUM("SUM(amount)"),
@@ -48,9 +49,11 @@ public record QuerySpec(
   /** The first {@code limit} values of {@code member} in each group, by the first aggregate. */
   public record Ranking(Field member, boolean descending, int limit) {}
 
-  public boolean joinsAfterAggregation() { return join == TableJoins.Kind.AFTER && ranking == null && groupFields.contains(Field.AREA); }
+  public boolean joinsAfterAggregation() {
+    return join == TableJoins.Kind.AFTER && ranking == null && groupFields.contains(Field.AREA);
+  }
 
-String formatYaml(String name) {
+  String formatYaml(String name) {
     String zone =
         window.zone().equals(ZoneOffset.UTC) ? "" : "    time_zone: " + window.zone() + "\n";
     return "  %s:\n    sql: %s\n%s".formatted(name, formatSql(), zone);
@@ -62,7 +65,10 @@ String formatYaml(String name) {
     String partitionList = String.join(", ", partitionColumns);
     String groupList =
         ranking == null ? partitionList : partitionList + ", " + formatField(ranking.member());
-    StringBuilder sql = new StringBuilder(TableJoins.formatView(join, groupFields.contains(Field.EXTRA))).append("SELECT ").append(groupList);
+    StringBuilder sql =
+        new StringBuilder(TableJoins.formatView(join, groupFields.contains(Field.EXTRA)))
+            .append("SELECT ")
+            .append(groupList);
     for (int index = 0; index < aggregates.size(); index++) {
       sql.append(", %s AS value_%d".formatted(aggregates.get(index).sql, index));
     }
@@ -78,7 +84,9 @@ String formatYaml(String name) {
                   ranking.descending() ? "DESC" : "ASC",
                   ranking.limit()));
     }
-    return joinsAfterAggregation() ? "SELECT a.* FROM (%s) AS a JOIN zones ON area = zone AND region >= 0".formatted(sql) : sql.toString();
+    return joinsAfterAggregation()
+        ? "SELECT a.* FROM (%s) AS a JOIN zones ON area = zone AND region >= 0".formatted(sql)
+        : sql.toString();
   }
 
   private static String formatField(Field field) {

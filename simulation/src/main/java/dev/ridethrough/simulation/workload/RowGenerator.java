@@ -98,15 +98,23 @@ public final class RowGenerator {
     return rows;
   }
 
-  public Object drawItem() { return getItem(drawItemIndex()); }
+  public Object drawItem() {
+    return getItem(drawItemIndex());
+  }
 
-/** Drifting items leave dead keys in the dictionaries. */
-private long drawItemIndex() { return Draws.drawLogUniform(random, itemCount) + (itemsDrift ? nextRowId / 2 : 0); }
+  /** Drifting items leave dead keys in the dictionaries. */
+  private long drawItemIndex() {
+    return Draws.drawLogUniform(random, itemCount) + (itemsDrift ? nextRowId / 2 : 0);
+  }
 
-private Object getItem(long itemIndex) {
-long itemId = itemIndex * 0x9E3779B97F4A7C15L; return job.hasTextItems() ? TAGS.get((int) (itemIndex % TAGS.size())) + itemIndex : itemId; }
+  private Object getItem(long itemIndex) {
+    long itemId = itemIndex * 0x9E3779B97F4A7C15L;
+    return job.hasTextItems() ? TAGS.get((int) (itemIndex % TAGS.size())) + itemIndex : itemId;
+  }
 
-private Row drawRow() { long itemIndex = drawItemIndex(); Object item = getItem(itemIndex);
+  private Row drawRow() {
+    long itemIndex = drawItemIndex();
+    Object item = getItem(itemIndex);
     long area = random.nextInt(20) == 0 ? random.nextInt(areaCount) : itemIndex % areaCount;
     long magnitude = Draws.drawLogUniform(random, maxAmount) - random.nextInt(2);
     return new Row(

@@ -2,6 +2,7 @@ package dev.ridethrough.verification.job;
 
 import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.generator.ReadingSchema;
+import dev.ridethrough.generator.TopologyWriter;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -15,6 +16,10 @@ import picocli.CommandLine.Option;
 
 /** The command-line options that determine the job file. The defaults give the Gridwell job. */
 public final class JobOptions {
+  private static final String TOPOLOGY_JOIN =
+      "WITH readings AS (SELECT r.*, m.feeder_id, m.district_id FROM readings AS r"
+          + " JOIN meters AS m ON r.meter_id = m.meter_id) ";
+
   @Option(
       names = "--short-window",
       converter = DurationConverter.class,
@@ -109,6 +114,10 @@ public final class JobOptions {
     allSettings.putAll(defaultSettings);
     allSettings.putAll(settings);
     allSettings.putAll(overrides);
+    if (schema == ReadingSchema.TOPOLOGY) {
+      allSettings.put("tables.meters", TopologyWriter.TABLE_YAML);
+      allSettings.replaceAll((_, value) -> value.replace("{sql: \"", "{sql: \"" + TOPOLOGY_JOIN));
+    }
     return "name: %s\nerror_budget: %s\n%s"
         .formatted(jobName, shape.budget().formatYaml(), formatSections(allSettings));
   }

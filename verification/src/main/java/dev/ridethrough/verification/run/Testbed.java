@@ -3,6 +3,9 @@ package dev.ridethrough.verification.run;
 import dev.ridethrough.generator.Credentials;
 import dev.ridethrough.generator.Delivery;
 import dev.ridethrough.generator.RateProfile;
+import dev.ridethrough.generator.ReadingSource;
+import dev.ridethrough.generator.TopologyWriter;
+import dev.ridethrough.generator.Workload;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.BrokerProbe;
 import dev.ridethrough.verification.cluster.LocalCluster;
@@ -27,6 +30,9 @@ public final class Testbed implements AutoCloseable {
 
   public Testbed(TestbedOptions options) {
     this.options = options;
+    if (options.usesKafkaSource() && options.workload.usesTopology) {
+      throw new IllegalArgumentException("--topology needs the HTTP source");
+    }
     if (options.usesKafkaSource()) {
       options.job.defaultLateness = Duration.ofMinutes(2);
     }
@@ -51,6 +57,9 @@ public final class Testbed implements AutoCloseable {
         .submitJob(options.job.formatYaml(jobName, options.workload.getSchema()))
         .requireStatus(201);
     Waits.waitUntil("placement of job=" + jobName, RECOVERY_TIMEOUT, () -> isSettled(jobName));
+    if (options.workload.usesTopology) {
+      loadTopology(jobName);
+    }
   }
 
   /** Submits the job and starts a live load at the options' constant rate. */
@@ -66,20 +75,9 @@ public final class Testbed implements AutoCloseable {
   /** Starts the load on a submitted job. {@code endMillis} may be Long.MAX_VALUE. */
   public CheckedRun startRun(
       String jobName, long startMillis, long endMillis, RateProfile rateProfile) {
-    Delivery delivery =
-        new Delivery(
-            cluster.listGatewayUrls(),
-            Credentials.NONE,
-            jobName,
-            options.workload.formats,
-            Double.POSITIVE_INFINITY,
-            0,
-            1,
-            options.usesKafkaSource() ? 0 : options.anonymousProducerCount,
-            options.unhedgedProducerCount);
     return new CheckedRun(
         options.workload.createWorkload(startMillis, rateProfile),
-        delivery,
+        createDelivery(jobName),
         options.job.createShape(),
         endMillis,
         options.pollInterval,
@@ -118,6 +116,28 @@ public final class Testbed implements AutoCloseable {
   @Override
   public void close() {
     cluster.close();
+  }
+
+  private Delivery createDelivery(String jobName) {
+    return new Delivery(
+        cluster.listGatewayUrls(),
+        Credentials.NONE,
+        jobName,
+        options.workload.formats,
+        Double.POSITIVE_INFINITY,
+        0,
+        1,
+        options.usesKafkaSource() ? 0 : options.anonymousProducerCount,
+        options.unhedgedProducerCount);
+  }
+
+  private void loadTopology(String jobName) {
+    Workload workload = options.workload.createWorkload(0, RateProfile.ofConstantRate(1));
+    long startMillis = System.currentTimeMillis();
+    new TopologyWriter(new ReadingSource(workload), createDelivery(jobName)).loadMeters();
+    Progress.printLine(
+        "loaded %,d table rows in %,d ms"
+            .formatted(options.workload.meterCount, System.currentTimeMillis() - startMillis));
   }
 
   private boolean areNodesReady() {

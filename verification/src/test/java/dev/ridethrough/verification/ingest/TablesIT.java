@@ -1,34 +1,36 @@
 package dev.ridethrough.verification.ingest;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.AfterEach;
-import dev.ridethrough.verification.http.ApiClient;
-import dev.ridethrough.verification.cluster.Commands;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import dev.ridethrough.verification.cluster.LocalCluster;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.ridethrough.verification.SharedCluster;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import dev.ridethrough.verification.Waits;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.verification.SharedCluster;
+import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.http.ApiClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Tables from HTTP, files and Kafka, and the joins with them. */
 class TablesIT {
   private static final long START_MILLIS = 1_700_000_000_000L;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final String SOURCE = """
+  private static final String SOURCE =
+      """
       source:
         name: readings
         columns: {meter_id: VARCHAR, ts: TIMESTAMP, energy_wh: BIGINT}
@@ -36,15 +38,18 @@ class TablesIT {
         event_time: ts
         partitions: 4
       """;
-  private static final String WINDOW = "TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))";
-  private static final String METERS = """
+  private static final String WINDOW =
+      "TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))";
+  private static final String METERS =
+      """
       tables:
         meters:
           columns: {meter_id: VARCHAR, transformer_id: INT, multiplier: INT, since: TIMESTAMP}
           primary_key: meter_id
           valid_from: since
       """;
-  private static final String LOAD_QUERY = """
+  private static final String LOAD_QUERY =
+      """
         load:
           sql: >
             SELECT window_start, window_end, t.feeder_id, SUM(r.energy_wh * m.multiplier) AS value
@@ -52,8 +57,11 @@ class TablesIT {
             JOIN meters FOR SYSTEM_TIME AS OF r.ts AS m ON r.meter_id = m.meter_id
             LEFT JOIN transformers FOR SYSTEM_TIME AS OF r.ts AS t ON m.transformer_id = t.transformer_id
             GROUP BY window_start, window_end, t.feeder_id
-      """.formatted(WINDOW);
-  private static final String TRANSFORMERS = "  transformers: {columns: {transformer_id: INT, feeder_id: INT}, primary_key: transformer_id%s}\n";
+      """
+          .formatted(WINDOW);
+  private static final String TRANSFORMERS =
+      "  transformers: {columns: {transformer_id: INT, feeder_id: INT}, primary_key:"
+          + " transformer_id%s}\n";
   private static final String METER_HEADER = "meter_id,transformer_id,multiplier,since\n";
 
   private final LocalCluster cluster = SharedCluster.getCluster();
@@ -68,52 +76,90 @@ class TablesIT {
 
   @Test
   void joinsEachRecordWithTheRowsOfItsEventTime() {
-    gateway.submitJob(formatJob(METERS + TRANSFORMERS.formatted(""), LOAD_QUERY)).requireStatus(201);
-    JsonNode first = changeRows("meters", METER_HEADER + "a,1,1,\nb,2,10,\nc,9,1,\na,2,1," + (START_MILLIS + 5_000));
+    gateway
+        .submitJob(formatJob(METERS + TRANSFORMERS.formatted(""), LOAD_QUERY))
+        .requireStatus(201);
+    JsonNode first =
+        changeRows(
+            "meters", METER_HEADER + "a,1,1,\nb,2,10,\nc,9,1,\na,2,1," + (START_MILLIS + 5_000));
     changeRows("transformers", "transformer_id,feeder_id\n1,100\n2,200");
     sendReadings("a,0,1", "a,5000,2", "b,1000,4", "c,0,8", "unknown,0,16");
-    JsonNode second = changeRows("meters", METER_HEADER + "b,1,1,", "Producer-Id", "p", "Producer-Sequence", "0");
-    gateway.sendPost(getRowsPath("meters") + "?action=delete", "application/json", "[{\"meter_id\": \"c\"}]").requireStatus(200);
+    JsonNode second =
+        changeRows("meters", METER_HEADER + "b,1,1,", "Producer-Id", "p", "Producer-Sequence", "0");
+    gateway
+        .sendPost(
+            getRowsPath("meters") + "?action=delete", "application/json", "[{\"meter_id\": \"c\"}]")
+        .requireStatus(200);
     sendReadings("b,5000,32", "b,5001,64", "c,6000,128");
 
     assertThat(first.toString()).isEqualTo("{\"accepted\":4,\"effective_at\":null}");
     assertThat(second.get("effective_at").asString()).isEqualTo("2023-11-14T22:13:25.001Z");
-    assertThat(changeRows("meters", METER_HEADER + "b,1,1,", "Producer-Id", "p", "Producer-Sequence", "0")).isEqualTo(second);
+    assertThat(
+            changeRows(
+                "meters", METER_HEADER + "b,1,1,", "Producer-Id", "p", "Producer-Sequence", "0"))
+        .isEqualTo(second);
     assertThat(closeWindow("load", 0)).containsExactly("null=8", "100=65", "200=362");
     assertThat(cluster.getGateway(1).sendGet(getRowsPath("meters") + "?key=a").body())
-        .isEqualTo("{\"meter_id\":\"a\",\"transformer_id\":2,\"multiplier\":1,\"since\":\"2023-11-14T22:13:25Z\"}");
+        .isEqualTo(
+            "{\"meter_id\":\"a\",\"transformer_id\":2,\"multiplier\":1,\"since\":\"2023-11-14T22:13:25Z\"}");
     gateway.sendGet(getRowsPath("meters") + "?key=c").requireStatus(404);
     gateway.sendGet(getRowsPath("transformers") + "?key=2").requireStatus(200);
   }
 
   @Test
   void storesNothingOfRequestWithInvalidRow() {
-    gateway.submitJob(formatJob(METERS + TRANSFORMERS.formatted(""), LOAD_QUERY)).requireStatus(201);
+    gateway
+        .submitJob(formatJob(METERS + TRANSFORMERS.formatted(""), LOAD_QUERY))
+        .requireStatus(201);
 
-    assertThat(gateway.sendPost(getRowsPath("meters"), "text/csv", METER_HEADER + "a,1,1,\nb,x,1,").requireStatus(400).body())
+    assertThat(
+            gateway
+                .sendPost(getRowsPath("meters"), "text/csv", METER_HEADER + "a,1,1,\nb,x,1,")
+                .requireStatus(400)
+                .body())
         .contains("index=1", "transformer_id");
-    assertThat(gateway.sendPost(getRowsPath("meters"), "application/x-ndjson", "{\"multiplier\": 1}").requireStatus(400).body())
+    assertThat(
+            gateway
+                .sendPost(getRowsPath("meters"), "application/x-ndjson", "{\"multiplier\": 1}")
+                .requireStatus(400)
+                .body())
         .contains("index=0", "primary key");
     gateway.sendGet(getRowsPath("meters") + "?key=a").requireStatus(404);
     gateway.sendGet(getRowsPath("transformers") + "?key=x").requireStatus(400);
-    gateway.sendPost(getRowsPath("meters") + "?action=drop", "text/csv", METER_HEADER).requireStatus(400);
+    gateway
+        .sendPost(getRowsPath("meters") + "?action=drop", "text/csv", METER_HEADER)
+        .requireStatus(400);
     gateway.sendPost(getRowsPath("feeders"), "text/csv", METER_HEADER).requireStatus(404);
   }
 
   @Test
   void joinsAfterAggregationWithTableThatAnUpdateAddsAndTheCommandLoads() throws IOException {
-    String totals = "SELECT window_start, window_end, meter_id, SUM(energy_wh) AS total FROM %s GROUP BY window_start, window_end, meter_id".formatted(WINDOW);
+    String totals =
+        "SELECT window_start, window_end, meter_id, SUM(energy_wh) AS total FROM %s GROUP BY window_start, window_end, meter_id"
+            .formatted(WINDOW);
     String queries = "  totals:\n    sql: " + totals + "\n";
     gateway.submitJob(formatJob("", queries)).requireStatus(201);
     sendReadings("a,0,1");
-    gateway.updateJob(job, "", formatJob(METERS, queries
-        + "  scaled:\n    sql: SELECT window_start, window_end, t.meter_id, total * multiplier AS value FROM (%s) AS t JOIN meters ON t.meter_id = meters.meter_id\n".formatted(totals)))
+    gateway
+        .updateJob(
+            job,
+            "",
+            formatJob(
+                METERS,
+                queries
+                    + "  scaled:\n    sql: SELECT window_start, window_end, t.meter_id, total * multiplier AS value FROM (%s) AS t JOIN meters ON t.meter_id = meters.meter_id\n"
+                        .formatted(totals)))
         .requireStatus(200);
-    Path rows = Files.writeString(directory.resolve("rows.csv"), METER_HEADER + "a,1,2,\nb,1,3,\nc,1,1,\nb,1,5," + (START_MILLIS + 19_999));
+    Path rows =
+        Files.writeString(
+            directory.resolve("rows.csv"),
+            METER_HEADER + "a,1,2,\nb,1,3,\nc,1,1,\nb,1,5," + (START_MILLIS + 19_999));
     Path keys = Files.writeString(directory.resolve("keys.json"), "[{\"meter_id\": \"c\"}]");
-    Path invalid = Files.writeString(directory.resolve("invalid.csv"), METER_HEADER + "d,1,1,\ne,x,1,");
+    Path invalid =
+        Files.writeString(directory.resolve("invalid.csv"), METER_HEADER + "d,1,1,\ne,x,1,");
 
-    assertThat(loadTable(rows.toString()).requireSuccess().stdout()).startsWith("Loaded 4 rows, for event times from 2023");
+    assertThat(loadTable(rows.toString()).requireSuccess().stdout())
+        .startsWith("Loaded 4 rows, for event times from 2023");
     loadTable("--delete", keys.toString()).requireSuccess();
     assertThat(loadTable(invalid.toString()).stderr()).contains("invalid.csv: line 3 is invalid");
     sendReadings("a,10000,1", "b,10000,10", "c,10000,100", "d,10000,100");
@@ -121,25 +167,50 @@ class TablesIT {
   }
 
   @Test
-  void takesRecordsOnlyOnceItHasReadItsKafkaTable() throws InterruptedException, ExecutionException {
-    gateway.submitJob(formatJob(METERS + TRANSFORMERS.formatted(", kafka: {topic: %s}".formatted(job)), LOAD_QUERY)).requireStatus(201);
+  void takesRecordsOnlyOnceItHasReadItsKafkaTable()
+      throws InterruptedException, ExecutionException {
+    gateway
+        .submitJob(
+            formatJob(
+                METERS + TRANSFORMERS.formatted(", kafka: {topic: %s}".formatted(job)), LOAD_QUERY))
+        .requireStatus(201);
     changeRows("meters", METER_HEADER + "a,1,1,\nb,2,1,\nc,3,1,");
-    Waits.waitUntil("the table's error", TIMEOUT, () -> gateway.getJobStatus(job).get("problems").toString().contains("does not exist"));
-    assertThat(gateway.postRecords(job, "text/csv", "meter_id,ts,energy_wh\na,0,1").requireStatus(429).body()).contains("table=transformers");
-    gateway.sendPost(getRowsPath("transformers"), "text/csv", "transformer_id,feeder_id\n1,1").requireStatus(409);
+    Waits.waitUntil(
+        "the table's error",
+        TIMEOUT,
+        () -> gateway.getJobStatus(job).get("problems").toString().contains("does not exist"));
+    assertThat(
+            gateway
+                .postRecords(job, "text/csv", "meter_id,ts,energy_wh\na,0,1")
+                .requireStatus(429)
+                .body())
+        .contains("table=transformers");
+    gateway
+        .sendPost(getRowsPath("transformers"), "text/csv", "transformer_id,feeder_id\n1,1")
+        .requireStatus(409);
 
     Map<String, Object> properties = Map.of("bootstrap.servers", cluster.getKafkaServers());
     try (Admin admin = Admin.create(properties);
-        var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
-      admin.createTopics(List.of(new NewTopic(job, 2, (short) 1).configs(Map.of("cleanup.policy", "compact")))).all().get();
+        var producer =
+            new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      admin
+          .createTopics(
+              List.of(new NewTopic(job, 2, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
+          .all()
+          .get();
       for (int id = 1; id <= 3; id++) {
-        producer.send(new ProducerRecord<>(job, "" + id, "{\"transformer_id\": %d, \"feeder_id\": %1$d00}".formatted(id))).get();
+        producer
+            .send(
+                new ProducerRecord<>(
+                    job, "" + id, "{\"transformer_id\": %d, \"feeder_id\": %1$d00}".formatted(id)))
+            .get();
       }
       producer.send(new ProducerRecord<>(job, "3", "not JSON")).get();
       producer.send(new ProducerRecord<>(job, "3", null)).get();
       waitForRow(1, 200);
       waitForRow(2, 200);
-      Waits.waitUntil("no problem", TIMEOUT, () -> gateway.getJobStatus(job).get("problems").isEmpty());
+      Waits.waitUntil(
+          "no problem", TIMEOUT, () -> gateway.getJobStatus(job).get("problems").isEmpty());
       waitForRow(3, 404);
       sendReadings("a,0,1", "b,0,2", "c,0,4");
       producer.send(new ProducerRecord<>(job, "1", null)).get();
@@ -159,16 +230,27 @@ class TablesIT {
   }
 
   private JsonNode changeRows(String table, String csv, String... headers) {
-    return gateway.sendPost(getRowsPath(table), "text/csv", csv, headers).requireStatus(200).parseJson();
+    return gateway
+        .sendPost(getRowsPath(table), "text/csv", csv, headers)
+        .requireStatus(200)
+        .parseJson();
   }
 
   private Commands.Result loadTable(String... arguments) {
-    return Commands.runCli(Stream.concat(Stream.of("table", "load", "--url", cluster.formatGatewayUrls(), job, "meters"), Stream.of(arguments)).toArray(String[]::new));
+    return Commands.runCli(
+        Stream.concat(
+                Stream.of("table", "load", "--url", cluster.formatGatewayUrls(), job, "meters"),
+                Stream.of(arguments))
+            .toArray(String[]::new));
   }
 
   private void waitForRow(int transformerId, int expectedStatus) {
-    Waits.waitUntil("status=%d for key=%d".formatted(expectedStatus, transformerId), TIMEOUT,
-        () -> gateway.sendGet(getRowsPath("transformers") + "?key=" + transformerId).status() == expectedStatus);
+    Waits.waitUntil(
+        "status=%d for key=%d".formatted(expectedStatus, transformerId),
+        TIMEOUT,
+        () ->
+            gateway.sendGet(getRowsPath("transformers") + "?key=" + transformerId).status()
+                == expectedStatus);
   }
 
   /** A reading is a meter, its time from the start, and its energy. */
@@ -176,16 +258,27 @@ class TablesIT {
     StringBuilder csv = new StringBuilder("meter_id,ts,energy_wh\n");
     for (String reading : readings) {
       String[] fields = reading.split(",", -1);
-      csv.append("%s,%d,%s\n".formatted(fields[0], START_MILLIS + Long.parseLong(fields[1]), fields[2]));
+      csv.append(
+          "%s,%d,%s\n".formatted(fields[0], START_MILLIS + Long.parseLong(fields[1]), fields[2]));
     }
-    Waits.waitUntil("the job to take records", TIMEOUT, () -> gateway.postRecords(job, "text/csv", csv.toString()).status() == 200);
+    Waits.waitUntil(
+        "the job to take records",
+        TIMEOUT,
+        () -> gateway.postRecords(job, "text/csv", csv.toString()).status() == 200);
   }
 
   /** Returns each group as its key and its value. */
   private List<String> closeWindow(String query, long startMillis) {
     gateway.postWatermark(job, START_MILLIS + startMillis + 10_000).requireStatus(200);
-    return gateway.waitForExactResult(job, query, START_MILLIS + startMillis).get("groups").valueStream()
-        .map(group -> group.get("key").iterator().next().asString("null") + "=" + group.at("/rows/0/value"))
+    return gateway
+        .waitForExactResult(job, query, START_MILLIS + startMillis)
+        .get("groups")
+        .valueStream()
+        .map(
+            group ->
+                group.get("key").iterator().next().asString("null")
+                    + "="
+                    + group.at("/rows/0/value"))
         .toList();
   }
 }

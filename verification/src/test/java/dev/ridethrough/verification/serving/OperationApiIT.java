@@ -24,8 +24,14 @@ class OperationApiIT {
   @Test
   void documentsEveryFieldOfItsResponses() {
     JsonNode document = new YAMLMapper().readTree(gateway.sendGet("/openapi.yaml").body());
-    try (SalesJob job = SalesJob.submitJob(gateway, SharedCluster.createJobName("status"), "tables: {items: {columns: {item_id: BIGINT}, primary_key: item_id}}")) {
- gateway.sendPost("/v1/jobs/" + job.name() + "/tables/items/rows", "text/csv", "item_id\n1").requireStatus(200);
+    try (SalesJob job =
+        SalesJob.submitJob(
+            gateway,
+            SharedCluster.createJobName("status"),
+            "tables: {items: {columns: {item_id: BIGINT}, primary_key: item_id}}")) {
+      gateway
+          .sendPost("/v1/jobs/" + job.name() + "/tables/items/rows", "text/csv", "item_id\n1")
+          .requireStatus(200);
       job.publishWindow(0, 2);
       JsonNode status =
           Waits.waitForValue(
@@ -43,7 +49,10 @@ class OperationApiIT {
         JsonNode schema = path.getValue().at("/get/responses/200/content/application~1json/schema");
         if (!schema.isMissingNode()) {
           String url =
-              path.getKey().replace("{job}", job.name()).replace("{query}", SalesJob.QUERY).replace("{table}/rows", "items/rows?key=1");
+              path.getKey()
+                  .replace("{job}", job.name())
+                  .replace("{query}", SalesJob.QUERY)
+                  .replace("{table}/rows", "items/rows?key=1");
           assertDocumented(
               document, schema, gateway.sendGet(url).requireStatus(200).parseJson(), url);
         }

@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.backup;
 
-import dev.ridethrough.worker.execution.ResultTables;
 import dev.ridethrough.core.expression.TableReader;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.plan.JobPlan;
@@ -11,6 +10,7 @@ import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.worker.execution.IntervalTable;
 import dev.ridethrough.worker.execution.ResultBuilder;
+import dev.ridethrough.worker.execution.ResultTables;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.partition.PartitionState;
@@ -126,7 +126,11 @@ public final class TakeoverWarmUp {
       tables.add(merger.buildTable(exchange));
     }
     WindowResult result =
-        ResultTables.buildWithTables(TableReader.EMPTY, () -> new ResultBuilder(plan, queryIndex).buildResult(query.window().getLastEnd(0), 0, false, tables));
+        ResultTables.buildWithTables(
+            TableReader.EMPTY,
+            () ->
+                new ResultBuilder(plan, queryIndex)
+                    .buildResult(query.window().getLastEnd(0), 0, false, tables));
     new ResultRecordCodec(plan).encodeCandidate(result, 0);
   }
 }

@@ -4,7 +4,6 @@ import dev.ridethrough.core.expression.ColumnEvaluator;
 import dev.ridethrough.core.expression.CompiledExpression;
 import dev.ridethrough.core.expression.ExpressionCompiler;
 import dev.ridethrough.core.expression.LongColumn;
-import dev.ridethrough.core.expression.TableReader;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import java.util.BitSet;
@@ -12,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression over the columns of a table. An arithmetic error gives NULL. */
 final class ComputedColumn implements IntervalColumn {
-  
 
   private final IntervalTable input;
   private final Expression expression;

@@ -1,8 +1,8 @@
 package dev.ridethrough.worker.execution;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import dev.ridethrough.core.expression.TableReader;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Passes a job's tables to the expressions of the result that a thread builds. */
 public final class ResultTables {
@@ -11,7 +11,8 @@ public final class ResultTables {
   private ResultTables() {}
 
   /** Runs {@code builder}, whose lookups read {@code reader}. */
-  public static <T extends @Nullable Object> T buildWithTables(TableReader reader, Supplier<T> builder) {
+  public static <T extends @Nullable Object> T buildWithTables(
+      TableReader reader, Supplier<T> builder) {
     return ScopedValue.where(READER, reader).call(builder::get);
   }
 

@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.merge;
 
-import dev.ridethrough.worker.table.CopiedTables;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
@@ -18,6 +17,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.worker.memory.BufferLimit;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.state.approximation.ScaleHints;
+import dev.ridethrough.worker.table.CopiedTables;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -46,7 +46,7 @@ public final class MergeService {
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final JobMemory memory;
-private final CopiedTables tables;
+  private final CopiedTables tables;
   private final MergeTree tree;
 
   private final PartialOutbox outbox;
@@ -73,11 +73,14 @@ private final CopiedTables tables;
       NodeEnvironment environment,
       ControlClient controlClient,
       PeerMonitor peers,
-      JobMemory memory, CopiedTables tables, JobState job,
+      JobMemory memory,
+      CopiedTables tables,
+      JobState job,
       List<OperatorPlan> operators) {
     this.environment = environment;
     this.controlClient = controlClient;
-    this.memory = memory; this.tables = tables;
+    this.memory = memory;
+    this.tables = tables;
     this.job = job;
     incarnation = environment.random().nextLong();
     tree = job.getMergeTree();
@@ -255,7 +258,8 @@ private final CopiedTables tables;
             key.id,
             key.round,
             key.id.equals(tree.getRoot())
-                ? new ResultPublisher(environment, controlClient, memory, tables, job, plan, key.round)
+                ? new ResultPublisher(
+                    environment, controlClient, memory, tables, job, plan, key.round)
                 : null);
     merger.applyPlan(plan, operators, tree);
     merger.dropFinishedWindows(job, operators);

@@ -1,13 +1,11 @@
 package dev.ridethrough.worker.merge;
 
-import dev.ridethrough.worker.table.CopiedTables;
-import dev.ridethrough.core.plan.Lookup;
-import dev.ridethrough.worker.execution.ResultTables;
 import dev.ridethrough.core.expression.TableReader;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Lookup;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
@@ -18,8 +16,10 @@ import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.execution.IntervalTable;
 import dev.ridethrough.worker.execution.ResultBuilder;
+import dev.ridethrough.worker.execution.ResultTables;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.state.partial.PartialMerger;
+import dev.ridethrough.worker.table.CopiedTables;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -66,7 +66,7 @@ final class QueryAssembler {
   private final int queryIndex;
   private final TaskRunner tasks;
   private final JobMemory memory;
-private final CopiedTables tables;
+  private final CopiedTables tables;
 
   private final Map<Integer, Input> inputsByAggregation = new TreeMap<>();
   private final Set<Long> changedApproximateEnds = new TreeSet<>();
@@ -127,12 +127,17 @@ private final CopiedTables tables;
       int queryIndex,
       List<OperatorPlan> operators,
       TaskRunner tasks,
-      JobMemory memory, CopiedTables copiedTables) { this.memory = memory;
+      JobMemory memory,
+      CopiedTables copiedTables) {
+    this.memory = memory;
     this.queryIndex = queryIndex;
     this.tasks = tasks;
     query = plan.queries().get(queryIndex);
     this.plan = plan;
-tables = query.streamExpressions().anyMatch(Lookup::containsLookup) ? copiedTables : CopiedTables.NONE;
+    tables =
+        query.streamExpressions().anyMatch(Lookup::containsLookup)
+            ? copiedTables
+            : CopiedTables.NONE;
     builder = new ResultBuilder(plan, queryIndex);
     for (OperatorPlan operator : operators) {
       if (operator.queryIndexes().contains(queryIndex)) {
@@ -200,8 +205,10 @@ tables = query.streamExpressions().anyMatch(Lookup::containsLookup) ? copiedTabl
     for (Iterator<Long> ends = changedApproximateEnds.iterator();
         candidate == null && ends.hasNext(); ) {
       long endMillis = ends.next();
-if (endMillis > tables.getCompleteUntilMillis()) { break; }
-ends.remove();
+      if (endMillis > tables.getCompleteUntilMillis()) {
+        break;
+      }
+      ends.remove();
       candidate = createApproximateCandidate(endMillis);
     }
     return candidate;
@@ -229,8 +236,10 @@ ends.remove();
         hasRows = true;
       }
     }
-    if (hasRows && endMillis > tables.getCompleteUntilMillis()) { return null; }
-WindowInput window = hasRows ? collectWindow(endMillis, true) : null;
+    if (hasRows && endMillis > tables.getCompleteUntilMillis()) {
+      return null;
+    }
+    WindowInput window = hasRows ? collectWindow(endMillis, true) : null;
     if (window != null && fitsHeap(window) && !memory.requestRoom(computeUnreservedBytes(window))) {
       return null;
     }
@@ -253,7 +262,10 @@ WindowInput window = hasRows ? collectWindow(endMillis, true) : null;
         Math.min(
             window.uncertainBytes, (memory.getFreeBytes() - computeUnreservedBytes(window)) / 2);
     TableReader reader = tables.openReader();
-return new Candidate(window.isInline(), window.buildBytes + outputBytes, () -> ResultTables.buildWithTables(reader, () -> buildResult(window, status, outputBytes)),
+    return new Candidate(
+        window.isInline(),
+        window.buildBytes + outputBytes,
+        () -> ResultTables.buildWithTables(reader, () -> buildResult(window, status, outputBytes)),
         finishedEnds);
   }
 

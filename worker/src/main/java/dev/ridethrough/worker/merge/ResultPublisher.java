@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.merge;
 
-import dev.ridethrough.worker.table.CopiedTables;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
@@ -18,6 +17,7 @@ import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.memory.JobMemory;
+import dev.ridethrough.worker.table.CopiedTables;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -55,7 +55,7 @@ final class ResultPublisher {
   private final BitSet buildingQueries = new BitSet();
   private final ControlClient controlClient;
   private final JobMemory memory;
-private final CopiedTables tables;
+  private final CopiedTables tables;
   private final UUID jobId;
   private final RevisionState revisions;
   private final long round;
@@ -77,14 +77,17 @@ private final CopiedTables tables;
   ResultPublisher(
       NodeEnvironment environment,
       ControlClient controlClient,
-      JobMemory memory, CopiedTables tables, JobState job,
+      JobMemory memory,
+      CopiedTables tables,
+      JobState job,
       JobPlan plan,
       long round) {
     this.round = round;
     revisions = job.getRevisions();
     this.environment = environment;
     this.controlClient = controlClient;
-    this.memory = memory; this.tables = tables;
+    this.memory = memory;
+    this.tables = tables;
     jobId = job.getId();
     oversizeReporter = new OversizeReporter(environment, controlClient, job, round);
     appender = new ResultAppender(environment, controlClient, latch, jobId);
@@ -98,7 +101,8 @@ private final CopiedTables tables;
     codec = new ResultRecordCodec(plan);
     assemblers.forEach(assembler -> assembler.applyPlan(plan));
     for (int queryIndex = assemblers.size(); queryIndex < plan.queries().size(); queryIndex++) {
-      assemblers.add(new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory, tables));
+      assemblers.add(
+          new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory, tables));
 
       unreportedEnds.add(TimeRanges.EMPTY);
     }

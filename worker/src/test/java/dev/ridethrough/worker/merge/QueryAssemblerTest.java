@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.merge;
 
-import dev.ridethrough.worker.table.CopiedTables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.node.NodeIdentity.Role;
@@ -11,6 +10,7 @@ import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.worker.WorkerNode;
 import dev.ridethrough.worker.memory.JobMemory;
+import dev.ridethrough.worker.table.CopiedTables;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,7 +38,12 @@ class QueryAssemblerTest {
     List<OperatorPlan> operators = OperatorPlan.listOperators(plan);
     QueryAssembler assembler =
         new QueryAssembler(
-            plan, 0, operators, worker, new JobMemory(worker.getMemoryPool(), "job"), CopiedTables.NONE);
+            plan,
+            0,
+            operators,
+            worker,
+            new JobMemory(worker.getMemoryPool(), "job"),
+            CopiedTables.NONE);
     assembler.addBatch(operators.getFirst(), createBatch(false));
     assertThat(assembler.getRetainedBytes()).isEqualTo(100);
 

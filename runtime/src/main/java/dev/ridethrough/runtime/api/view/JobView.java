@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.api.view;
 
-import dev.ridethrough.gateway.table.TableStatus;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.Recovery;
@@ -21,6 +20,7 @@ import dev.ridethrough.gateway.ingest.IngestStatus;
 import dev.ridethrough.gateway.ledger.ClosedInput;
 import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.serving.ResultService.QuerySummary;
+import dev.ridethrough.gateway.table.TableStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +66,7 @@ public record JobView(
     @Nullable Instant inputNeededFrom,
     List<CheckpointView> checkpoints,
     SourceView source,
- List<TableStatus> tables,
+    List<TableStatus> tables,
     List<QueryView> queries,
     List<QueryView> removedQueries,
     List<PartitionView> partitions,
@@ -194,7 +194,7 @@ public record JobView(
         CheckpointView.findInputFloor(job),
         CheckpointView.listOperators(job),
         SourceView.fromPlan(plan),
- ingest == null ? List.of() : ingest.tables(),
+        ingest == null ? List.of() : ingest.tables(),
         QueryView.describeQueries(
             job,
             plan.listCurrentQueryIndexes(),
