@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -50,10 +51,12 @@ public final class ExpectedWindow {
       if (windowStatus.equals("exact")) {
         checkEqual("group status", status, "exact", group);
       }
-      int limit = query.ranking() == null ? 1 : query.ranking().limit();
+      int limit = query.ranking() == null ? rows.size() : query.ranking().limit();
       int rowCount = status.equals("unavailable") ? 0 : Math.min(limit, rows.size());
       checkEqual("row count", group.path("rows").size(), rowCount, group);
-      if (status.equals("exact")) {
+      if (query.ranking() == null && rowCount > 1) {
+        checkUnorderedGroup(group, rows, status.equals("exact"));
+      } else if (status.equals("exact")) {
         checkExactGroup(group, rows);
       } else if (status.equals("approximate")) {
         checkApproximateGroup(group, rows);
@@ -72,6 +75,44 @@ public final class ExpectedWindow {
             group);
       }
       checkEqual("rownum", row.path("rownum").asInt(index + 1), index + 1, group);
+    }
+  }
+
+  /**
+   * Exact rows must match one to one. An approximate row must contain some row with its members.
+   */
+  private void checkUnorderedGroup(
+      JsonNode group, List<Map<String, @Nullable Object>> rows, boolean isExact) {
+    List<String> exactNames =
+        Stream.concat(
+                query.memberNames().stream(),
+                isExact ? query.valueNames().stream() : Stream.empty())
+            .toList();
+    List<Map<String, @Nullable Object>> remainingRows = new ArrayList<>(rows);
+    for (JsonNode row : group.path("rows")) {
+      Map<String, @Nullable Object> match =
+          remainingRows.stream()
+              .filter(
+                  expected ->
+                      readValues(exactNames, row).equals(selectValues(exactNames, expected::get)))
+              .filter(expected -> isExact || containsRow(row, expected))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      createFailure(
+                          "the row %s matches none of %s".formatted(row, remainingRows), group));
+      if (isExact) {
+        remainingRows.remove(match);
+      }
+    }
+  }
+
+  private boolean containsRow(JsonNode row, Map<String, @Nullable Object> expected) {
+    try {
+      query.valueNames().forEach(name -> checkValue(row, name, expected.get(name)));
+      return true;
+    } catch (AssertionError _) {
+      return false;
     }
   }
 

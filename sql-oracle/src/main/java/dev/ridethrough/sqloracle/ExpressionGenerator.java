@@ -103,7 +103,52 @@ final class ExpressionGenerator {
         selectComparison(), generateAggregate(), fromCommon(selectOption("0", "3", "60000")));
   }
 
-  private SqlText generateAggregate() {
+  /** Returns a percentile, or the first or last value, of a DECIMAL or an integer. */
+  SqlText generateSelection(SqlText number, String timeColumn) {
+    if (random.nextBoolean()) {
+      // H2's own function rounds the rank to the nearest one, unlike the standard and PostgreSQL.
+      String fraction = generateFraction();
+      return fillTemplates(
+          "PERCENTILE_DISC(" + fraction + ") WITHIN GROUP (ORDER BY %s)",
+          "(ARRAY_AGG(%1$s ORDER BY %1$s) FILTER (WHERE %1$s IS NOT NULL))[CAST(GREATEST(1, CEIL("
+              + fraction
+              + " * COUNT(%1$s))) AS INT)]",
+          number);
+    }
+    boolean isFirst = random.nextBoolean();
+    return fillTemplates(
+        (isFirst ? "FIRST_VALUE" : "LAST_VALUE") + "(%s)",
+        "(ARRAY_AGG(%1$s ORDER BY TIME_COLUMN DIRECTION, %1$s DIRECTION) FILTER (WHERE %1$s IS NOT NULL))[1]"
+            .replace("TIME_COLUMN", timeColumn)
+            .replace("DIRECTION", isFirst ? "ASC" : "DESC"),
+        number);
+  }
+
+  /** Returns an aggregate of type DOUBLE. H2 would compute further with decimals. */
+  SqlText generateDoubleAggregate(SqlText number) {
+    return switch (random.nextInt(4)) {
+      case 0 -> fillTemplates("MAX(CAST(%s AS DOUBLE))", "MAX(NEAREST_DOUBLE(%s))", number);
+      case 1 ->
+          fillTemplates("MEDIAN(%s)", "NEAREST_DOUBLE(MEDIAN(CAST(%s AS DECIMAL(70,30))))", number);
+      case 2 -> {
+        String call = "PERCENTILE_CONT(" + generateFraction() + ") WITHIN GROUP (ORDER BY %s)";
+        yield fillTemplates(
+            call, "NEAREST_DOUBLE(" + call.formatted("CAST(%s AS DECIMAL(70,30))") + ")", number);
+      }
+      default ->
+          fillTemplates(
+              "SUM(CAST(%1$s * %1$s * %1$s AS DOUBLE))",
+              "NEAREST_DOUBLE(SUM(EXACT_VALUE(NEAREST_DOUBLE(CAST(%1$s AS DECIMAL(70,10)) * %1$s *"
+                  + " %1$s))))",
+              number);
+    };
+  }
+
+  private String generateFraction() {
+    return selectOption("0", "0.05", "0.5", "0.95", "1");
+  }
+
+  SqlText generateAggregate() {
     SqlText filter =
         random.nextInt(5) == 0
             ? fillTemplate(" FILTER (WHERE %s)", generateCondition(1))
@@ -143,7 +188,7 @@ final class ExpressionGenerator {
         filter);
   }
 
-  private SqlText generateNumber(int depth) {
+  SqlText generateNumber(int depth) {
     if (depth == 0) {
       return fromCommon(selectOption("amount", "amount", "price", "quantity"));
     }

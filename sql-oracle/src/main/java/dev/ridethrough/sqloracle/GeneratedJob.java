@@ -30,11 +30,22 @@ public record GeneratedJob(
   private static final List<String> TAGS = List.of("a", "B", "b", "ba", "zäa", "日本");
 
   public static GeneratedJob generateJob(long seed, int queryCount, int recordCount) {
+    return generateJob(seed, queryCount, recordCount, false);
+  }
+
+  /** If {@code isComposite}, the queries combine several aggregations. */
+  public static GeneratedJob generateJob(
+      long seed, int queryCount, int recordCount, boolean isComposite) {
     SplittableRandom random = new SplittableRandom(seed);
     String partitionKey = random.nextInt(3) == 0 ? "name" : "id";
     List<GeneratedQuery> queries =
         IntStream.range(0, queryCount)
-            .mapToObj(index -> new QueryGenerator(random, partitionKey).generateQuery("q" + index))
+            .mapToObj(
+                index ->
+                    isComposite
+                        ? new CompositeQueryGenerator(random, partitionKey)
+                            .generateQuery("q" + index)
+                        : new QueryGenerator(random, partitionKey).generateQuery("q" + index))
             .toList();
     long[] ids = random.longs(2 + random.nextInt(recordCount / 4)).toArray();
     int negativePercent = List.of(0, 5, 50).get(random.nextInt(3));

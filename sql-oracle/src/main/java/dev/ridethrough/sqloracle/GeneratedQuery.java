@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One query in the dialects of Ridethrough and of H2.
  *
- * @param referenceSql takes a window's start and end as parameters; for a top-N query it returns
- *     every member, in order of rank
+ * @param referenceSql statements with a window's bounds as $START and $END, of which the last
+ *     returns the rows; for a top-N query every member, in order of rank
  * @param keyNames the output columns that identify a group
  * @param memberNames the output columns that identify a row within a ranking
  * @param valueNames the aggregate output columns; a ranking is ordered by the first

@@ -111,7 +111,7 @@ final class QueryGenerator {
                     ranking.descending() ? "DESC" : "ASC",
                     appendItems(keys.size(), index -> "k" + index + " ASC NULLS FIRST"));
     String rows =
-        "SELECT *, 0 * ts AS constant_key%s FROM events WHERE ts >= ? AND ts < ? AND %s"
+        "SELECT *, 0 * ts AS constant_key%s FROM events WHERE ts >= $START AND ts < $END AND %s"
             .formatted(
                 appendItems(keys.size(), index -> keys.get(index).reference() + " AS k" + index),
                 filter == null ? "TRUE" : filter.reference());

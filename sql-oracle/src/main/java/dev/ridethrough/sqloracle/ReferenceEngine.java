@@ -25,6 +25,10 @@ public final class ReferenceEngine implements AutoCloseable {
     try (Statement statement = connection.createStatement()) {
       statement.execute(
           "CREATE ALIAS DECIMAL_SQRT FOR '%s.computeSquareRoot'".formatted(getClass().getName()));
+      statement.execute(
+          "CREATE ALIAS EXACT_VALUE FOR '%s.expandDouble'".formatted(getClass().getName()));
+      statement.execute(
+          "CREATE ALIAS NEAREST_DOUBLE FOR '%s.roundToDouble'".formatted(getClass().getName()));
       // Ridethrough computes with INT columns as BIGINT.
       statement.execute(
           "CREATE TABLE events (ts BIGINT, id BIGINT, name VARCHAR, region BIGINT, tag VARCHAR,"
@@ -46,12 +50,30 @@ public final class ReferenceEngine implements AutoCloseable {
     return value == null ? null : value.max(BigDecimal.ZERO).sqrt(MathContext.DECIMAL128);
   }
 
+  /** H2 calls this, because its own CAST keeps only the shortest digits. */
+  public static @Nullable BigDecimal expandDouble(@Nullable Double value) {
+    return value == null ? null : new BigDecimal(value);
+  }
+
+  /** H2 calls this. */
+  public static @Nullable Double roundToDouble(@Nullable BigDecimal value) {
+    return value == null ? null : value.doubleValue();
+  }
+
   public ExpectedWindow computeWindow(GeneratedQuery query, long startMillis) throws SQLException {
     List<Map<String, @Nullable Object>> rows = new ArrayList<>();
-    try (PreparedStatement select = connection.prepareStatement(query.referenceSql())) {
-      select.setLong(1, startMillis);
-      select.setLong(2, startMillis + query.sizeMillis());
-      ResultSet cursor = select.executeQuery();
+    try (Statement select = connection.createStatement()) {
+      List<String> statements =
+          List.of(
+              query
+                  .referenceSql()
+                  .replace("$START", Long.toString(startMillis))
+                  .replace("$END", Long.toString(startMillis + query.sizeMillis()))
+                  .split(";"));
+      for (String statement : statements.subList(0, statements.size() - 1)) {
+        select.execute(statement);
+      }
+      ResultSet cursor = select.executeQuery(statements.getLast());
       while (cursor.next()) {
         Map<String, @Nullable Object> row = new HashMap<>();
         for (int column = 1; column <= cursor.getMetaData().getColumnCount(); column++) {

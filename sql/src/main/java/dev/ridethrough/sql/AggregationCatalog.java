@@ -114,6 +114,11 @@ final class AggregationCatalog {
     return source.partitionKeyIndex();
   }
 
+  /** Returns the index of the partition key among an aggregation's group columns, or -1. */
+  int findPartitionKey(int aggregationIndex) {
+    return aggregationKeys.get(aggregationIndex).groupIndexes.indexOf(source.partitionKeyIndex());
+  }
+
   /**
    * Returns the log column that holds an expression over the source columns. It is computed only
    * for rows that pass the filter, so {@code WHERE b <> 0} protects {@code a / b}.
@@ -187,7 +192,7 @@ final class AggregationCatalog {
     if (Lookup.containsLookup(filter)) {
       guard =
           Expressions.combineConditions(
-              TableJoin.streamConjuncts(filter)
+              Expressions.listConjuncts(filter).stream()
                   .filter(each -> !Lookup.containsLookup(each))
                   .toList());
     }

@@ -10,6 +10,7 @@ import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.Operator;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -30,7 +31,35 @@ record CallFactory(SqlCall node) {
   }
 
   Expression createCall(Operator operator, List<Expression> operands) {
-    return createTypedCall(operator, operands, inferType(operator, operands));
+    ColumnType type = inferType(operator, operands);
+    boolean takesDoubles =
+        type.equals(Expressions.DOUBLE)
+            || operands.stream().anyMatch(operand -> operand.type().equals(Expressions.DOUBLE));
+    return createTypedCall(
+        operator,
+        operands.stream()
+            .map(
+                operand ->
+                    takesDoubles && operand.type().holdsNumbers()
+                        ? widenValue(operand, Expressions.DOUBLE)
+                        : operand)
+            .toList(),
+        type);
+  }
+
+  /** Converts {@code value} to the result of {@link #findCommonType}, which cannot fail. */
+  Expression widenValue(Expression value, ColumnType type) {
+    if (value.equals(NULL)) {
+      return new Expression.Literal(null, type);
+    }
+    if (type.equals(Expressions.DOUBLE) && !value.type().equals(type)) {
+      return value instanceof Expression.Literal(String text, _) && text != null
+          ? new Expression.Literal(BigDecimal.valueOf(Double.parseDouble(text)).toString(), type)
+          : createTypedCall(Operator.CAST, List.of(value), type);
+    }
+    return value.type().scale() == type.scale()
+        ? value
+        : createTypedCall(Operator.COALESCE, List.of(value), type);
   }
 
   Expression createTypedCall(Operator operator, List<Expression> operands, ColumnType type) {
@@ -65,7 +94,10 @@ record CallFactory(SqlCall node) {
     return createDecimalType(Math.max(MIN_QUOTIENT_SCALE, operandType.scale()));
   }
 
-  /** Returns BIGINT if all operands are integers, else DECIMAL with their largest scale. */
+  /**
+   * Returns DOUBLE if an operand is, BIGINT if all are integers, else DECIMAL with their largest
+   * scale.
+   */
   ColumnType checkNumbers(List<Expression> operands) {
     ColumnType type = BIGINT;
     for (Expression operand : operands) {
@@ -76,7 +108,9 @@ record CallFactory(SqlCall node) {
         type = createDecimalType(Math.max(type.scale(), operand.type().scale()));
       }
     }
-    return type;
+    return operands.stream().anyMatch(operand -> operand.type().equals(Expressions.DOUBLE))
+        ? Expressions.DOUBLE
+        : type;
   }
 
   ColumnType checkType(List<Expression> operands, ColumnType expectedType) {
@@ -92,24 +126,27 @@ record CallFactory(SqlCall node) {
     return switch (operator) {
       case ADD, SUBTRACT, MODULO, ABS -> checkNumbers(operands);
       case MULTIPLY ->
-          checkNumbers(operands).equals(BIGINT)
-              ? BIGINT
+          checkNumbers(operands).kind() != Kind.DECIMAL
+              ? checkNumbers(operands)
               : createDecimalType(operands.stream().mapToInt(value -> value.type().scale()).sum());
       case DIVIDE -> {
         ColumnType type = checkNumbers(operands);
-        yield type.equals(BIGINT) ? BIGINT : createQuotientType(type);
+        yield type.kind() != Kind.DECIMAL ? type : createQuotientType(type);
       }
       case SQRT_OF_QUOTIENT -> createQuotientType(checkNumbers(operands));
-      case AT_TIME_ZONE -> Expressions.TIMESTAMP;
+      case AT_TIME_ZONE, FROM_TIME_ZONE -> Expressions.TIMESTAMP;
       case FLOOR, CEIL, ROUND, CAST ->
-          checkNumbers(operands).equals(BIGINT) ? BIGINT : createDecimalType(0);
+          checkNumbers(operands).kind() != Kind.DECIMAL
+              ? checkNumbers(operands)
+              : createDecimalType(0);
       case EQUAL, NOT_EQUAL, LESS_THAN, LESS_OR_EQUAL, GREATER_THAN, GREATER_OR_EQUAL -> {
         findCommonType(operands);
         yield BOOLEAN;
       }
       case AND, OR, NOT -> checkType(operands, BOOLEAN);
       case UPPER, LOWER, CONCAT -> checkType(operands, VARCHAR);
-      case SUBSTRING, LEFT -> checkType(List.of(operands.getFirst()), VARCHAR);
+      case SUBSTRING, LEFT, TRIM, SPLIT_INDEX, REGEXP_EXTRACT ->
+          checkType(List.of(operands.getFirst()), VARCHAR);
       case EXTRACT -> {
         checkType(List.of(operands.getLast()), Expressions.TIMESTAMP);
         yield BIGINT;
@@ -119,23 +156,17 @@ record CallFactory(SqlCall node) {
         yield BOOLEAN;
       }
       case IS_NULL -> BOOLEAN;
-      case LOOKUP,
-          SQRT,
-          POWER,
-          GREATEST,
-          LEAST,
-          TRIM,
-          SPLIT_INDEX,
-          REGEXP_EXTRACT,
-          DATE_FORMAT,
-          FROM_TIME_ZONE,
-          WINDOW_START,
-          WINDOW_END,
-          DOUBLE_BIN,
-          BIN_VALUE,
-          EXACT_VALUE ->
-          throw QueryException.refuseConstruct(node, operator.name());
-      case COALESCE -> findCommonType(operands);
+      case SQRT, POWER -> {
+        checkNumbers(operands);
+        yield Expressions.DOUBLE;
+      }
+      case DATE_FORMAT -> {
+        checkType(List.of(operands.getFirst()), Expressions.TIMESTAMP);
+        yield VARCHAR;
+      }
+      case LOOKUP, WINDOW_START, WINDOW_END, DOUBLE_BIN, BIN_VALUE, EXACT_VALUE ->
+          throw new IllegalArgumentException("operator=" + operator + " is no SQL function");
+      case COALESCE, GREATEST, LEAST -> findCommonType(operands);
       case CASE -> inferCaseType(operands);
     };
   }
@@ -150,7 +181,7 @@ record CallFactory(SqlCall node) {
     return findCommonType(results);
   }
 
-  private ColumnType findCommonType(List<Expression> operands) {
+  ColumnType findCommonType(List<Expression> operands) {
     ColumnType firstType =
         operands.stream().filter(operand -> !operand.equals(NULL)).findFirst().orElse(NULL).type();
     return firstType.holdsNumbers() ? checkNumbers(operands) : checkType(operands, firstType);

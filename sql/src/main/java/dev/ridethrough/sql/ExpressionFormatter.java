@@ -89,7 +89,16 @@ final class ExpressionFormatter {
                       Objects.requireNonNull(((Literal) call.operands().getLast()).text())));
       case CASE -> formatCase(operands);
       case CAST -> "CAST(%s AS %s)".formatted(operands.getFirst(), call.type());
-      case ROUND -> "ROUND(%s, %d)".formatted(operands.getFirst(), call.type().scale());
+      case ROUND ->
+          "ROUND(%s, %s)"
+              .formatted(
+                  operands.getFirst(),
+                  operands.size() > 1 ? operands.getLast() : call.type().scale());
+      case WINDOW_START, WINDOW_END, FROM_TIME_ZONE ->
+          call.operator()
+              + "("
+              + operands.getFirst()
+              + (operands.size() > 2 ? ", " + operands.get(1) + "ms)" : ")");
       default -> call.operator() + "(" + String.join(", ", operands) + ")";
     };
   }

@@ -27,6 +27,14 @@ final class Limits {
   static final int MAX_LATE_PANE_COUNT = 10_000;
 
   static final int MAX_RANKING_LIMIT = 10_000;
+  static final int MAX_GROUPING_SET_COUNT = 64;
+
+  /** GROUPING() of all keys is an INT in other engines. */
+  static final int MAX_GROUPING_KEY_COUNT = 31;
+
+  /** A view counts at each use. */
+  static final int MAX_RELATION_COUNT = 512;
+
   static final int MAX_NESTING_DEPTH = 64;
   static final int MAX_EXPRESSION_NODE_COUNT = 4000;
 

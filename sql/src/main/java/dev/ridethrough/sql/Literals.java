@@ -32,7 +32,8 @@ final class Literals {
       case SqlUnknownLiteral typed ->
           throw QueryException.refuseConstruct(node, "a " + typed.tag + " literal");
       case SqlIntervalLiteral _ ->
-          throw QueryException.refuseConstruct(node, "INTERVAL outside TUMBLE and HOP");
+          throw QueryException.refuseConstruct(
+              node, "INTERVAL outside a window function or a sum with a timestamp");
       default -> {
         if (node.getTypeName() != SqlTypeName.BOOLEAN) {
           throw QueryException.refuseConstruct(node, "the literal " + node);

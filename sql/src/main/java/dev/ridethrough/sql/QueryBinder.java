@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -21,6 +22,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSetOperator;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
@@ -33,30 +35,41 @@ import org.jspecify.annotations.Nullable;
 final class QueryBinder {
   private final SourcePlan source;
   private final List<TablePlan> tables;
-  private final QueryState state;
+  private final Supplier<QueryState> stateFactory;
+  private final @Nullable ZoneSnapshot timeZone;
   private int depth;
+  private int relationCount;
 
   private QueryBinder(JobInputs inputs, @Nullable ZoneSnapshot timeZone) {
     source = inputs.source();
     tables = inputs.tables();
-    state = new QueryState(inputs, timeZone);
+    this.timeZone = timeZone;
+    stateFactory = () -> new QueryState(inputs, timeZone);
   }
 
   static LogicalQuery bindQuery(String sql, JobInputs inputs, @Nullable ZoneSnapshot timeZone) {
     SqlNode query = QueryParser.parseQuery(sql, inputs.source());
-    QueryBinder binder = new QueryBinder(inputs, timeZone);
-    return binder.state.buildQuery(query, binder.bindRelation(query, List.of()).columns());
+    Stage stage = new QueryBinder(inputs, timeZone).bindRelation(query, List.of());
+    return stage.state().buildQuery(query, stage.listColumns());
   }
 
   /** {@code views} are the visible WITH items, in order of definition. */
-  private Relation bindRelation(SqlNode node, List<SqlWithItem> views) {
-    if (++depth > Limits.MAX_NESTING_DEPTH) {
+  private Stage bindRelation(SqlNode node, List<SqlWithItem> views) {
+    if (++depth > Limits.MAX_NESTING_DEPTH || ++relationCount > Limits.MAX_RELATION_COUNT) {
       throw new QueryException(
           SqlErrorCode.LIMIT_EXCEEDED,
           node,
-          "subqueries are nested more than %d deep".formatted(Limits.MAX_NESTING_DEPTH));
+          "subqueries are nested more than %d deep, or there are more than %d"
+              .formatted(Limits.MAX_NESTING_DEPTH, Limits.MAX_RELATION_COUNT));
     }
+    Stage stage = bindRelationByKind(node, views);
+    depth--;
+    return stage;
+  }
+
+  private Stage bindRelationByKind(SqlNode node, List<SqlWithItem> views) {
     return switch (node.getKind()) {
+      case UNION -> bindUnion((SqlCall) node, views);
       case IDENTIFIER -> bindTable((SqlIdentifier) node, views);
       case SELECT -> bindSelect((SqlSelect) node, views);
       case WITH -> bindWith((SqlWith) node, views);
@@ -75,21 +88,42 @@ final class QueryBinder {
     };
   }
 
-  private Relation bindJoin(SqlJoin join, List<SqlWithItem> views) {
+  private Stage bindJoin(SqlJoin join, List<SqlWithItem> views) {
     Predicate<String> isView =
         name -> views.stream().anyMatch(view -> view.name.getSimple().equalsIgnoreCase(name));
     if (TableJoin.fromJoin(join, tables, isView) instanceof TableJoin tableJoin) {
-      return tableJoin.bindJoin(state, bindRelation(tableJoin.input(), views));
+      Stage input = bindRelation(tableJoin.input(), views);
+      return input.withRelation(tableJoin.bindJoin(input.state(), input.relation()));
     }
-    throw refuseConstruct(join, "JOIN", "one side must be a table of the section `tables`");
+    return StageCombiner.joinStages(
+        join, bindRelation(join.getLeft(), views), bindRelation(join.getRight(), views));
   }
 
-  private Relation bindTable(SqlIdentifier identifier, List<SqlWithItem> views) {
+  private Stage bindUnion(SqlCall union, List<SqlWithItem> views) {
+    List<SqlNode> reversedInputs = new ArrayList<>();
+    SqlNode left = union;
+    while (left instanceof SqlCall call && call.getKind() == SqlKind.UNION) {
+      if (!((SqlSetOperator) call.getOperator()).isAll()) {
+        throw refuseConstruct(call, "UNION", "write UNION ALL");
+      }
+      reversedInputs.add(call.operand(1));
+      left = call.operand(0);
+    }
+    reversedInputs.add(left);
+    return StageCombiner.uniteStages(
+        union,
+        reversedInputs.reversed().stream().map(input -> bindRelation(input, views)).toList());
+  }
+
+  private Stage bindTable(SqlIdentifier identifier, List<SqlWithItem> views) {
     String name = identifier.toString();
     for (int index = views.size() - 1; index >= 0; index--) {
       if (views.get(index).name.getSimple().equalsIgnoreCase(name)) {
-        return new Relation(
-            name, bindRelation(views.get(index).query, views.subList(0, index)).columns());
+        SqlWithItem view = views.get(index);
+        return renameStage(
+            bindRelation(view.query, views.subList(0, index)),
+            view.name,
+            view.columnList == null ? List.of() : view.columnList);
       }
     }
     if (TablePlan.findIndex(tables, name) >= 0) {
@@ -104,28 +138,41 @@ final class QueryBinder {
           identifier,
           "the table %s does not exist; the source is %s".formatted(name, source.name()));
     }
-    return new Relation(name, state.listSourceColumns());
+    QueryState state = stateFactory.get();
+    return new Stage(state, new Relation(name, state.listSourceColumns()));
   }
 
-  private Relation bindWith(SqlWith with, List<SqlWithItem> outerViews) {
+  private Stage bindWith(SqlWith with, List<SqlWithItem> outerViews) {
     List<SqlWithItem> views = new ArrayList<>(outerViews);
     for (SqlNode node : with.withList) {
       SqlWithItem view = (SqlWithItem) node;
-      if (view.recursive.booleanValue() || view.columnList != null) {
-        throw refuseConstruct(view, "WITH RECURSIVE, or WITH with a column list,");
+      if (view.recursive.booleanValue()) {
+        throw refuseConstruct(view, "WITH RECURSIVE");
       }
       views.add(view);
     }
     return bindRelation(with.body, views);
   }
 
-  private Relation bindAlias(SqlCall call, List<SqlWithItem> views) {
-    return bindRelation(call.operand(0), views).applyAlias(call);
+  private Stage bindAlias(SqlCall call, List<SqlWithItem> views) {
+    return renameStage(
+        bindRelation(call.operand(0), views),
+        call.operand(1),
+        call.getOperandList().subList(2, call.operandCount()));
   }
 
-  private Relation bindWindow(SqlCall call, List<SqlWithItem> views) {
-    WindowFunction function = WindowFunction.parseCall(call, state.getTimeZone());
-    Relation input = bindRelation(function.table(), views);
+  private static Stage renameStage(Stage stage, SqlNode name, List<SqlNode> columnNames) {
+    return stage.withRelation(stage.relation().applyAlias(name, columnNames));
+  }
+
+  private Stage bindWindow(SqlCall call, List<SqlWithItem> views) {
+    WindowFunction function = WindowFunction.parseCall(call, timeZone);
+    Stage stage = bindRelation(function.table(), views);
+    if (stage.state().hasAggregatedRows()) {
+      return StageCombiner.cascadeWindow(call, function, stage);
+    }
+    QueryState state = stage.state();
+    Relation input = stage.relation();
     NamedExpression eventTime = state.listSourceColumns().get(source.eventTimeIndex());
     List<NamedExpression> windowColumns = state.setWindow(call, function.window());
     if (!(function.timeColumn() instanceof SqlIdentifier identifier)
@@ -135,24 +182,35 @@ final class QueryBinder {
           function.timeColumn(),
           "DESCRIPTOR must name the event time, " + eventTime.name());
     }
-    return input.appendColumns(new Relation(input.qualifiers().getFirst(), windowColumns));
+    return stage.withRelation(
+        input.appendColumns(new Relation(input.qualifiers().getFirst(), windowColumns)));
   }
 
-  private Relation bindSelect(SqlSelect select, List<SqlWithItem> views) {
+  private Stage bindSelect(SqlSelect select, List<SqlWithItem> views) {
     checkClauses(select);
     if (select.getFrom() == null) {
       throw refuseConstruct(select, "SELECT without FROM");
     }
-    Relation input = bindRelation(select.getFrom(), views);
+    Stage stage = bindRelation(select.getFrom(), views);
+    if (select.getWhere() != null) {
+      stage = bindWhere(select.getWhere(), stage);
+    }
     SqlNodeList groupItems = select.getGroup();
+    boolean ranksAgain =
+        stage.state().isRanked()
+            && (containsOver(select.getSelectList()) || containsOver(select.getQualify()));
+    if (ranksAgain
+        || (groupItems != null && (stage.state().isGrouped() || stage.state().isRanked()))) {
+      stage = StageCombiner.nestStage(select, stage);
+    }
+    QueryState state = stage.state();
+    Relation input = stage.relation();
     ExpressionBinder binder =
         new ExpressionBinder(state, input, collectAliases(select), groupItems != null);
-    if (select.getWhere() != null) {
-      state.addCondition(select.getWhere(), binder.bindCondition(select.getWhere(), Scope.ROW));
-    }
     if (groupItems != null) {
       state.setGroupKeys(
-          groupItems, groupItems.stream().map(item -> bindGroupItem(item, input, binder)).toList());
+          groupItems,
+          GroupByClause.bindClause(groupItems, item -> bindGroupItem(item, input, binder)));
     }
     if (select.getHaving() != null) {
       if (groupItems == null) {
@@ -160,12 +218,41 @@ final class QueryBinder {
       }
       state.addHaving(select.getHaving(), binder.bindCondition(select.getHaving(), Scope.HAVING));
     }
-    List<NamedExpression> columns = bindSelectList(select, input, binder);
+    List<NamedExpression> columns = bindSelectList(select, stage, binder);
     SqlNode qualify = select.getQualify();
     if (qualify != null) {
       state.addCondition(qualify, binder.bindCondition(qualify, Scope.QUALIFY));
     }
-    return new Relation("", columns);
+    return stage.withRelation(new Relation("", columns));
+  }
+
+  /** A condition on the first rows of a ranking starts a new stage. */
+  private static Stage bindWhere(SqlNode where, Stage stage) {
+    Expression condition =
+        new ExpressionBinder(stage.state(), stage.relation(), Map.of(), false)
+            .bindCondition(where, Scope.ROW);
+    if (stage.state().followsRanking(condition)) {
+      return bindWhere(where, StageCombiner.nestStage(where, stage));
+    }
+    stage.state().addCondition(where, condition);
+    return stage;
+  }
+
+  private static boolean containsOver(@Nullable SqlNode root) {
+    // The syntax tree may be deeper than the stack allows.
+    List<@Nullable SqlNode> nodes = new ArrayList<>();
+    nodes.add(root);
+    while (!nodes.isEmpty()) {
+      SqlNode node = nodes.removeLast();
+      if (node != null && node.getKind() == SqlKind.OVER) {
+        return true;
+      }
+      nodes.addAll(
+          node instanceof SqlNodeList list
+              ? list
+              : node instanceof SqlCall call ? call.getOperandList() : List.of());
+    }
+    return false;
   }
 
   private static void checkClauses(SqlSelect select) {
@@ -207,8 +294,10 @@ final class QueryBinder {
     return new NamedExpression(name, expression);
   }
 
-  private List<NamedExpression> bindSelectList(
-      SqlSelect select, Relation input, ExpressionBinder binder) {
+  private static List<NamedExpression> bindSelectList(
+      SqlSelect select, Stage stage, ExpressionBinder binder) {
+    QueryState state = stage.state();
+    Relation input = stage.relation();
     List<NamedExpression> columns = new ArrayList<>();
     for (SqlNode item : select.getSelectList()) {
       if (item instanceof SqlIdentifier star && star.isStar()) {

@@ -5,31 +5,42 @@ import static dev.ridethrough.sql.QueryException.refuseConstruct;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
+import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
+import dev.ridethrough.core.plan.Expression.Operator;
 import dev.ridethrough.core.plan.Lookup;
+import dev.ridethrough.core.plan.PlanNode.TopN.RankFunction;
 import dev.ridethrough.core.plan.SortKey;
 import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.ZoneSnapshot;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pipeline of a query while its clauses are bound from the innermost FROM outward. Each stage
- * may be added once, in the order window, grouping, ranking.
+ * The pipeline of one {@link LogicalQuery} while its clauses are bound from the innermost FROM
+ * outward. Each stage may be added once, in the order window, grouping, ranking.
  */
 final class QueryState {
-  private record RankingSpec(List<Expression> partitionKeys, List<SortKey> sortKeys) {}
+  private record RankingSpec(
+      RankFunction function, List<Expression> partitionKeys, List<SortKey> sortKeys) {}
 
+  private static final String GROUPING_ID_NAME = "grouping_id";
+
+  private final List<Expression> inputColumns = new ArrayList<>();
   private final List<Variable> variables = new ArrayList<>();
   private final List<NamedExpression> sourceColumns = new ArrayList<>();
   private final List<NamedExpression> windowColumns;
@@ -39,6 +50,12 @@ final class QueryState {
   private final List<Expression> havingConditions = new ArrayList<>();
   private final JobInputs inputs;
   private final @Nullable ZoneSnapshot timeZone;
+  private List<List<Integer>> groupingSets = List.of();
+  private @Nullable QueryInput input;
+
+  /** The time of a row before the grouping. */
+  private Expression rowTime;
+
   private @Nullable WindowSpec window;
   private boolean grouped;
   private @Nullable RankingSpec ranking;
@@ -64,10 +81,73 @@ final class QueryState {
             new NamedExpression(names.get(0), start),
             new NamedExpression(names.get(1), end),
             new NamedExpression(names.get(2), lastMillisecond));
+    rowTime = sourceColumns.get(inputs.source().eventTimeIndex()).expression();
+  }
+
+  /** Returns an empty state for a stage that reads this one. */
+  QueryState createSuccessor() {
+    return new QueryState(inputs, timeZone);
+  }
+
+  void setInput(QueryInput newInput, WindowSpec inputWindow) {
+    input = newInput;
+    replaceWindow(inputWindow, windowColumns.getLast().expression());
+  }
+
+  void replaceWindow(WindowSpec newWindow, Expression newRowTime) {
+    window = newWindow;
+    rowTime = newRowTime;
+  }
+
+  WindowSpec getWindow() {
+    return Objects.requireNonNull(window);
+  }
+
+  /** Returns window_start, window_end and window_time. */
+  List<NamedExpression> listWindowColumns() {
+    return windowColumns;
+  }
+
+  /** Returns the index of {@code expression} in {@link #listWindowColumns}, or -1. */
+  int findWindowColumn(Expression expression) {
+    return windowColumns.stream().map(NamedExpression::expression).toList().indexOf(expression);
+  }
+
+  /** If {@code expression} is a window column of one side of an outer join, returns its guard. */
+  @Nullable Expression findPresence(Expression expression) {
+    return expression instanceof Call call
+            && isWindowColumn(Expressions.removeGuard(call))
+            && call.operands().getFirst() instanceof ColumnReference condition
+            && variables.get(condition.index()) instanceof Variable.Presence
+        ? condition
+        : null;
+  }
+
+  /** The COALESCE of one window column of several sides of a join is that column. */
+  Expression simplifyWindowColumn(Expression expression) {
+    if (input == null
+        || !(expression instanceof Call call)
+        || call.operator() != Operator.COALESCE
+        || (Set.copyOf(call.operands()).size() < 2
+            && !isWindowColumn(call.operands().getFirst()))) {
+      return expression;
+    }
+    List<Expression> values =
+        call.operands().stream().map(this::removePresence).distinct().toList();
+    return values.size() == 1 && isWindowColumn(values.getFirst()) ? values.getFirst() : expression;
+  }
+
+  private Expression removePresence(Expression expression) {
+    return findPresence(expression) == null ? expression : Expressions.removeGuard(expression);
   }
 
   Expression referTo(Variable variable, ColumnType type) {
-    return new ColumnReference(Expressions.internElement(variables, variable), type);
+    Expression reference =
+        new ColumnReference(Expressions.internElement(variables, variable), type);
+    if (variable instanceof Variable.InputColumn || variable instanceof Variable.Presence) {
+      Expressions.internElement(inputColumns, reference);
+    }
+    return reference;
   }
 
   List<NamedExpression> listSourceColumns() {
@@ -83,10 +163,27 @@ final class QueryState {
     return grouped;
   }
 
+  /**
+   * Returns whether {@code condition} filters the rows that a ranking has kept, and not its rank.
+   */
+  boolean followsRanking(Expression condition) {
+    return rankingLimit != null && !usesVariable(condition, Variable.Builtin.ROW_NUMBER::equals);
+  }
+
+  boolean isRanked() {
+    return ranking != null;
+  }
+
+  /** Returns whether the rows are the output of an aggregation, and not records. */
+  boolean hasAggregatedRows() {
+    return grouped || input != null;
+  }
+
   /** Returns the columns that the window function adds. */
   List<NamedExpression> setWindow(SqlNode node, WindowSpec newWindow) {
     if (window != null) {
-      throw refuseConstruct(node, "a window over another window");
+      throw refuseConstruct(
+          node, "a window over another window", "aggregate the inner windows first");
     }
     window = newWindow;
     return windowColumns;
@@ -106,8 +203,7 @@ final class QueryState {
 
   /** Returns the time at which a join at this stage of the pipeline reads its table. */
   Expression getJoinTime() {
-    return (grouped ? windowColumns.getLast() : sourceColumns.get(inputs.source().eventTimeIndex()))
-        .expression();
+    return grouped ? windowColumns.getLast().expression() : rowTime;
   }
 
   /** Adds the condition of an inner join with a table. */
@@ -125,24 +221,73 @@ final class QueryState {
     havingConditions.add(condition);
   }
 
-  /** {@code items} have an empty name unless they are plain columns. */
-  void setGroupKeys(SqlNode node, List<NamedExpression> items) {
-    if (grouped) {
-      throw refuseConstruct(node, "an aggregation over another aggregation");
-    }
+  /** The items have an empty name unless they are plain columns. */
+  void setGroupKeys(SqlNode node, GroupByClause clause) {
     if (window == null) {
       throw refuseConstruct(node, "an aggregation without a window", WindowFunction.USAGE);
     }
-    checkIncludesWindow(node, items.stream().map(NamedExpression::expression).toList(), "GROUP BY");
-    for (NamedExpression item : items) {
+    checkIncludesWindow(
+        node, clause.fixedItems().stream().map(NamedExpression::expression).toList(), "GROUP BY");
+    List<Expression> keyExpressions = new ArrayList<>();
+    for (NamedExpression item : clause.items()) {
       if (!isWindowColumn(item.expression())) {
         Expression key = checkRowExpression(node, item.expression(), "an expression in GROUP BY");
         Expression reference = referTo(new Variable.GroupKey(key), key.type());
+        Expressions.internElement(keyExpressions, key);
         Expressions.internElement(groupKeys, reference);
         groupKeyNames.putIfAbsent(reference, item.name());
+      } else if (!clause.fixedItems().contains(item)) {
+        throw refuseConstruct(node, "a window column inside ROLLUP, CUBE or GROUPING SETS");
       }
     }
+    groupingSets =
+        clause.sets().stream()
+            .map(
+                set ->
+                    IntStream.range(0, groupKeys.size())
+                        .filter(index -> set.contains(keyExpressions.get(index)))
+                        .boxed()
+                        .toList())
+            .toList();
+    if (!groupingSets.isEmpty() && groupKeys.size() > Limits.MAX_GROUPING_KEY_COUNT) {
+      throw new QueryException(
+          SqlErrorCode.LIMIT_EXCEEDED,
+          node,
+          "grouping sets have at most %d keys".formatted(Limits.MAX_GROUPING_KEY_COUNT));
+    }
     grouped = true;
+  }
+
+  /** Returns GROUPING() of {@code keys}, which has a bit for each that is not in the row's set. */
+  Expression createGrouping(SqlCall call, List<Expression> keys) {
+    if (keys.isEmpty()
+        || keys.size() > Limits.MAX_GROUPING_KEY_COUNT
+        || !groupKeys.containsAll(keys)) {
+      throw new QueryException(
+          SqlErrorCode.INVALID_GROUPING,
+          call,
+          "the arguments of GROUPING must be keys of GROUP BY");
+    }
+    if (groupingSets.isEmpty() || keys.equals(groupKeys)) {
+      return groupingSets.isEmpty() ? Expressions.createInteger(0) : referToGroupingId();
+    }
+    CallFactory factory = new CallFactory(call);
+    Expression two = Expressions.createInteger(2);
+    Expression value = null;
+    for (Expression key : keys) {
+      Expression weight = Expressions.createInteger(1L << groupKeys.reversed().indexOf(key));
+      Expression bit =
+          factory.createCall(
+              Operator.MODULO,
+              factory.createCall(Operator.DIVIDE, referToGroupingId(), weight),
+              two);
+      value =
+          value == null
+              ? bit
+              : factory.createCall(
+                  Operator.ADD, factory.createCall(Operator.MULTIPLY, value, two), bit);
+    }
+    return Objects.requireNonNull(value);
   }
 
   /** Returns whether a GROUP BY item is computed from any column of {@code expression}. */
@@ -174,7 +319,7 @@ final class QueryState {
                     .formatted(table.name(), column.name()));
           }
           if (subtree instanceof ColumnReference column
-              && variables.get(column.index()) instanceof Variable.SourceColumn(String name)) {
+              && findInputName(column) instanceof String name) {
             throw new QueryException(
                 SqlErrorCode.INVALID_GROUPING,
                 node,
@@ -184,25 +329,41 @@ final class QueryState {
         });
   }
 
-  /** Checks that the gateway can compute an expression from one record. */
+  private @Nullable String findInputName(Expression expression) {
+    return switch (expression instanceof ColumnReference column
+        ? variables.get(column.index())
+        : null) {
+      case Variable.SourceColumn(String name) -> name;
+      case Variable.InputColumn(_, String name, _) -> name;
+      case Variable.Presence _ -> "window_end of an outer join";
+      case null, default -> null;
+    };
+  }
+
+  /** Checks that an expression over records can be computed from one record. */
   Expression checkRowExpression(SqlNode node, Expression expression, String clause) {
-    if (usesVariable(expression, variable -> !(variable instanceof Variable.SourceColumn))) {
+    if (input == null
+        && usesVariable(expression, variable -> !(variable instanceof Variable.SourceColumn))) {
       throw refuseConstruct(node, "a window column in " + clause);
     }
     return expression;
   }
 
   /** Returns the reference to the row number. */
-  Expression setRanking(SqlNode node, List<Expression> partitionItems, List<SortKey> sortKeys) {
+  Expression setRanking(
+      SqlNode node,
+      RankFunction function,
+      List<Expression> partitionItems,
+      List<SortKey> sortKeys) {
     checkIncludesWindow(node, partitionItems, "PARTITION BY");
     List<Expression> keys =
         partitionItems.stream().filter(item -> !isWindowColumn(item)).distinct().toList();
-    if (!groupKeys.containsAll(keys)) {
+    if (keys.stream().anyMatch(this::dependsOnAggregate)) {
       throw refuseConstruct(node, "PARTITION BY an expression that is not in GROUP BY");
     }
-    RankingSpec newRanking = new RankingSpec(keys, sortKeys);
+    RankingSpec newRanking = new RankingSpec(function, keys, sortKeys);
     if (ranking != null && !ranking.equals(newRanking)) {
-      throw refuseConstruct(node, "more than one ROW_NUMBER");
+      throw refuseConstruct(node, "more than one ranking in a SELECT");
     }
     ranking = newRanking;
     return referToRowNumber();
@@ -212,41 +373,122 @@ final class QueryState {
     return usesVariable(
         expression,
         variable ->
-            variable instanceof Variable.Aggregate || variable instanceof Variable.DistinctCount);
+            switch (variable) {
+              case Variable.Aggregate _,
+                  Variable.DistinctCount _,
+                  Variable.ExactSum _,
+                  Variable.Percentile _ ->
+                  true;
+              case Variable.InputColumn column -> column.isAggregated();
+              default -> false;
+            });
+  }
+
+  /** Returns whether {@code expression} depends on an aggregate or a rank, and so is no key. */
+  boolean isComputedAtClose(Expression expression) {
+    return dependsOnAggregate(expression)
+        || usesVariable(expression, Variable.Builtin.ROW_NUMBER::equals);
+  }
+
+  /** Ends the stage as the input of another one. */
+  LogicalQuery buildSubquery(SqlNode node, List<Expression> outputs) {
+    return buildStage(
+        node, List.of(), outputs.stream().map(output -> new NamedExpression("", output)).toList());
   }
 
   /** Splits the columns of the outermost SELECT into the result's key and row. */
   LogicalQuery buildQuery(SqlNode node, List<NamedExpression> selectedColumns) {
-    if (window == null || !grouped) {
+    checkComplete(node);
+    List<NamedExpression> rowColumns = new ArrayList<>(selectedColumns);
+    rowColumns.removeIf(this::isUnrenamedBound);
+    List<NamedExpression> keyColumns = new ArrayList<>();
+    for (Expression key : listResultKeys(rowColumns)) {
+      boolean isGroupingId = !groupingSets.isEmpty() && key.equals(referToGroupingId());
+      Optional<NamedExpression> selected =
+          rowColumns.stream()
+              .filter(
+                  column ->
+                      column.expression().equals(key)
+                          && (!isGroupingId || column.name().equals(GROUPING_ID_NAME)))
+              .findFirst();
+      selected.ifPresent(rowColumns::remove);
+      String name =
+          isGroupingId
+              ? GROUPING_ID_NAME
+              : groupKeyNames.getOrDefault(key, Objects.requireNonNullElse(findInputName(key), ""));
+      keyColumns.add(selected.orElse(new NamedExpression(name, key)));
+    }
+    checkNames(node, keyColumns, rowColumns);
+    return buildStage(node, keyColumns, rowColumns);
+  }
+
+  /** Without GROUP BY, as after a join or union, they are the columns that read no aggregate. */
+  private List<Expression> listResultKeys(List<NamedExpression> columns) {
+    if (ranking != null) {
+      return ranking.partitionKeys;
+    }
+    return grouped
+        ? listIdentifyingColumns()
+        : columns.stream()
+            .map(NamedExpression::expression)
+            .filter(
+                value ->
+                    !isComputedAtClose(value)
+                        && !usesVariable(value, Variable.Builtin.class::isInstance))
+            .toList();
+  }
+
+  /** Returns columns in which any two different rows of one window differ. */
+  private List<Expression> listIdentifyingColumns() {
+    if (grouped) {
+      return groupingSets.isEmpty()
+          ? groupKeys
+          : Stream.concat(groupKeys.stream(), Stream.of(referToGroupingId())).toList();
+    }
+    return inputColumns.stream().sorted(Comparator.comparing(this::dependsOnAggregate)).toList();
+  }
+
+  private void checkComplete(SqlNode node) {
+    if (window == null || !hasAggregatedRows() || !(grouped || isWindowColumn(rowTime))) {
       throw refuseConstruct(
           node,
           "a query without GROUP BY window_start, window_end",
           WindowFunction.USAGE + " and group by the window");
     }
     if (ranking != null && rankingLimit == null) {
-      throw refuseConstruct(node, "ROW_NUMBER without a limit", RankingLimit.USAGE);
+      throw refuseConstruct(node, ranking.function + " without a limit", RankingLimit.USAGE);
     }
-    List<NamedExpression> rowColumns = new ArrayList<>(selectedColumns);
-    rowColumns.removeIf(this::isUnrenamedBound);
-    List<NamedExpression> keyColumns = new ArrayList<>();
-    for (Expression key : ranking == null ? groupKeys : ranking.partitionKeys) {
-      Optional<NamedExpression> selected =
-          rowColumns.stream().filter(column -> column.expression().equals(key)).findFirst();
-      selected.ifPresent(rowColumns::remove);
-      keyColumns.add(
-          selected.orElse(new NamedExpression(groupKeyNames.getOrDefault(key, ""), key)));
-    }
-    checkNames(node, keyColumns, rowColumns);
+  }
+
+  private LogicalQuery buildStage(
+      SqlNode node, List<NamedExpression> keyColumns, List<NamedExpression> rowColumns) {
+    checkComplete(node);
     return new LogicalQuery(
         variables,
-        window,
+        input,
+        getWindow(),
         Expressions.combineConditions(filters),
-        groupKeys,
+        grouped ? new LogicalQuery.Grouping(groupKeys, groupingSets, rowTime) : null,
         Expressions.combineConditions(havingConditions),
-        ranking == null ? List.of() : ranking.sortKeys,
-        rankingLimit,
+        ranking == null ? null : completeRanking(ranking),
         keyColumns,
         rowColumns);
+  }
+
+  /**
+   * Appends the columns that the ORDER BY of ROW_NUMBER lacks, so that ties go to the smaller key.
+   */
+  private LogicalQuery.Ranking completeRanking(RankingSpec spec) {
+    List<SortKey> sortKeys = new ArrayList<>(spec.sortKeys);
+    for (Expression column : listIdentifyingColumns()) {
+      if (spec.function == RankFunction.ROW_NUMBER
+          && !spec.partitionKeys.contains(column)
+          && sortKeys.stream().noneMatch(key -> key.expression().equals(column))) {
+        sortKeys.add(new SortKey(column, false, true));
+      }
+    }
+    return new LogicalQuery.Ranking(
+        spec.function, spec.partitionKeys, sortKeys, Objects.requireNonNull(rankingLimit));
   }
 
   /** Every result carries window_start and window_end, so its rows need not. */
@@ -255,7 +497,7 @@ final class QueryState {
         .anyMatch(
             bound ->
                 bound.name().equalsIgnoreCase(column.name())
-                    && bound.expression().equals(column.expression()));
+                    && bound.expression().equals(removePresence(column.expression())));
   }
 
   private static void checkNames(
@@ -284,21 +526,31 @@ final class QueryState {
     }
   }
 
+  private Expression referToGroupingId() {
+    return referTo(Variable.Builtin.GROUPING_ID, Expressions.BIGINT);
+  }
+
   private Expression referToRowNumber() {
     return referTo(Variable.Builtin.ROW_NUMBER, Expressions.BIGINT);
   }
 
   private void checkIncludesWindow(SqlNode node, List<Expression> items, String clause) {
-    if (items.stream().noneMatch(this::isWindowColumn)) {
+    // The windows of one CUMULATE period have the same start.
+    int firstIndex = window != null && window.isCumulative() ? 1 : 0;
+    if (items.stream().noneMatch(item -> findWindowColumn(item) >= firstIndex)) {
       throw new QueryException(
           SqlErrorCode.INVALID_GROUPING,
           node,
-          clause + " must include window_start and window_end");
+          clause
+              + " must include window_start and window_end"
+              + (items.stream().anyMatch(item -> findPresence(item) != null)
+                  ? "; after an outer join, write COALESCE of both sides' columns"
+                  : ""));
     }
   }
 
   private boolean isWindowColumn(Expression expression) {
-    return windowColumns.stream().anyMatch(column -> column.expression().equals(expression));
+    return findWindowColumn(expression) >= 0;
   }
 
   private boolean usesVariable(Expression expression, Predicate<Variable> predicate) {

@@ -10,7 +10,7 @@ import org.apache.calcite.sql.SqlNode;
 
 /** Reads N from the condition that follows ROW_NUMBER in a top-N query. */
 final class RankingLimit {
-  static final String USAGE = "after ROW_NUMBER, the only condition is rownum <= N";
+  static final String USAGE = "after ROW_NUMBER or RANK, the only condition is rownum <= N";
 
   private RankingLimit() {}
 

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
 
 /**
  * The columns that a FROM clause provides.
@@ -26,9 +26,9 @@ record Relation(List<String> qualifiers, List<NamedExpression> columns) {
   }
 
   /** Applies {@code AS name} or {@code AS name (column, ...)}. */
-  Relation applyAlias(SqlCall alias) {
-    String name = alias.operand(1).toString();
-    int nameCount = alias.operandCount() - 2;
+  Relation applyAlias(SqlNode alias, List<SqlNode> columnNames) {
+    String name = alias.toString();
+    int nameCount = columnNames.size();
     if (nameCount == 0) {
       return new Relation(name, columns);
     }
@@ -44,7 +44,7 @@ record Relation(List<String> qualifiers, List<NamedExpression> columns) {
             .mapToObj(
                 index ->
                     new NamedExpression(
-                        alias.operand(index + 2).toString(), columns.get(index).expression()))
+                        columnNames.get(index).toString(), columns.get(index).expression()))
             .toList());
   }
 

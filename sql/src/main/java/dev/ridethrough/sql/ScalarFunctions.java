@@ -10,7 +10,6 @@ import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Literal;
 import dev.ridethrough.core.plan.Expression.Operator;
 import dev.ridethrough.core.time.ZoneSnapshot;
-import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,7 +17,6 @@ import java.util.function.Function;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
-import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlCase;
@@ -44,6 +42,11 @@ final class ScalarFunctions {
     if (node.getFunctionQuantifier() != null) {
       throw refuseConstruct(node, name + "(" + node.getFunctionQuantifier() + " ...)");
     }
+    TimeFunctions times = new TimeFunctions(factory, timeZone, operandBinder);
+    if (times.hasIntervalOperand()) {
+      return times.bindShift();
+    }
+    TextFunctions texts = new TextFunctions(factory, times, operandBinder);
     return switch (name) {
       case "+" -> node.operandCount() == 1 ? bindSign(Operator.ADD) : bindFixed(Operator.ADD, 2);
       case "-" ->
@@ -66,9 +69,21 @@ final class ScalarFunctions {
       case "NULLIF" -> bindNullIf();
       case "CASE" -> bindCase();
       case "ROUND" -> bindRound();
-      case "EXTRACT" -> bindExtract();
+      case "SQRT" -> bindFixed(Operator.SQRT, 1);
+      case "POWER", "POW" -> bindFixed(Operator.POWER, 2);
+      case "GREATEST", "LEAST" ->
+          bindOperands(Math.max(1, node.operandCount())).stream()
+              .reduce((left, right) -> factory.createCall(Operator.valueOf(name), left, right))
+              .orElseThrow();
+      case "EXTRACT" -> times.bindExtract();
+      case "TIMESTAMPDIFF" -> times.bindDifference();
+      case "DATE_FORMAT" -> texts.bindDateFormat();
+      case "CONCAT" -> texts.bindConcat();
+      case "TRIM" -> texts.bindTrim();
+      case "SPLIT_INDEX" -> texts.bindSplitIndex();
+      case "REGEXP_EXTRACT" -> texts.bindRegexpExtract();
       case "SUBSTRING" -> bindSubstring();
-      case "CAST" -> bindCast();
+      case "CAST" -> bindCast(texts);
       default -> bindPredicate(name);
     };
   }
@@ -84,7 +99,7 @@ final class ScalarFunctions {
           case "BETWEEN ASYMMETRIC" -> bindBetween();
           case "IN" -> bindIn();
           case "LIKE" -> bindLike();
-          case "TUMBLE", "HOP", "TUMBLE_START", "TUMBLE_END", "HOP_START", "HOP_END" ->
+          case "TUMBLE", "HOP", "CUMULATE", "TUMBLE_START", "TUMBLE_END", "HOP_START", "HOP_END" ->
               throw refuseConstruct(node, name + " outside FROM", WindowFunction.USAGE);
           default -> throw refuseConstruct(node, name);
         };
@@ -197,43 +212,13 @@ final class ScalarFunctions {
       throw refuseConstruct(node, "ROUND to a digit count that is negative or not a constant");
     }
     List<Expression> value = operands.subList(0, 1);
+    if (value.getFirst().type().equals(Expressions.DOUBLE)) {
+      return factory.createCall(Operator.ROUND, operands);
+    }
     int scale = Integer.parseInt(digitCount);
     return scale >= factory.checkNumbers(value).scale()
         ? value.getFirst()
         : factory.createTypedCall(Operator.ROUND, value, factory.createDecimalType(scale));
-  }
-
-  private Expression bindExtract() {
-    if (node.operandCount() != 2 || !(node.operand(0) instanceof SqlIntervalQualifier unit)) {
-      throw new QueryException(
-          SqlErrorCode.SYNTAX_ERROR, node, "EXTRACT needs the form EXTRACT(unit FROM timestamp)");
-    }
-    String unitName = unit.timeFrameName == null ? unit.getStartUnit().name() : unit.timeFrameName;
-    ChronoField field =
-        switch (unitName.toUpperCase(Locale.ROOT)) {
-          case "YEAR" -> ChronoField.YEAR;
-          case "MONTH" -> ChronoField.MONTH_OF_YEAR;
-          case "DAY" -> ChronoField.DAY_OF_MONTH;
-          case "DOY" -> ChronoField.DAY_OF_YEAR;
-          case "ISODOW" -> ChronoField.DAY_OF_WEEK;
-          case "HOUR" -> ChronoField.HOUR_OF_DAY;
-          case "MINUTE" -> ChronoField.MINUTE_OF_HOUR;
-          case "SECOND" -> ChronoField.SECOND_OF_MINUTE;
-          default ->
-              throw refuseConstruct(
-                  node,
-                  "EXTRACT of " + unitName,
-                  "the units are YEAR, MONTH, DAY, DOY, ISODOW, HOUR, MINUTE and SECOND");
-        };
-    Expression time = operandBinder.apply(node.operand(1));
-    if (timeZone != null) {
-      factory.checkType(List.of(time), Expressions.TIMESTAMP);
-      time =
-          factory.createCall(
-              Operator.AT_TIME_ZONE, time, new Literal(timeZone.encodeText(), Expressions.VARCHAR));
-    }
-    return factory.createCall(
-        Operator.EXTRACT, new Literal(field.name(), Expressions.VARCHAR), time);
   }
 
   private Expression bindSubstring() {
@@ -261,7 +246,7 @@ final class ScalarFunctions {
     }
   }
 
-  private Expression bindCast() {
+  private Expression bindCast(TextFunctions texts) {
     SqlDataTypeSpec typeSpec = node.operand(1);
     String typeName = typeSpec.getTypeName().toString().toUpperCase(Locale.ROOT);
     ColumnType type =
@@ -269,16 +254,40 @@ final class ScalarFunctions {
           case "INTEGER" -> ColumnType.of(Kind.INT);
           case "BIGINT" -> Expressions.BIGINT;
           case "DECIMAL" -> readDecimalType(typeSpec);
+          case "DOUBLE", "FLOAT", "REAL" -> Expressions.DOUBLE;
+          case "VARCHAR", "STRING" -> Expressions.VARCHAR;
+          case "BOOLEAN" -> Expressions.BOOLEAN;
+          case "TIMESTAMP" -> Expressions.TIMESTAMP;
           default ->
               throw refuseConstruct(
-                  node, "CAST to " + typeName, "the targets are INT, BIGINT and DECIMAL(p,s)");
+                  node, "CAST to " + typeName, "the targets are the column types");
         };
     if (node.operandCount() > 2) {
       throw refuseConstruct(node, "CAST with FORMAT");
     }
-    List<Expression> value = List.of(operandBinder.apply(node.operand(0)));
-    factory.checkNumbers(value);
-    return factory.createTypedCall(Operator.CAST, value, type);
+    Expression value = operandBinder.apply(node.operand(0));
+    if (!type.holdsNumbers() && (value.equals(NULL) || value.type().equals(type))) {
+      return limitLength(factory.widenValue(value, type), typeSpec);
+    }
+    if (type.equals(Expressions.VARCHAR)) {
+      return limitLength(texts.formatValue(value), typeSpec);
+    }
+    if (value.type().equals(Expressions.VARCHAR) || !type.holdsNumbers()) {
+      return texts.parseText(value, type);
+    }
+    factory.checkNumbers(List.of(value));
+    return type.equals(Expressions.DOUBLE)
+        ? factory.widenValue(value, type)
+        : factory.createTypedCall(Operator.CAST, List.of(value), type);
+  }
+
+  /** Applies the length of VARCHAR(n). */
+  private Expression limitLength(Expression value, SqlDataTypeSpec typeSpec) {
+    return value.type().equals(Expressions.VARCHAR)
+            && typeSpec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec spec
+            && spec.getPrecision() >= 0
+        ? factory.createCall(Operator.LEFT, value, Expressions.createInteger(spec.getPrecision()))
+        : value;
   }
 
   private ColumnType readDecimalType(SqlDataTypeSpec typeSpec) {

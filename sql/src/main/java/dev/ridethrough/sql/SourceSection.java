@@ -203,16 +203,11 @@ final class SourceSection {
       case "VARCHAR", "STRING" -> ColumnType.of(Kind.VARCHAR);
       case "TIMESTAMP", "TIMESTAMP(3)" -> ColumnType.of(Kind.TIMESTAMP);
       case "BIGINT", "BOOLEAN" -> ColumnType.of(Kind.valueOf(text));
-      case "DOUBLE", "DOUBLE PRECISION", "FLOAT", "REAL" ->
-          throw value.createError(
-              "the type '"
-                  + value.readText()
-                  + "' is not supported, because floating-point sums are inexact;"
-                  + " declare DECIMAL(p,s), and list the column in source.rounded_columns");
+      case "DOUBLE", "DOUBLE PRECISION", "FLOAT", "REAL" -> ColumnType.of(Kind.DOUBLE);
       default ->
           throw value.createError(
-              "the type '%s' is not one of INT, BIGINT, DECIMAL(p,s), VARCHAR, BOOLEAN, TIMESTAMP"
-                  .formatted(value.readText()));
+              "the type '%s' is not one of INT, BIGINT, DECIMAL(p,s), %s"
+                  .formatted(value.readText(), "DOUBLE, VARCHAR, BOOLEAN, TIMESTAMP"));
     };
   }
 

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
@@ -84,7 +83,9 @@ record TableJoin(
           SqlErrorCode.INVALID_WINDOW,
           period,
           "FOR SYSTEM_TIME AS OF must name "
-              + (state.isGrouped() ? "window_time after an aggregation" : "the event time"));
+              + (state.hasAggregatedRows()
+                  ? "window_time after an aggregation"
+                  : "the event time"));
     }
     SqlNode on = Objects.requireNonNull(join.getCondition());
     // Stands for the value that ON equates with the primary key.
@@ -95,9 +96,8 @@ record TableJoin(
         rows.appendColumns(createColumns(placeholder, time, UnaryOperator.identity()));
     List<Expression> conditions =
         new ArrayList<>(
-            streamConjuncts(
-                    createBinder(state, unresolved).bindCondition(on, ExpressionBinder.Scope.ROW))
-                .toList());
+            Expressions.listConjuncts(
+                createBinder(state, unresolved).bindCondition(on, ExpressionBinder.Scope.ROW)));
     Expression key = takeKey(on, conditions, placeholder);
     if (!state.isGrouped()) {
       state.checkRowExpression(on, key, "ON");
@@ -180,12 +180,6 @@ record TableJoin(
               .formatted(table.name(), type, key.type()));
     }
     return key;
-  }
-
-  static Stream<Expression> streamConjuncts(Expression condition) {
-    return condition instanceof Expression.Call call && call.operator() == Operator.AND
-        ? call.operands().stream().flatMap(TableJoin::streamConjuncts)
-        : Stream.of(condition);
   }
 
   private static ExpressionBinder createBinder(QueryState state, Relation input) {

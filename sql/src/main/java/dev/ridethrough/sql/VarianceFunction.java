@@ -25,6 +25,10 @@ record VarianceFunction(boolean isSample, boolean takesRoot) {
   /** Too few values make the divisor 0, and so the result NULL. */
   Expression createExpression(CallFactory factory, QueryState state, Expression argument) {
     ColumnType sumType = factory.checkNumbers(List.of(argument));
+    if (sumType.equals(Expressions.DOUBLE)) {
+      throw QueryException.refuseConstruct(
+          factory.node(), factory.getName() + " of DOUBLE", "CAST the argument to DECIMAL(p,s)");
+    }
     // These terms are never stored or served, so their scale may exceed that of a column.
     ColumnType squareType =
         new ColumnType(ColumnType.Kind.DECIMAL, Limits.MAX_COMPUTED_PRECISION, 2 * sumType.scale());

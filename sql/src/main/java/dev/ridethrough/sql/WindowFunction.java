@@ -127,7 +127,8 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
     return List.of(arguments);
   }
 
-  private static long readMillis(SqlNode node, long minMillis) {
+  /** Returns the milliseconds of an interval literal. */
+  static BigDecimal readInterval(SqlNode node, boolean allowsNegative) {
     if (!(node instanceof SqlIntervalLiteral literal)) {
       throw new QueryException(
           SqlErrorCode.INVALID_WINDOW, node, "expected a literal such as INTERVAL '10' SECOND");
@@ -137,18 +138,21 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
     String text = interval.getIntervalLiteral();
     if (unit.isYearMonth()
         || !unit.isSingleDatetimeField()
-        || (minMillis > 0 && (interval.getSign() < 0 || text.startsWith("-")))
+        || (!allowsNegative && (interval.getSign() < 0 || text.startsWith("-")))
         || !text.matches("[-+]?\\d{1,18}(\\.\\d{1,18})?")) {
       throw refuseConstruct(
           node,
           node.toString(),
           "write a %snumber of SECOND, MINUTE, HOUR or DAY"
-              .formatted(minMillis > 0 ? "positive " : ""));
+              .formatted(allowsNegative ? "" : "positive "));
     }
-    BigDecimal millis =
-        new BigDecimal(text)
-            .multiply(unit.getStartUnit().multiplier)
-            .multiply(BigDecimal.valueOf(interval.getSign()));
+    return new BigDecimal(text)
+        .multiply(unit.getStartUnit().multiplier)
+        .multiply(BigDecimal.valueOf(interval.getSign()));
+  }
+
+  private static long readMillis(SqlNode node, long minMillis) {
+    BigDecimal millis = readInterval(node, minMillis <= 0);
     if (millis.remainder(BigDecimal.valueOf(Limits.MIN_WINDOW_MILLIS)).signum() != 0
         || millis.compareTo(BigDecimal.valueOf(minMillis)) < 0
         || millis.compareTo(BigDecimal.valueOf(Limits.MAX_WINDOW_MILLIS)) > 0) {

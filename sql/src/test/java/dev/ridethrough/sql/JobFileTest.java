@@ -65,9 +65,13 @@ class JobFileTest {
   }
 
   @Test
-  void suggestsRoundingForDouble() {
-    assertThatThrownBy(() -> planFile(MINIMAL_FILE.replace("amount: BIGINT", "amount: DOUBLE")))
-        .hasMessageContaining("source.rounded_columns");
+  void readsEveryFloatingPointTypeAsDouble() {
+    for (String name : List.of("DOUBLE", "double precision", "FLOAT", "REAL")) {
+      JobPlan plan = planFile(MINIMAL_FILE.replace("amount: BIGINT", "amount: " + name));
+
+      assertThat(plan.source().columns())
+          .anyMatch(column -> column.type().toString().equals("DOUBLE"));
+    }
   }
 
   @Test
@@ -213,7 +217,7 @@ class JobFileTest {
           """
           name: test        | name: a/b                 | line 1: name: a name has
           name: test        | error_budget: 0           | line 1: the key 'name' is missing
-          tag: VARCHAR      | tag: DOUBLE               | line 4: source.columns.tag: the type 'DOUBLE'
+          tag: VARCHAR      | tag: BINARY               | line 4: source.columns.tag: the type 'BINARY'
           tag: VARCHAR      | ID: INT                   | only in letter case
           tag: VARCHAR      | window_end: INT           | reserved
           DECIMAL(6,2)      | DECIMAL(19,2)             | precision from 1 to 18

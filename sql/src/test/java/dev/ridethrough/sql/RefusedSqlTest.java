@@ -27,11 +27,22 @@ class RefusedSqlTest {
           VARIANCE(DISTINCT amount)              | VARIANCE(DISTINCT ...) is not supported
           LISTAGG(tag)                           | LISTAGG is not supported
           APPROX_COUNT_DISTINCT(id)              | APPROX_COUNT_DISTINCT is not supported
-          PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY amount) | WITHIN GROUP is not supported
+          PERCENTILE_CONT(1.5) WITHIN GROUP (ORDER BY amount) | a constant from 0 to 1
+          SUM(id) WITHIN GROUP (ORDER BY amount) | this use of WITHIN GROUP is not supported
+          MEDIAN(tag)                            | MEDIAN expects a number
+          STDDEV(CAST(amount AS DOUBLE))         | STDDEV of DOUBLE is not supported
+          GROUPING(tag)                          | tag must be in GROUP BY
+          COUNT(REGEXP_EXTRACT(tag, '(?=a)'))    | the syntax is RE2
+          COUNT(REGEXP_EXTRACT(tag, '(a)', 2))   | no group 2
+          COUNT(REGEXP_EXTRACT(tag, '((a{999}){999}){999}')) | counted repetitions
+          COUNT(REGEXP_EXTRACT(tag, tag))        | must be a text constant
+          COUNT(SPLIT_INDEX(tag, '', 0))         | the separator is empty
+          COUNT(DATE_FORMAT(ts, 'VV'))           | needs more than a local time
+          MAX(TIMESTAMPDIFF(MONTH, ts, ts))      | TIMESTAMPDIFF of MONTH is not supported
+          MAX(CAST(ts AS BIGINT))                | CAST expects a number
           SUM(DISTINCT amount)                   | SUM(DISTINCT ...) is not supported
           COUNT(DISTINCT id, tag)                | COUNT with 2 arguments is not supported
           COUNT()                                | COUNT with 0 arguments is not supported
-          MAX(tag)                               | MAX of VARCHAR is not supported
           SUM(tag)                               | SUM expects a number, but an operand is VARCHAR
           SUM(*)                                 | the column * does not exist
           SUM(SUM(amount))                       | not inside another aggregate
@@ -39,7 +50,7 @@ class RefusedSqlTest {
           SUM(other.amount)                      | the table of other.amount is not in FROM
           SUM(order)                             | order is a reserved word; write the name as `order`
           amount                                 | amount must be in GROUP BY
-          CAST(SUM(amount) AS DOUBLE)            | CAST to DOUBLE is not supported
+          CAST(SUM(amount) AS TINYINT)           | CAST to TINYINT is not supported
           CAST(SUM(amount) AS DECIMAL)           | CAST to DECIMAL(p,s) needs
           MAX(EXTRACT(WEEK FROM ts))             | EXTRACT of WEEK is not supported
           MAX(EXTRACT(HOUR FROM id))             | EXTRACT expects TIMESTAMP
@@ -47,7 +58,8 @@ class RefusedSqlTest {
           COUNT(SUBSTRING(tag, 0))               | the start of SUBSTRING
           COUNT(SUBSTRING(tag, 1, id))           | the length of SUBSTRING
           MAX(FLOOR(ts TO HOUR))                 | FLOOR with 2 arguments is not supported
-          MAX(ts + INTERVAL '1' HOUR)            | INTERVAL outside TUMBLE and HOP
+          MAX(id + INTERVAL '1' HOUR)            | + expects TIMESTAMP
+          MAX(INTERVAL '1' HOUR)                 | INTERVAL outside a window function
           MAX(window_end)                        | a window column in MAX
           ROUND(SUM(amount), -1)                 | ROUND to a digit count
           (SELECT 1)                             | a subquery in an expression
@@ -80,8 +92,9 @@ class RefusedSqlTest {
           $WINDOW GROUP BY tag                                  | GROUP BY must include window_start
           $WINDOW GROUP BY window_end, 1                        | GROUP BY a column number
           $WINDOW GROUP BY window_end, id + 1                   | must be selected
-          $WINDOW GROUP BY window_end, ROLLUP(tag, id)          | ROLLUP is not supported
-          $WINDOW GROUP BY window_end, GROUPING SETS((tag), ()) | GROUPING SETS is not supported
+          $WINDOW GROUP BY ROLLUP(window_end, id)               | GROUP BY must include window_start
+          $WINDOW GROUP BY window_end, CUBE(window_start, id)   | a window column inside ROLLUP
+          $WINDOW GROUP BY window_end, GROUPING SETS((), ())    | a grouping set that occurs twice
           $WINDOW WHERE SUM(id) > 1 GROUP BY window_end         | SUM is allowed only
           $WINDOW WHERE window_end > ts GROUP BY window_end     | a window column in WHERE
           $WINDOW GROUP BY window_end ORDER BY 1 LIMIT 3        | ORDER BY or LIMIT is not supported
@@ -90,7 +103,7 @@ class RefusedSqlTest {
           $WINDOW a, events b GROUP BY window_end               | JOIN is not supported
           (SELECT DISTINCT * FROM $WINDOW) GROUP BY window_end  | SELECT DISTINCT is not supported
           (SELECT * FROM $WINDOW LIMIT 1) GROUP BY window_end   | ORDER BY or LIMIT is not supported
-          (SELECT window_end FROM $WINDOW GROUP BY window_end, id) GROUP BY window_end | an aggregation over another
+          (SELECT * FROM $WINDOW UNION ALL SELECT * FROM $WINDOW) GROUP BY window_end | UNION ALL of records
           """)
   void namesCauseOfRefusedClause(String clauses, String expectedCause) {
     assertRefused("SELECT COUNT(*) FROM " + clauses, expectedCause);
@@ -129,7 +142,7 @@ class RefusedSqlTest {
       delimiter = '|',
       textBlock =
           """
-          RANK() OVER (PARTITION BY window_end ORDER BY n) <= 3           | RANK with OVER
+          NTILE(2) OVER (PARTITION BY window_end ORDER BY n) <= 3         | NTILE with OVER
           ROW_NUMBER() OVER (ORDER BY n) <= 3                             | PARTITION BY must include
           ROW_NUMBER() OVER (PARTITION BY window_end) <= 3                | needs ORDER BY
           ROW_NUMBER() OVER (PARTITION BY window_end, n ORDER BY n) <= 3  | not in GROUP BY
@@ -143,6 +156,35 @@ class RefusedSqlTest {
   void namesCauseOfRefusedRanking(String condition, String expectedCause) {
     assertRefused(
         "SELECT id, COUNT(*) AS n FROM $WINDOW GROUP BY window_end, id QUALIFY " + condition,
+        expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          a.n FROM a JOIN a AS b ON a.id = b.id                 | ON must equate the window_start
+          a.n FROM a JOIN hop ON a.window_end = hop.window_end  | must have the same window function
+          n FROM a UNION ALL SELECT n FROM hop                  | must have the same window function
+          n FROM a UNION ALL SELECT n, id FROM a                | different numbers of columns
+          a.n FROM a CROSS JOIN a AS b                          | this kind of join is not supported
+          MAX(a.n) FROM a FULL JOIN a b ON a.t = b.t GROUP BY a.window_end | write COALESCE
+          MAX(n) FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(t), INTERVAL '15' SECOND)) GROUP BY window_end | whole inner ones
+          MAX(n) FROM TABLE(TUMBLE(TABLE hop, DESCRIPTOR(t), INTERVAL '1' HOUR)) GROUP BY window_end | must be TUMBLE
+          MAX(n) FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(window_end), INTERVAL '1' HOUR)) GROUP BY window_end | must name the window_time
+          n FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(t), INTERVAL '1' HOUR)) | a query without GROUP BY
+          """)
+  void namesCauseOfRefusedCombination(String select, String expectedCause) {
+    assertRefused(
+        """
+        WITH a AS (SELECT window_end, window_time AS t, id, COUNT(*) AS n FROM $WINDOW GROUP BY window_end, id),
+        hop AS (SELECT window_end, window_time AS t, COUNT(*) AS n
+          FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '20' SECOND)) GROUP BY window_end)
+        SELECT\s\
+        """
+            + select,
         expectedCause);
   }
 

@@ -11,7 +11,6 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.operator.AggregationState;
@@ -65,7 +64,7 @@ public final class AggregationWarmUp {
       for (EncodedBlock block : blocks.subList(firstBlock, firstBlock + BLOCKS_PER_PANE)) {
         pane.addRows((Block) codec.decodeRecord(block.bytes()));
       }
-      List<byte[]> partials = state.encodePartials(reductions, List.of(pane), new TimeRange(0, 1));
+      List<byte[]> partials = state.encodePartials(reductions, List.of(pane));
       for (int index = 0; index < partials.size(); index++) {
         PartialMerger merger = new PartialMerger(plan, reductions.get(index));
         merger.addPartial(partials.get(index));

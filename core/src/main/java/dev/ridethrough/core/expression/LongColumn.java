@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record LongColumn(long[] values, BitSet nullRows, BitSet unresolvedRows) {
+  /** Beyond this scale, no value that a query computes fits a long. */
+  private static final int MAX_SCALE = 36;
+
   public LongColumn(long[] values) {
     this(values, new BitSet(), new BitSet());
   }
@@ -29,6 +32,7 @@ public record LongColumn(long[] values, BitSet nullRows, BitSet unresolvedRows) 
         switch (reader.apply(row)) {
           case null -> column.nullRows.set(row);
           case Uncertain _ -> column.unresolvedRows.set(row);
+          case Object _ when type.scale() > MAX_SCALE -> column.unresolvedRows.set(row);
           case Object value -> column.values[row] = Values.encodeLong(value, type);
         }
       } catch (ArithmeticException _) {

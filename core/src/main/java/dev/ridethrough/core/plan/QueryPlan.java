@@ -127,10 +127,14 @@ public record QueryPlan(
                           .filter(call -> call.kind() == AggregateCall.Kind.COUNT_DISTINCT)
                           .map(call -> call.arguments().getFirst()))
                   .toList());
-      case PlanNode.TopN topN ->
-          (topN.function() != PlanNode.TopN.RankFunction.ROW_NUMBER
-                  || !root.listInputs().contains(topN))
-              && dependsOnAggregate(node, node.listExpressions());
+      case PlanNode.TopN topN -> {
+        // The final ROW_NUMBER bounds the value at each position of its first sort key.
+        boolean boundsFirstKey =
+            topN.function() == PlanNode.TopN.RankFunction.ROW_NUMBER
+                && root.listInputs().contains(topN);
+        yield dependsOnAggregate(
+            node, node.listExpressions().stream().skip(boundsFirstKey ? 1 : 0).toList());
+      }
       default -> false;
     };
   }

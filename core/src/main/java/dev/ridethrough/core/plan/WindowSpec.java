@@ -148,7 +148,7 @@ public abstract sealed class WindowSpec permits SlidingWindow, CumulativeWindow 
   abstract long getFirstEndStartingAfter(long timeMillis);
 
   /** Returns true only if every window of {@code other} ends at the end of one of these. */
-  boolean containsEndsOf(WindowSpec other) {
+  public boolean containsEndsOf(WindowSpec other) {
     return boundaries.containsAll(other.boundaries);
   }
 

@@ -73,12 +73,12 @@ class JobFailureTest extends WorkerFixture {
     String text = formatJob("job", 4, "", COUNT_QUERY);
     String json =
         new String(JsonCodec.encodeValue(1, planJob(text)), UTF_8)
-            .replace("\"COUNT\"", "\"LAST_VALUE\"");
+            .replace("\"project\"", "\"window_bounds\"");
 
     JobState job = submitJob(text, JsonCodec.decodeValue(1, json.getBytes(UTF_8), JobPlan.class));
     scheduler.runFor(6_000);
 
-    assertThat(fetchStatus(job).suspensionReason()).contains("the function LAST_VALUE");
+    assertThat(fetchStatus(job).suspensionReason()).contains("a root node other than Project");
   }
 
   @Test

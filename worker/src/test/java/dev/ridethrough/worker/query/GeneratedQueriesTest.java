@@ -12,7 +12,8 @@ import java.sql.SQLException;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks generated queries against H2. {@code -Dsql.seeds=N} runs more jobs. */
 class GeneratedQueriesTest {
@@ -23,11 +24,12 @@ class GeneratedQueriesTest {
   private final LongAdder inexactRowCount = new LongAdder();
   private final LongAdder unusableWindowCount = new LongAdder();
 
-  @Test
-  void matchesReferenceEngineExactlyAndWithinBoundsAfterRecovery() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchesReferenceEngineExactlyAndWithinBoundsAfterRecovery(boolean isComposite) {
     int seedCount = Integer.getInteger("sql.seeds", 30);
 
-    LongStream.range(0, seedCount).parallel().forEach(this::checkJob);
+    LongStream.range(0, seedCount).parallel().forEach(seed -> checkJob(seed, isComposite));
 
     System.out.printf(
         "queries=%d windows=%s unusableWindows=%s inexactRows=%s%n",
@@ -36,8 +38,8 @@ class GeneratedQueriesTest {
     assertThat(unusableWindowCount.sum()).isPositive().isLessThan(windowCount.sum() / 2);
   }
 
-  private void checkJob(long seed) {
-    GeneratedJob generated = GeneratedJob.generateJob(seed, QUERY_COUNT, RECORD_COUNT);
+  private void checkJob(long seed, boolean isComposite) {
+    GeneratedJob generated = GeneratedJob.generateJob(seed, QUERY_COUNT, RECORD_COUNT, isComposite);
     SplittableRandom random = new SplittableRandom(seed);
     try (ReferenceEngine reference = new ReferenceEngine(generated)) {
       String jobFile = generated.formatJobFile("generated", 1 + random.nextInt(6), "");

@@ -15,6 +15,7 @@ import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.Settings;
@@ -144,7 +145,12 @@ final class InProcessJob {
     Segment suffix =
         aggregateBlocks(
             standby, partition, backupMillis, startMillis + completeness.windowMillis());
-    return standby.encodePartial(reduction, List.of(restored, suffix));
+    return standby
+        .encodePartials(
+            List.of(reduction),
+            List.of(restored, suffix),
+            new TimeRange(startMillis, startMillis + completeness.windowMillis()))
+        .getFirst();
   }
 
   private PartialMerger mergeExactPartials(Reduction reduction, long startMillis, long endMillis) {
@@ -152,7 +158,11 @@ final class InProcessJob {
     for (int partition = 0; partition < plan.layout().partitionCount(); partition++) {
       AggregationState state = new AggregationState(plan, reduction.aggregationIndex(), partition);
       Segment segment = aggregateBlocks(state, partition, startMillis, endMillis);
-      merger.addPartial(state.encodePartial(reduction, List.of(segment)));
+      merger.addPartial(
+          state
+              .encodePartials(
+                  List.of(reduction), List.of(segment), new TimeRange(startMillis, endMillis))
+              .getFirst());
     }
     return merger;
   }

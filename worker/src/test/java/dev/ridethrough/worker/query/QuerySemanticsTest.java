@@ -57,6 +57,39 @@ class QuerySemanticsTest {
           SUBSTRING(NULL, 1, 1)                    | null
           COUNT(*) FILTER (WHERE SUBSTRING(tag, 3, 1) = '本') | 1
           MAX(id > 1)                              | true
+          LAST_VALUE(tag)                          | 日'本
+          FIRST_VALUE(amount)                      | -3
+          MEDIAN(amount)                           | -3.5
+          PERCENTILE(amount, 0.25)                 | -3.75
+          PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY amount) | -4
+          PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY amount DESC) | -3
+          SUM(CAST(id AS DOUBLE) / 10)             | 0.30000000000000004
+          SUM(CAST(IF(id = 1, '1e300', '-1e300') AS DOUBLE)) | 0.0
+          SUM(CAST('1.5e308' AS DOUBLE))           | null
+          AVG(CAST(amount AS REAL))                | -3.5
+          ROUND(CAST(2.675 AS DOUBLE), 2)          | 2.68
+          CAST(POWER(2, 62) AS BIGINT)             | 4611686018427387904
+          SQRT(SUM(value) * 10)                    | 5.0
+          SQRT(SUM(amount))                        | null
+          GREATEST(MAX(id), 1.5, MIN(id))          | 2.0
+          LEAST(MAX(id), NULL)                     | null
+          CONCAT('a', MAX(id), TRUE, SUM(value))   | a2TRUE2.50
+          TRIM('  a b ') = 'a b'                   | true
+          TRIM(LEADING 'xy' FROM 'yxaxy')          | axy
+          SPLIT_INDEX('a--b----c', '--', 3)        | c
+          SPLIT_INDEX('a-b', '-', 2)               | null
+          REGEXP_EXTRACT('feeder-17/x', '-(\\d+)', 1) | 17
+          REGEXP_EXTRACT('feeder', '\\d')          | null
+          DATE_FORMAT(window_end, 'dd MMM yyyy HH:mm:ss') | 01 Jan 1970 00:00:10
+          window_end - INTERVAL '1.5' SECOND       | 1970-01-01T00:00:08.500Z
+          MAX(INTERVAL '1' DAY + ts)               | 1970-01-02T00:00:01.002Z
+          TIMESTAMPDIFF(SECOND, window_end, MAX(ts)) | -8
+          EXTRACT(EPOCH FROM window_time)          | 9
+          CAST(MAX(ts) AS STRING)                  | 1970-01-01 00:00:01.002
+          CAST('2024-03-03 23:58:59' AS TIMESTAMP) | 2024-03-03T23:58:59Z
+          CAST(' 12.7 ' AS INT)                    | 12
+          CAST('x' AS INT)                         | null
+          CAST(SUM(value) AS VARCHAR(3))           | 2.5
           MAX(ts)                                  | 1970-01-01T00:00:01.002Z
           window_time                              | 1970-01-01T00:00:09.999Z
           COUNT(*) FILTER (WHERE ts > TIMESTAMP '1970-01-01 00:00:01.001') | 1

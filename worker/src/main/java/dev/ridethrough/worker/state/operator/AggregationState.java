@@ -203,11 +203,8 @@ public final class AggregationState implements SegmentOwner {
     return encodePartials(List.of(reduction), parts, new TimeRange(0, 1)).getFirst();
   }
 
-  /** As {@link #encodePartials(List, List, TimeRange)}, for reductions that read no window. */
+  /** As {@link #encodePartials(List, List, TimeRange)}, for a warm-up, which discards them. */
   public List<byte[]> encodePartials(List<Reduction> reductions, List<Segment> parts) {
-    if (reductions.stream().anyMatch(Reduction.LocalTable.class::isInstance)) {
-      throw new IllegalArgumentException("reductions=%s need a window".formatted(reductions));
-    }
     return encodePartials(reductions, parts, new TimeRange(0, 1));
   }
 

@@ -77,7 +77,7 @@ final class EarlyPartials {
             pane.getRowCount(),
             endMillis,
             segment.isExact() && operator.getExactPanes().containsAll(earlierPanes),
-            aggregation.encodePartials(operator.getPlan().reductions(), parts));
+            operator.getTree().encodeSegments(endMillis, parts));
     return true;
   }
 

@@ -404,7 +404,7 @@ public final class WindowOperator {
     if (paneLayout.isOnePane(window, startMillis) && !tree.getSlices().containsKey(startMillis)) {
       readyPartials.put(
           paneLayout.getPaneEnd(startMillis),
-          aggregation.encodePartials(plan.reductions(), List.of(segment)));
+          tree.encodeSegments(paneLayout.getPaneEnd(startMillis), List.of(segment)));
     } else {
       tree.openSlice(startMillis).addExactPane(paneStartMillis, segment);
     }
