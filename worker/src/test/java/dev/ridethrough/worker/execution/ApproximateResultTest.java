@@ -36,7 +36,11 @@ class ApproximateResultTest {
   }
 
   private static WindowResult buildResult(String budget, String sql, IntervalTable table) {
-    String jobFile = JobFileTemplate.formatJobFile(sql) + "error_budget: " + budget;
+    // With the partition key among the keys, HAVING would run in the partitions.
+    String jobFile =
+        JobFileTemplate.formatJobFile(sql).replace("partition_key: id", "partition_key: tag")
+            + "error_budget: "
+            + budget;
     return new ResultBuilder(JobPlanner.planJob(jobFile, new ClusterSize(1, 1)), 0)
         .buildResult(10_000, 10_500, false, List.of(table));
   }

@@ -98,7 +98,10 @@ class BuildEstimatorTest {
   void coversLiveHeapOfRowsThatHavingDrops(String key, int textLength) {
     JobPlan plan =
         JobPlanner.planJob(
-            JOB_FILE.formatted(key + " HAVING SUM(a) < 0", key + ", SUM(a)"),
+            // With the partition key among the keys, HAVING would run in the partitions.
+            JOB_FILE
+                .replace("partition_key: id", "partition_key: b")
+                .formatted(key + " HAVING SUM(a) < 0", key + ", SUM(a)"),
             new ClusterSize(1, 1));
     QueryPlan query = plan.queries().getFirst();
     List<PartialMerger> mergers = mergeRows(plan, "€" + "x".repeat(textLength));
