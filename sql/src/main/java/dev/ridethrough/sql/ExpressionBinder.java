@@ -117,9 +117,11 @@ final class ExpressionBinder {
     }
     return AggregateFunctions.isAggregate(name)
         ? bindAggregate(call, null, scope)
-        : state.simplifyWindowColumn(
-            new ScalarFunctions(call, state.getTimeZone(), operand -> bindNode(operand, scope))
-                .bindCall());
+        : state
+            .getWindowColumns()
+            .simplifyWindowColumn(
+                new ScalarFunctions(call, state.getTimeZone(), operand -> bindNode(operand, scope))
+                    .bindCall());
   }
 
   private Expression bindAggregate(SqlCall call, @Nullable Expression filter, Scope scope) {

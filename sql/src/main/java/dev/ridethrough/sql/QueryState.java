@@ -5,7 +5,6 @@ import static dev.ridethrough.sql.QueryException.refuseConstruct;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
-import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.Expression.Operator;
 import dev.ridethrough.core.plan.Lookup;
@@ -21,8 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,7 +40,7 @@ final class QueryState {
   private final List<Expression> inputColumns = new ArrayList<>();
   private final List<Variable> variables = new ArrayList<>();
   private final List<NamedExpression> sourceColumns = new ArrayList<>();
-  private final List<NamedExpression> windowColumns;
+  private final WindowColumns windowColumns;
   private final List<Expression> filters = new ArrayList<>();
   private final List<Expression> groupKeys = new ArrayList<>();
   private final Map<Expression, String> groupKeyNames = new HashMap<>();
@@ -68,19 +65,7 @@ final class QueryState {
       Expression reference = referTo(new Variable.SourceColumn(column.name()), column.type());
       sourceColumns.add(new NamedExpression(column.name(), reference));
     }
-    Expression start = referTo(Variable.Builtin.WINDOW_START, Expressions.TIMESTAMP);
-    Expression end = referTo(Variable.Builtin.WINDOW_END, Expressions.TIMESTAMP);
-    Expression lastMillisecond =
-        new Expression.Call(
-            Expression.Operator.SUBTRACT,
-            List.of(end, new Expression.Literal("1", Expressions.BIGINT)),
-            Expressions.TIMESTAMP);
-    List<String> names = WindowFunction.COLUMN_NAMES;
-    windowColumns =
-        List.of(
-            new NamedExpression(names.get(0), start),
-            new NamedExpression(names.get(1), end),
-            new NamedExpression(names.get(2), lastMillisecond));
+    windowColumns = new WindowColumns(variables);
     rowTime = sourceColumns.get(inputs.source().eventTimeIndex()).expression();
   }
 
@@ -91,7 +76,7 @@ final class QueryState {
 
   void setInput(QueryInput newInput, WindowSpec inputWindow) {
     input = newInput;
-    replaceWindow(inputWindow, windowColumns.getLast().expression());
+    replaceWindow(inputWindow, windowColumns.getTime());
   }
 
   void replaceWindow(WindowSpec newWindow, Expression newRowTime) {
@@ -99,46 +84,12 @@ final class QueryState {
     rowTime = newRowTime;
   }
 
-  WindowSpec getWindow() {
-    return Objects.requireNonNull(window);
-  }
-
-  /** Returns window_start, window_end and window_time. */
-  List<NamedExpression> listWindowColumns() {
+  WindowColumns getWindowColumns() {
     return windowColumns;
   }
 
-  /** Returns the index of {@code expression} in {@link #listWindowColumns}, or -1. */
-  int findWindowColumn(Expression expression) {
-    return windowColumns.stream().map(NamedExpression::expression).toList().indexOf(expression);
-  }
-
-  /** If {@code expression} is a window column of one side of an outer join, returns its guard. */
-  @Nullable Expression findPresence(Expression expression) {
-    return expression instanceof Call call
-            && isWindowColumn(Expressions.removeGuard(call))
-            && call.operands().getFirst() instanceof ColumnReference condition
-            && variables.get(condition.index()) instanceof Variable.Presence
-        ? condition
-        : null;
-  }
-
-  /** The COALESCE of one window column of several sides of a join is that column. */
-  Expression simplifyWindowColumn(Expression expression) {
-    if (input == null
-        || !(expression instanceof Call call)
-        || call.operator() != Operator.COALESCE
-        || (Set.copyOf(call.operands()).size() < 2
-            && !isWindowColumn(call.operands().getFirst()))) {
-      return expression;
-    }
-    List<Expression> values =
-        call.operands().stream().map(this::removePresence).distinct().toList();
-    return values.size() == 1 && isWindowColumn(values.getFirst()) ? values.getFirst() : expression;
-  }
-
-  private Expression removePresence(Expression expression) {
-    return findPresence(expression) == null ? expression : Expressions.removeGuard(expression);
+  WindowSpec getWindow() {
+    return Objects.requireNonNull(window);
   }
 
   Expression referTo(Variable variable, ColumnType type) {
@@ -186,7 +137,7 @@ final class QueryState {
           node, "a window over another window", "aggregate the inner windows first");
     }
     window = newWindow;
-    return windowColumns;
+    return windowColumns.listColumns();
   }
 
   /** Adds a WHERE or QUALIFY condition at the stage that the pipeline has reached. */
@@ -203,7 +154,7 @@ final class QueryState {
 
   /** Returns the time at which a join at this stage of the pipeline reads its table. */
   Expression getJoinTime() {
-    return grouped ? windowColumns.getLast().expression() : rowTime;
+    return grouped ? windowColumns.getTime() : rowTime;
   }
 
   /** Adds the condition of an inner join with a table. */
@@ -230,7 +181,7 @@ final class QueryState {
         node, clause.fixedItems().stream().map(NamedExpression::expression).toList(), "GROUP BY");
     List<Expression> keyExpressions = new ArrayList<>();
     for (NamedExpression item : clause.items()) {
-      if (!isWindowColumn(item.expression())) {
+      if (!windowColumns.isWindowColumn(item.expression())) {
         Expression key = checkRowExpression(node, item.expression(), "an expression in GROUP BY");
         Expression reference = referTo(new Variable.GroupKey(key), key.type());
         Expressions.internElement(keyExpressions, key);
@@ -292,7 +243,7 @@ final class QueryState {
 
   /** Returns whether a GROUP BY item is computed from any column of {@code expression}. */
   boolean contributesToGroupKey(Expression expression) {
-    return isWindowColumn(expression)
+    return windowColumns.isWindowColumn(expression)
         || variables.stream()
             .filter(Variable.GroupKey.class::isInstance)
             .flatMap(key -> ((Variable.GroupKey) key).expression().streamColumns())
@@ -357,7 +308,10 @@ final class QueryState {
       List<SortKey> sortKeys) {
     checkIncludesWindow(node, partitionItems, "PARTITION BY");
     List<Expression> keys =
-        partitionItems.stream().filter(item -> !isWindowColumn(item)).distinct().toList();
+        partitionItems.stream()
+            .filter(item -> !windowColumns.isWindowColumn(item))
+            .distinct()
+            .toList();
     if (keys.stream().anyMatch(this::dependsOnAggregate)) {
       throw refuseConstruct(node, "PARTITION BY an expression that is not in GROUP BY");
     }
@@ -400,7 +354,7 @@ final class QueryState {
   LogicalQuery buildQuery(SqlNode node, List<NamedExpression> selectedColumns) {
     checkComplete(node);
     List<NamedExpression> rowColumns = new ArrayList<>(selectedColumns);
-    rowColumns.removeIf(this::isUnrenamedBound);
+    rowColumns.removeIf(windowColumns::isUnrenamedBound);
     List<NamedExpression> keyColumns = new ArrayList<>();
     for (Expression key : listResultKeys(rowColumns)) {
       boolean isGroupingId = !groupingSets.isEmpty() && key.equals(referToGroupingId());
@@ -418,7 +372,7 @@ final class QueryState {
               : groupKeyNames.getOrDefault(key, Objects.requireNonNullElse(findInputName(key), ""));
       keyColumns.add(selected.orElse(new NamedExpression(name, key)));
     }
-    checkNames(node, keyColumns, rowColumns);
+    NamedExpression.checkNames(node, keyColumns, rowColumns);
     return buildStage(node, keyColumns, rowColumns);
   }
 
@@ -449,7 +403,9 @@ final class QueryState {
   }
 
   private void checkComplete(SqlNode node) {
-    if (window == null || !hasAggregatedRows() || !(grouped || isWindowColumn(rowTime))) {
+    if (window == null
+        || !hasAggregatedRows()
+        || !(grouped || windowColumns.isWindowColumn(rowTime))) {
       throw refuseConstruct(
           node,
           "a query without GROUP BY window_start, window_end",
@@ -491,41 +447,6 @@ final class QueryState {
         spec.function, spec.partitionKeys, sortKeys, Objects.requireNonNull(rankingLimit));
   }
 
-  /** Every result carries window_start and window_end, so its rows need not. */
-  private boolean isUnrenamedBound(NamedExpression column) {
-    return windowColumns.subList(0, 2).stream()
-        .anyMatch(
-            bound ->
-                bound.name().equalsIgnoreCase(column.name())
-                    && bound.expression().equals(removePresence(column.expression())));
-  }
-
-  private static void checkNames(
-      SqlNode node, List<NamedExpression> keyColumns, List<NamedExpression> rowColumns) {
-    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    for (NamedExpression column :
-        Stream.concat(keyColumns.stream(), rowColumns.stream()).toList()) {
-      if (column.name().isEmpty()) {
-        throw new QueryException(
-            SqlErrorCode.INVALID_GROUPING,
-            node,
-            "an expression in GROUP BY must be selected, to name it");
-      }
-      if (!names.add(column.name())) {
-        throw new QueryException(
-            SqlErrorCode.DUPLICATE_COLUMN,
-            node,
-            "two output columns have the name " + column.name());
-      }
-    }
-    if (rowColumns.stream().anyMatch(column -> column.name().equals("bounds"))) {
-      throw new QueryException(
-          SqlErrorCode.RESERVED_NAME,
-          node,
-          "the output name 'bounds' is reserved for error bounds");
-    }
-  }
-
   private Expression referToGroupingId() {
     return referTo(Variable.Builtin.GROUPING_ID, Expressions.BIGINT);
   }
@@ -537,20 +458,16 @@ final class QueryState {
   private void checkIncludesWindow(SqlNode node, List<Expression> items, String clause) {
     // The windows of one CUMULATE period have the same start.
     int firstIndex = window != null && window.isCumulative() ? 1 : 0;
-    if (items.stream().noneMatch(item -> findWindowColumn(item) >= firstIndex)) {
+    if (items.stream().noneMatch(item -> windowColumns.findIndex(item) >= firstIndex)) {
       throw new QueryException(
           SqlErrorCode.INVALID_GROUPING,
           node,
           clause
               + " must include window_start and window_end"
-              + (items.stream().anyMatch(item -> findPresence(item) != null)
+              + (items.stream().anyMatch(item -> windowColumns.findPresence(item) != null)
                   ? "; after an outer join, write COALESCE of both sides' columns"
                   : ""));
     }
-  }
-
-  private boolean isWindowColumn(Expression expression) {
-    return findWindowColumn(expression) >= 0;
   }
 
   private boolean usesVariable(Expression expression, Predicate<Variable> predicate) {

@@ -28,7 +28,7 @@ import org.apache.calcite.sql.SqlNode;
  */
 final class StageCombiner {
   /** The window columns that one side of an outer join provides are NULL where it has no row. */
-  private enum WindowColumns {
+  private enum WindowRole {
     SHARED,
     NULLABLE,
     /** The new stage has a window of its own. */
@@ -42,12 +42,12 @@ final class StageCombiner {
 
   /** Returns a stage with the same rows and columns, to which every clause can be added again. */
   static Stage nestStage(SqlNode node, Stage stage) {
-    return nestStage(node, stage, WindowColumns.SHARED);
+    return nestStage(node, stage, WindowRole.SHARED);
   }
 
-  private static Stage nestStage(SqlNode node, Stage stage, WindowColumns windowColumns) {
+  private static Stage nestStage(SqlNode node, Stage stage, WindowRole role) {
     QueryState state = stage.state().createSuccessor();
-    Subquery subquery = endStage(node, stage, state, 0, windowColumns);
+    Subquery subquery = endStage(node, stage, state, 0, role);
     state.setInput(new QueryInput.Subqueries(List.of(subquery.query)), subquery.query.window());
     return new Stage(state, subquery.relation);
   }
@@ -60,13 +60,13 @@ final class StageCombiner {
             .relation()
             .getColumn(identifier)
             .expression()
-            .equals(inner.listWindowColumns().getLast().expression())) {
+            .equals(inner.getWindowColumns().listColumns().getLast().expression())) {
       throw new QueryException(
           SqlErrorCode.INVALID_WINDOW,
           function.timeColumn(),
           "DESCRIPTOR must name the window_time of the inner aggregation");
     }
-    Stage outer = nestStage(call, input, WindowColumns.ORDINARY);
+    Stage outer = nestStage(call, input, WindowRole.ORDINARY);
     WindowSpec innerWindow = outer.state().getWindow();
     if (innerWindow.getSliceCount() > 1 || !innerWindow.containsEndsOf(function.window())) {
       throw refuseConstruct(
@@ -81,7 +81,7 @@ final class StageCombiner {
     List<NamedExpression> columns = new ArrayList<>(outer.listColumns());
     columns.removeIf(
         column -> WindowFunction.COLUMN_NAMES.contains(column.name().toLowerCase(Locale.ROOT)));
-    columns.addAll(outer.state().listWindowColumns());
+    columns.addAll(outer.state().getWindowColumns().listColumns());
     return outer.withRelation(new Relation(outer.relation().qualifiers().getFirst(), columns));
   }
 
@@ -112,14 +112,14 @@ final class StageCombiner {
             swapsSides ? second : first,
             state,
             0,
-            type == JoinType.FULL ? WindowColumns.NULLABLE : WindowColumns.SHARED);
+            type == JoinType.FULL ? WindowRole.NULLABLE : WindowRole.SHARED);
     Subquery right =
         endStage(
             join,
             swapsSides ? first : second,
             state,
             left.query.rowColumns().size(),
-            type == JoinType.INNER ? WindowColumns.SHARED : WindowColumns.NULLABLE);
+            type == JoinType.INNER ? WindowRole.SHARED : WindowRole.NULLABLE);
     WindowSpec window = checkSameWindow(join, "JOIN", List.of(left.query, right.query));
     Relation relation =
         swapsSides
@@ -161,14 +161,18 @@ final class StageCombiner {
       Set<Integer> boundIndexes = new HashSet<>();
       boolean isAggregated = false;
       for (int index = 0; index < stages.size(); index++) {
-        boundIndexes.add(stages.get(index).state().findWindowColumn(values.get(index)));
+        boundIndexes.add(stages.get(index).state().getWindowColumns().findIndex(values.get(index)));
         isAggregated |= stages.get(index).state().isComputedAtClose(values.get(index));
       }
       if (boundIndexes.size() == 1 && !boundIndexes.contains(-1)) {
         columns.add(
             new NamedExpression(
                 column.name(),
-                state.listWindowColumns().get(boundIndexes.iterator().next()).expression()));
+                state
+                    .getWindowColumns()
+                    .listColumns()
+                    .get(boundIndexes.iterator().next())
+                    .expression()));
         continue;
       }
       ColumnType type = factory.findCommonType(values);
@@ -193,21 +197,19 @@ final class StageCombiner {
 
   /** {@code firstIndex} is where the stage's outputs start in the input of {@code successor}. */
   private static Subquery endStage(
-      SqlNode node,
-      Stage stage,
-      QueryState successor,
-      int firstIndex,
-      WindowColumns windowColumns) {
+      SqlNode node, Stage stage, QueryState successor, int firstIndex, WindowRole role) {
     QueryState state = stage.state();
     List<Expression> outputs = listLeadingOutputs(state);
     List<NamedExpression> columns = new ArrayList<>();
     for (NamedExpression column : stage.listColumns()) {
       Expression value = column.expression();
-      Expression presence = state.findPresence(value);
+      Expression presence = state.getWindowColumns().findPresence(value);
       int boundIndex =
-          state.findWindowColumn(presence == null ? value : Expressions.removeGuard(value));
+          state
+              .getWindowColumns()
+              .findIndex(presence == null ? value : Expressions.removeGuard(value));
       Expression reference;
-      if (boundIndex < 0 || windowColumns == WindowColumns.ORDINARY) {
+      if (boundIndex < 0 || role == WindowRole.ORDINARY) {
         reference =
             successor.referTo(
                 new Variable.InputColumn(
@@ -215,8 +217,8 @@ final class StageCombiner {
                 value.type());
         outputs.add(value);
       } else {
-        reference = successor.listWindowColumns().get(boundIndex).expression();
-        if (presence != null || windowColumns == WindowColumns.NULLABLE) {
+        reference = successor.getWindowColumns().listColumns().get(boundIndex).expression();
+        if (presence != null || role == WindowRole.NULLABLE) {
           int index =
               presence == null
                   ? QueryInput.PRESENCE_INDEX
@@ -234,7 +236,7 @@ final class StageCombiner {
   }
 
   private static List<Expression> listLeadingOutputs(QueryState state) {
-    List<NamedExpression> bounds = state.listWindowColumns();
+    List<NamedExpression> bounds = state.getWindowColumns().listColumns();
     return new ArrayList<>(
         List.of(bounds.get(0).expression(), bounds.get(1).expression(), Expressions.TRUE));
   }
@@ -253,16 +255,16 @@ final class StageCombiner {
           operands.stream()
               .map(
                   operand ->
-                      state.findWindowColumn(
-                          state.findPresence(operand) == null
-                              ? operand
-                              : Expressions.removeGuard(operand)))
+                      state
+                          .getWindowColumns()
+                          .findIndex(state.getWindowColumns().removePresence(operand)))
               .distinct()
               .toList();
       boolean equatesBound = boundIndexes.size() == 1 && boundIndexes.getFirst() >= 0;
       identifiesWindow |= equatesBound && (boundIndexes.getFirst() > 0 || !window.isCumulative());
       if (!equatesBound
-          || operands.stream().anyMatch(operand -> state.findPresence(operand) != null)) {
+          || operands.stream()
+              .anyMatch(operand -> state.getWindowColumns().findPresence(operand) != null)) {
         conditions.add(conjunct);
       }
     }
