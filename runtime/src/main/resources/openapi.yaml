@@ -780,6 +780,7 @@ components:
       properties:
         name: {type: string}
         id: {type: string, description: Changes when the query is redefined or the job is submitted again.}
+        window_kind: {type: string}
         window_size_millis: {type: integer, format: int64}
         window_slide_millis: {type: integer, format: int64}
         window_offset_millis: {type: integer, format: int64}
