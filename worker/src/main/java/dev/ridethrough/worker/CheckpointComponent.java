@@ -9,10 +9,9 @@ import dev.ridethrough.worker.memory.MemoryUsage;
 
 /** The task that loads, writes and verifies a job's checkpoints. */
 final class CheckpointComponent implements JobComponent {
-  private static final long PLANNING_INTERVAL_MILLIS = 100;
-
-  /** Applies until the job's first checkpoint, which most jobs never need. */
-  private static final long IDLE_PLANNING_INTERVAL_MILLIS = 1_000;
+  // The intervals at which it looks for work that no change of the job announces.
+  private static final long BUSY_INTERVAL_MILLIS = 100;
+  private static final long IDLE_INTERVAL_MILLIS = 1_000;
 
   /** Encoding takes a pass over the keys, so it waits this long for the results of a close. */
   private static final long MAX_DEFERRAL_MILLIS = 2_000;
@@ -22,7 +21,9 @@ final class CheckpointComponent implements JobComponent {
   private final AppliedJob applied;
   private final PartitionHost host;
   private final CheckpointService service;
-  private long nextPlanningMillis = Long.MIN_VALUE;
+  private boolean isTransferring;
+  private long nextReadPlanningMillis = Long.MIN_VALUE;
+  private long nextWritePlanningMillis = Long.MIN_VALUE;
   private long writePlannedAtMillis;
 
   CheckpointComponent(JobContext context, CheckpointContext checkpoints) {
@@ -53,34 +54,58 @@ final class CheckpointComponent implements JobComponent {
 
   /** Returns the monotonic time before which {@link #runStep} has work only after an event. */
   long findDeadlineMillis() {
-    return nextPlanningMillis;
+    return Math.min(nextReadPlanningMillis, nextWritePlanningMillis);
   }
 
   int runStep() {
-    boolean isTransferring = service.isTransferring();
     long nowMillis = clock.getMonotonicMillis();
-    if ((!isTransferring && nowMillis < nextPlanningMillis) || context.live().isSealing()) {
+    if ((!isTransferring && nowMillis < findDeadlineMillis()) || context.live().isSealing()) {
       return 0;
     }
 
     long startNanos = clock.getNanos();
+    boolean wasTransferring = isTransferring;
     int workCount = isTransferring ? service.continueTransfers() : 0;
-    if (workCount == 0 && nowMillis >= nextPlanningMillis) {
-      workCount = service.startReads() + (startWrite(nowMillis) ? 1 : 0);
-      nextPlanningMillis =
-          nowMillis
-              + (service.isInUse() ? PLANNING_INTERVAL_MILLIS : IDLE_PLANNING_INTERVAL_MILLIS);
+    isTransferring = service.isTransferring();
+    if (wasTransferring && !isTransferring) {
+      nextReadPlanningMillis = nowMillis;
+      nextWritePlanningMillis = nowMillis;
     }
-    if (workCount > 0) {
-      nextPlanningMillis = nowMillis;
+    if (workCount == 0) {
+      workCount = planTransfers(nowMillis);
     }
 
     context.counters().addCheckpointTime(clock.getNanos() - startNanos);
     return workCount;
   }
 
+  private int planTransfers(long nowMillis) {
+    boolean plansReads = nowMillis >= nextReadPlanningMillis;
+    boolean plansWrites = nowMillis >= nextWritePlanningMillis;
+    int readCount = plansReads ? service.startReads() : 0;
+    boolean hasWritten = plansWrites && startWrite(nowMillis);
+    isTransferring = service.isTransferring();
+
+    // A revision's need for a checkpoint is no event.
+    boolean hasRevisions = service.isInUse() && applied.getPlan().source().allowsLateness();
+    if (plansReads && readCount == 0) {
+      nextReadPlanningMillis = nowMillis + getIntervalMillis(isTransferring || hasRevisions);
+    }
+    if (plansWrites && !hasWritten) {
+      nextWritePlanningMillis = nowMillis + getIntervalMillis(isTransferring);
+    }
+    return readCount + (hasWritten ? 1 : 0);
+  }
+
+  private static long getIntervalMillis(boolean isBusy) {
+    return isBusy ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS;
+  }
+
   private void applyPartitions() {
     service.setPartitions(host.getSkippedWindows().appendStates(host.listPartitions()));
+    if (service.isInUse()) {
+      nextReadPlanningMillis = Long.MIN_VALUE;
+    }
   }
 
   private boolean startWrite(long nowMillis) {

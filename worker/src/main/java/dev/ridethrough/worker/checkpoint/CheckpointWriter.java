@@ -122,6 +122,11 @@ final class CheckpointWriter {
 
   /** Encodes and starts to append what is due, and returns whether there was anything. */
   boolean writeIfDue() {
+    boolean isDue = schedule.isDue();
+    if (!isDue && !target.getWindow().isHopping() && !target.hasRevisions()) {
+      return false;
+    }
+
     long timeMillis = state.getLiveAssembler().getSealedTimeMillis();
     CheckpointCapture capture =
         new CheckpointCapture(
@@ -141,7 +146,6 @@ final class CheckpointWriter {
       return false;
     }
 
-    boolean isDue = schedule.isDue();
     TimeRanges unsavedPanes = findUnsavedPanes(capture, sharedParts);
     CheckpointCapture.Slices slices = capture.selectClosedSlices(unsavedPanes, policy.partBytes());
     if (isDue
