@@ -8,6 +8,7 @@ import dev.ridethrough.verification.run.CheckedRun;
 import dev.ridethrough.verification.run.Testbed;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,13 +23,10 @@ final class SecondRackScenario extends Scenario {
   private static final String JOB_NAME = "second_rack";
   private static final long LOSS_GAP_MILLIS = 5_000;
   private static final long SECOND_LOSS_LEAD_MILLIS = 500;
-  private static final Duration MAX_UNBACKED_TIME = Duration.ofSeconds(90);
-
-  /**
-   * The partitions count as backed up again once the standbys hold this share of their former
-   * bytes.
-   */
-  private static final double BACKED_SHARE = 0.9;
+  private static final long DETECTION_MILLIS = 1_500;
+  private static final long POLL_MARGIN_MILLIS = 500;
+  private static final String PROTECTED_GAUGE = "ridethrough_worker_protected_partitions";
+  private static final Duration MAX_UNPROTECTED_TIME = Duration.ofSeconds(90);
 
   @Option(names = "--rounds", description = "Pairs of losses. Every second pair is silent.")
   private int roundCount = 4;
@@ -42,24 +40,21 @@ final class SecondRackScenario extends Scenario {
 
   @Override
   Map<String, @Nullable Object> runScenario(Testbed testbed) {
-    List<@Nullable Long> unbackedTimesMillis = new ArrayList<>();
+    List<@Nullable Long> unprotectedTimesMillis = new ArrayList<>();
     try (CheckedRun run = testbed.startLiveRun(JOB_NAME);
         FaultMeasurements measurements = new FaultMeasurements(testbed, run)) {
       for (int round = 0; round < roundCount; round++) {
-        unbackedTimesMillis.add(loseRacks(testbed, run, measurements, round));
+        unprotectedTimesMillis.addAll(loseRacks(testbed, run, measurements, round));
       }
       Map<String, @Nullable Object> report = measurements.finishRun();
       report.put("readings_per_second", options.workload.rate);
-      report.put("unbacked_ms", unbackedTimesMillis);
+      report.put("unprotected_ms", unprotectedTimesMillis);
       return report;
     }
   }
 
-  /**
-   * Returns the time from the first loss until the survivors hold the backups, or null if they
-   * never do.
-   */
-  private @Nullable Long loseRacks(
+  /** Returns, for both losses, the time until every partition is protected again. */
+  private List<@Nullable Long> loseRacks(
       Testbed testbed, CheckedRun run, FaultMeasurements measurements, int round) {
     LocalCluster cluster = testbed.getCluster();
     long endMillis =
@@ -70,18 +65,21 @@ final class SecondRackScenario extends Scenario {
     List<Node> second = cluster.listRackWorkers("rack-" + (round + 1) % options.rackCount);
     List<Node> survivors = new ArrayList<>(cluster.listNodes(Role.WORKER));
     Waits.sleepUntil(secondMillis - LOSS_GAP_MILLIS - 1_000);
-    double backedBytes = BACKED_SHARE * measureStandbyBytes(cluster, survivors);
-    survivors.removeAll(first);
-    survivors.removeAll(second);
-
+    int partitionCount = (int) testbed.fetchStatus(JOB_NAME).countPartitions(survivors);
     boolean silent = round % 2 == 0;
     measurements.beginFault();
     NodeLoss firstLoss =
         NodeLoss.injectLoss(testbed, run, first, silent, secondMillis - LOSS_GAP_MILLIS);
-    NodeLoss.injectLoss(testbed, run, second, silent, secondMillis).waitForExactResults();
-    boolean isBacked =
-        Waits.pollCondition(
-            MAX_UNBACKED_TIME, () -> measureStandbyBytes(cluster, survivors) >= backedBytes);
+    survivors.removeAll(first);
+    Long firstMillis =
+        measureUnprotectedMillis(
+            firstLoss, survivors, partitionCount, secondMillis - POLL_MARGIN_MILLIS);
+    NodeLoss secondLoss = NodeLoss.injectLoss(testbed, run, second, silent, secondMillis);
+    survivors.removeAll(second);
+    Long lastMillis =
+        measureUnprotectedMillis(
+            secondLoss, survivors, partitionCount, secondMillis + MAX_UNPROTECTED_TIME.toMillis());
+    secondLoss.waitForExactResults();
     long returnMillis = System.currentTimeMillis();
     List<Node> victims = Stream.concat(first.stream(), second.stream()).toList();
     new NodeLoss(testbed, run, victims, silent, firstLoss.startMillis()).restoreVictims();
@@ -91,14 +89,26 @@ final class SecondRackScenario extends Scenario {
         endMillis,
         firstLoss.startMillis(),
         returnMillis);
-    return isBacked ? returnMillis - firstLoss.startMillis() : null;
+    return Arrays.asList(firstMillis, lastMillis);
   }
 
-  private static double measureStandbyBytes(LocalCluster cluster, List<Node> workers) {
+  /** Returns null if a partition is still unprotected at {@code deadlineMillis}. */
+  private static @Nullable Long measureUnprotectedMillis(
+      NodeLoss loss, List<Node> survivors, int partitionCount, long deadlineMillis) {
+    LocalCluster cluster = loss.testbed().getCluster();
+    // By then the survivors count no copy on a victim.
+    Waits.sleepUntil(loss.startMillis() + DETECTION_MILLIS);
+    boolean isProtected =
+        Waits.pollCondition(
+            Duration.ofMillis(deadlineMillis - System.currentTimeMillis()),
+            () -> sumGauge(cluster, survivors, PROTECTED_GAUGE) >= partitionCount);
+    return isProtected ? System.currentTimeMillis() - loss.startMillis() : null;
+  }
+
+  private static double sumGauge(LocalCluster cluster, List<Node> workers, String name) {
     return workers.stream()
         .map(worker -> cluster.getClient(worker).fetchMetrics())
-        .mapToDouble(
-            metrics -> Objects.requireNonNull(metrics.get("ridethrough_worker_standby_bytes")))
+        .mapToDouble(metrics -> Objects.requireNonNull(metrics.get(name)))
         .sum();
   }
 }

@@ -147,8 +147,8 @@ class JobFileTest {
   void keepsDelayTargetAboveWatermarkDelay() {
     RecoveryPlan defaults = planFile(MINIMAL_FILE).recovery();
 
-    assertThat(defaults.computeDelayTargetMillis(100)).isEqualTo(1_000);
-    assertThat(defaults.computeDelayTargetMillis(5_000)).isEqualTo(5_500);
+    assertThat(defaults.computeDelayTargetMillis(100)).isEqualTo(800);
+    assertThat(defaults.computeDelayTargetMillis(5_000)).isEqualTo(5_300);
     assertThatThrownBy(() -> planFile(MINIMAL_FILE + "recovery: {delay_target: 300ms}"))
         .hasMessageContaining("includes watermark_delay=");
   }

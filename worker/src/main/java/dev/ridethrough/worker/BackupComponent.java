@@ -32,6 +32,8 @@ final class BackupComponent implements JobComponent {
   /** The backups of primaries that have applied an update before this worker. */
   private final Deque<Runnable> deferredBackups = new ArrayDeque<>();
 
+  private int protectedCount;
+
   BackupComponent(JobContext context) {
     this.context = context;
     clock = context.environment().clock();
@@ -54,6 +56,21 @@ final class BackupComponent implements JobComponent {
   public void handleJobChange() {
     standbyStore.handleJobChange(applied.getJob(), applied.getFinished().endsByOperator());
     backups.handleJobChange(applied.getJob(), applied.getFinished());
+  }
+
+  @Override
+  public void runMaintenance() {
+    setProtectedCount(backups.countProtectedPartitions());
+  }
+
+  @Override
+  public void close() {
+    setProtectedCount(0);
+  }
+
+  private void setProtectedCount(int count) {
+    counters.addProtectedPartitions(count - protectedCount);
+    protectedCount = count;
   }
 
   @Override

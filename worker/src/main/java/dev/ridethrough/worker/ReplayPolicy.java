@@ -26,6 +26,9 @@ final class ReplayPolicy {
   /** Every step near a close asks for missing panes, so the answer that there is none is reused. */
   private static final long COMPLETENESS_CACHE_MILLIS = 200;
 
+  /** The same during a recovery, in which partitions start. */
+  private static final long RECOVERY_CACHE_MILLIS = 20;
+
   private final Clock clock;
   private final PartitionHost host;
   private final LiveReader live;
@@ -34,7 +37,7 @@ final class ReplayPolicy {
 
   private ReplayPause pause;
   private List<WindowSpec> longWindows = List.of();
-  private long completeUntilMillis = Long.MIN_VALUE;
+  private long completeAtMillis = Long.MIN_VALUE;
   private long hedgeFreeAtMillis;
   private long idleAtMillis;
   private boolean isPaused;
@@ -82,7 +85,7 @@ final class ReplayPolicy {
     if (live.isSealing()) {
       // A restored pane that omits light keys becomes missing for longer windows at its seal.
       replay.requestPlanning();
-      completeUntilMillis = Long.MIN_VALUE;
+      completeAtMillis = Long.MIN_VALUE;
       return false;
     }
     isPaused =
@@ -129,14 +132,13 @@ final class ReplayPolicy {
 
   private TimeRanges findMissingPanes() {
     long nowMillis = clock.getMonotonicMillis();
-    if (nowMillis < completeUntilMillis
-        && !replay.isActive()
-        && !host.hasHedges()
-        && !live.isCatchingUp()) {
+    boolean isRecovering = replay.isActive() || host.hasHedges() || live.isCatchingUp();
+    if (nowMillis
+        < completeAtMillis + (isRecovering ? RECOVERY_CACHE_MILLIS : COMPLETENESS_CACHE_MILLIS)) {
       return TimeRanges.EMPTY;
     }
     TimeRanges panes = host.findMissingPanes();
-    completeUntilMillis = panes.hasAny() ? Long.MIN_VALUE : nowMillis + COMPLETENESS_CACHE_MILLIS;
+    completeAtMillis = panes.hasAny() ? Long.MIN_VALUE : nowMillis;
     return panes;
   }
 }

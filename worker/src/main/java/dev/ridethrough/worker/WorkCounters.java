@@ -9,6 +9,7 @@ final class WorkCounters {
   private long checkpointNanos;
   private long busyNanos;
   private long hedgeCount;
+  private int protectedPartitionCount;
 
   void addRows(long rowCount, boolean live) {
     if (live) {
@@ -31,6 +32,11 @@ final class WorkCounters {
     hedgeCount += partitionCount;
   }
 
+  /** {@code count} is negative for a decrease. */
+  void addProtectedPartitions(int count) {
+    protectedPartitionCount += count;
+  }
+
   void addBusyTime(long nanos) {
     busyNanos += nanos;
   }
@@ -45,6 +51,7 @@ final class WorkCounters {
         busyNanos,
         hedgeCount,
         partitionCount,
+        protectedPartitionCount,
         stateBytes,
         standbyBytes);
   }

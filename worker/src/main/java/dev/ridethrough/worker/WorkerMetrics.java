@@ -8,6 +8,7 @@ package dev.ridethrough.worker;
  * @param checkpointNanos event-loop time spent on writing, verifying and loading checkpoints
  * @param busyNanos event-loop time spent on all work
  * @param hedgeCount how often it has started a partition as a duplicate
+ * @param protectedPartitionCount the partitions of which a responsive worker has a complete copy
  */
 public record WorkerMetrics(
     long liveRows,
@@ -18,5 +19,6 @@ public record WorkerMetrics(
     long busyNanos,
     long hedgeCount,
     int partitionCount,
+    int protectedPartitionCount,
     long stateBytes,
     long standbyBytes) {}

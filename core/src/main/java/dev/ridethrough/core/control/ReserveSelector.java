@@ -64,6 +64,16 @@ final class ReserveSelector {
 
   private @Nullable WorkerLoad findBestReserve(int partition) {
     List<WorkerLoad> candidates = table.listEligibleWorkers();
+    // A takeover fetches whole log partitions, so the partitions of one stay together.
+    for (int sibling = partition - 1;
+        sibling >= 0 && job.getLogPartition(sibling) == job.getLogPartition(partition);
+        sibling--) {
+      if (table.findWorker(job.getAssignment(sibling).reserve()) instanceof WorkerLoad shared
+          && isValidReserve(shared, job.getAssignment(partition))
+          && computeCost(shared) < 2 * job.getPartitionCount() / candidates.size()) {
+        return shared;
+      }
+    }
     long firstIndex = (long) partition * candidates.size() / job.getPartitionCount();
     WorkerLoad best = null;
     for (int index = 0;

@@ -43,6 +43,10 @@ final class WorkerCollector implements MultiCollector {
             metrics.hedgeCount()),
         METRICS.createGauge(
             "partitions", "Partitions that this worker runs", metrics.partitionCount()),
+        METRICS.createGauge(
+            "protected_partitions",
+            "Those of which a responsive worker has a complete backup",
+            metrics.protectedPartitionCount()),
         METRICS.createGauge("state_bytes", "Memory held by those partitions", metrics.stateBytes()),
         METRICS.createGauge(
             "standby_bytes", "Memory held by backups of others", metrics.standbyBytes()));

@@ -40,7 +40,7 @@ final class BackupCap {
   /** The rate of optional bytes, as a share of the base, and in a surge. */
   private static final double OPTIONAL_SHARE = 0.25;
 
-  private static final double SURGE_OPTIONAL_SHARE = 0.0625;
+  private static final double SURGE_OPTIONAL_SHARE = 0.125;
 
   /** The share of the burst that a task must leave unless it is due. */
   private static final double RESERVED_FRACTION = 0.9;

@@ -22,6 +22,12 @@ final class BackupController {
   /** From a silent failure until the standby reads the log. */
   private static final long DETECTION_MILLIS = 200;
 
+  /** The same, for a failure before the standby starts to probe at the fast rate. */
+  private static final long SLOW_DETECTION_MILLIS = 500;
+
+  /** How long before a window's end that rate starts. */
+  private static final long FAST_PROBE_LEAD_MILLIS = 500;
+
   /** The least time that is assumed for each merger, and for publication. */
   private static final long MERGE_LEVEL_MILLIS = 50;
 
@@ -58,10 +64,12 @@ final class BackupController {
   /**
    * From this risk of a whole pane on, the key dictionary is due, and not only in the background.
    */
-  private static final double NEEDED_RISK = 2;
+  private static final double NEEDED_KEYS_RISK = 2;
 
-  /** From this risk of a whole pane on, it is due even in a surge. */
-  private static final double URGENT_RISK = 16;
+  /** The same for an operator with self-contained backups, outside a surge and in one. */
+  private static final double OPTIONAL_KEYS_RISK = 5;
+
+  private static final double SURGE_KEYS_RISK = 50;
 
   private static final double RATE_MARGIN = 1.25;
 
@@ -166,8 +174,9 @@ final class BackupController {
   }
 
   /** Returns whether a loss without any open-pane backup would miss the target widely. */
-  boolean dependsOnOpenPaneBackups(Load load, boolean isSurge) {
-    return computePaneRisk(load) >= (isSurge ? URGENT_RISK : NEEDED_RISK);
+  boolean dependsOnOpenPaneBackups(Load load, boolean hasSelfContainedBackups, boolean isSurge) {
+    double minRisk = isSurge ? SURGE_KEYS_RISK : OPTIONAL_KEYS_RISK;
+    return computePaneRisk(load) >= (hasSelfContainedBackups ? minRisk : NEEDED_KEYS_RISK);
   }
 
   boolean backsUpEveryPane(Load load) {
@@ -280,17 +289,21 @@ final class BackupController {
   }
 
   /** Returns for how long after the close a standby is still reading {@code rowCount} rows. */
-  private static double computeOverrunMillis(
+  private double computeOverrunMillis(
       Load load, double rowCount, double leadMillis, double maxRowsPerSecond) {
     double lateRows = rowCount - countRowsBeforeClose(load, leadMillis, maxRowsPerSecond);
     return Math.max(0, DETECTION_MILLIS - leadMillis)
         + Math.max(0, lateRows) / getPeakRowsPerMilli(load, maxRowsPerSecond);
   }
 
-  private static double countRowsBeforeClose(
-      Load load, double leadMillis, double maxRowsPerSecond) {
+  private double countRowsBeforeClose(Load load, double leadMillis, double maxRowsPerSecond) {
+    double detectionMillis =
+        Math.clamp(
+            leadMillis - watermarkDelayMillis - FAST_PROBE_LEAD_MILLIS + DETECTION_MILLIS,
+            DETECTION_MILLIS,
+            SLOW_DETECTION_MILLIS);
     return Math.min(load.conditions().spareRowsPerSecond(), maxRowsPerSecond)
-        * Math.max(0, leadMillis - DETECTION_MILLIS)
+        * Math.max(0, leadMillis - detectionMillis)
         / 1e3;
   }
 

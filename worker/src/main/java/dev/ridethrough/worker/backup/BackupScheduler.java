@@ -76,7 +76,6 @@ public final class BackupScheduler {
   private long deferralEndMillis = Long.MIN_VALUE;
   private @Nullable BackupTask preparedTask;
   private List<OperatorPlan> runningOperators = List.of();
-  private boolean positionsPending;
   private long sentBytes;
 
   public BackupScheduler(
@@ -212,7 +211,8 @@ public final class BackupScheduler {
     NodeIdentity standby = job.getAssignment(message.partition()).standby();
     for (BackupEntry entry : message.entries()) {
       switch (entry) {
-        case BackupEntry.InputBaseline baseline -> cap.adoptBaseline(baseline);
+        case BackupEntry.InputBaseline baseline ->
+            exchangeBaselines(senderAddress, message, baseline);
         case BackupEntry.Position position -> correctUtilization(senderAddress, message, position);
         case BackupEntry.StandbyLoad load
             when standby != null && standby.address().equals(senderAddress) ->
@@ -235,7 +235,7 @@ public final class BackupScheduler {
 
   /** Returns the monotonic time before which only an event can give this scheduler work. */
   public long findDeadlineMillis() {
-    if (positionsPending || preparedTask != null) {
+    if (preparedTask != null) {
       return Long.MIN_VALUE;
     }
     return tasks.isEmpty()
@@ -278,15 +278,6 @@ public final class BackupScheduler {
         return 1;
       }
     }
-    if (positionsPending) {
-      positionsPending = false;
-      partitions.forEach(
-          (index, partition) ->
-              sentBytes +=
-                  partition.sendPositions(
-                      cap.getBaseline(),
-                      estimator.getUtilization(job.getAssignment(index).standby())));
-    }
     if (clock.getMonotonicMillis() >= nextPlanningMillis) {
       plannedAtMillis = clock.getMonotonicMillis();
       long startNanos = clock.getNanos();
@@ -301,8 +292,7 @@ public final class BackupScheduler {
               : 0;
       nextPlanningMillis = plannedAtMillis + Math.max(PLANNING_INTERVAL_MILLIS, quietMillis);
       cap.recordCost(0, clock.getNanos() - startNanos, true);
-      // A step precedes all busy tasks, so those of many finished backfills would starve live work.
-      return job.isLive() || !tasks.isEmpty() ? 1 : 0;
+      return tasks.isEmpty() ? 0 : 1;
     }
     return 0;
   }
@@ -312,15 +302,10 @@ public final class BackupScheduler {
   }
 
   private void planTasks(JobState job) {
-    List<PartitionBackups> primaries =
-        partitions.keySet().stream()
-            .filter(index -> environment.identity().equals(job.getAssignment(index).primary()))
-            .map(partitions::get)
-            .toList();
     cap.updateCap(
         input.byteCount(),
-        primaries.stream().mapToLong(PartitionBackups::countKeys).sum(),
-        (double) primaries.size() / job.getPlan().layout().partitionCount(),
+        partitions.values().stream().mapToLong(PartitionBackups::countKeys).sum(),
+        (double) partitions.size() / job.getPlan().layout().partitionCount(),
         speed.getBusyFraction());
     tasks.clear();
     partitions.entrySet().stream()
@@ -346,18 +331,33 @@ public final class BackupScheduler {
             .anyMatch(partition -> partition.awaitsResults(job, maxWaitMillis))) {
       tasks.clear();
     }
-    positionsPending = true;
+    partitions.forEach(
+        (index, partition) ->
+            sentBytes +=
+                partition.sendPositions(
+                    cap.getBaseline(),
+                    estimator.getUtilization(job.getAssignment(index).standby())));
+  }
+
+  /** A successor is nobody's standby yet, so it learns the usual input from its own. */
+  private void exchangeBaselines(
+      String senderAddress, BackupMessage message, BackupEntry.InputBaseline other) {
+    cap.adoptBaseline(other);
+    if (!message.fromStandby() && other.sampleCount() == 0 && cap.getBaseline().sampleCount() > 1) {
+      sendReply(senderAddress, message, cap.getBaseline());
+    }
+  }
+
+  private void sendReply(String address, BackupMessage request, BackupEntry entry) {
+    BackupMessage reply = BackupMessage.createReply(request, List.of(entry));
+    environment.transport().sendMessage(address, Transport.Channel.BACKUP, reply.encodeMessage());
   }
 
   private void correctUtilization(
       String primaryAddress, BackupMessage message, BackupEntry.Position position) {
     double utilization = speed.getLiveUtilization();
     if (Math.abs(utilization - position.assumedUtilization()) > UTILIZATION_TOLERANCE) {
-      BackupMessage reply =
-          BackupMessage.createReply(message, List.of(new BackupEntry.StandbyLoad(utilization)));
-      environment
-          .transport()
-          .sendMessage(primaryAddress, Transport.Channel.BACKUP, reply.encodeMessage());
+      sendReply(primaryAddress, message, new BackupEntry.StandbyLoad(utilization));
     }
   }
 

@@ -135,20 +135,20 @@ final class OperatorBackups {
         load, countUnbackedRows(stream), getNextEnd() - eventTimeMillis, maxMillis);
   }
 
-  boolean dependsOnOpenPaneBackups(boolean isSurge) {
-    return controller.dependsOnOpenPaneBackups(load, isSurge);
+  boolean dependsOnOpenPaneBackups(boolean hasSelfContainedBackups, boolean isSurge) {
+    return controller.dependsOnOpenPaneBackups(load, hasSelfContainedBackups, isSurge);
   }
 
-  /** Returns false if the query has no self-contained backup, or the last pane allowed none. */
-  boolean allowsSelfContainedBackup(BackupPolicy policy) {
+  /**
+   * Returns false if the query has no self-contained backup, the last pane allowed none, or a pane
+   * has fewer rows than there are keys.
+   */
+  boolean expectsSelfContainedBackups(BackupPolicy policy) {
     long previousPaneMillis =
         state.getPaneLayout().getPaneStart(Math.max(0, getSealedTimeMillis() - 1));
-    return declinedPaneMillis < previousPaneMillis && supportsSelfContainedBackup(policy);
-  }
-
-  /** Also requires a row for each key in a pane, without which no pane can have most keys. */
-  boolean expectsSelfContainedBackups(BackupPolicy policy) {
-    return controller.getRateRatio(load) >= 1 && allowsSelfContainedBackup(policy);
+    return controller.getRateRatio(load) >= 1
+        && declinedPaneMillis < previousPaneMillis
+        && supportsSelfContainedBackup(policy);
   }
 
   /** Returns whether the open pane has enough of the keys for a self-contained backup. */

@@ -271,9 +271,11 @@ final class PartitionBackups {
     int unheldCount = target.countUnheldKeys(operator.getPlan().aggregationIndex());
     boolean isComplete = true;
     // In a surge, the keys would take the bytes with which all standbys can be protected at once.
+    boolean isSelfContained =
+        unheldCount > MAX_UNHELD_KEYS / 4 && operator.expectsSelfContainedBackups(policy);
     boolean needsKeys =
-        operator.dependsOnOpenPaneBackups(isSurge)
-            || (risk >= 1 && !(isSurge && operator.allowsSelfContainedBackup(policy)));
+        (risk >= 1 && !(isSurge && isSelfContained))
+            || operator.dependsOnOpenPaneBackups(isSelfContained, isSurge);
     if (hasKeys(target, operator)) {
       if (risk >= 1) {
         isComplete =
@@ -303,7 +305,7 @@ final class PartitionBackups {
                   && hasKeys(replaced, operator));
     }
     if (unheldCount > MAX_UNHELD_KEYS / 4 && (needsKeys || operator.expectsBackups())) {
-      double spareRisk = operator.expectsSelfContainedBackups(policy) ? 0 : EXPECTED_KEYS_RISK;
+      double spareRisk = isSelfContained ? 0 : EXPECTED_KEYS_RISK;
       BackupTask task =
           createTask(
                   needsKeys ? NEEDED_KEYS_RISK : spareRisk, target, () -> addKeys(target, operator))

@@ -16,12 +16,28 @@ final class PartitionCopies {
   /** A sender that has sent nothing for this long has ended its session, or has failed. */
   private static final long IDLE_TIMEOUT_MILLIS = 5_000;
 
+  private static final long GAP_TIMEOUT_MILLIS = 100;
+  private static final int MAX_WAITING_COUNT = 64;
+
   private static final Comparator<StandbyCopy> PREFERENCE =
       Comparator.comparing(StandbyCopy::isComplete)
           .thenComparingLong(copy -> copy.getSealedTimeMillis().orElse(0));
 
   /** Oldest first. */
   private final List<StandbyCopy> copies = new ArrayList<>();
+
+  /** Messages that have overtaken an earlier one. A new session would need all keys again. */
+  private final List<BackupMessage> waitingMessages = new ArrayList<>();
+
+  private long gapStartMillis;
+
+  boolean isEmpty() {
+    return copies.isEmpty() && waitingMessages.isEmpty();
+  }
+
+  void dropWaitingMessages() {
+    waitingMessages.clear();
+  }
 
   List<StandbyCopy> listCopies() {
     return copies;
@@ -38,8 +54,32 @@ final class PartitionCopies {
     copies.removeIf(filter);
   }
 
+  long countWaitingBytes() {
+    return waitingMessages.stream()
+        .flatMap(message -> message.entries().stream())
+        .mapToLong(BackupEntry::estimateBytes)
+        .sum();
+  }
+
+  /** Returns false if an earlier message of the session is lost. */
+  boolean handleMessage(BackupMessage message, long nowMillis) {
+    if (applyMessage(message, nowMillis)) {
+      waitingMessages.sort(Comparator.comparingLong(BackupMessage::sequence));
+      waitingMessages.removeIf(waiting -> applyMessage(waiting, nowMillis));
+      return true;
+    }
+    gapStartMillis = waitingMessages.isEmpty() ? nowMillis : gapStartMillis;
+    waitingMessages.add(message);
+    if (nowMillis - gapStartMillis < GAP_TIMEOUT_MILLIS
+        && waitingMessages.size() < MAX_WAITING_COUNT) {
+      return true;
+    }
+    waitingMessages.clear();
+    return false;
+  }
+
   /** Returns false if an earlier message of the session is missing. */
-  boolean applyMessage(BackupMessage message, long nowMillis) {
+  private boolean applyMessage(BackupMessage message, long nowMillis) {
     BackupSession session = message.session();
     StandbyCopy copy =
         copies.stream().filter(each -> each.getSession().equals(session)).findAny().orElse(null);

@@ -6,6 +6,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.PartitionLayout;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class RecoveryEstimator {
   /** The share of a saturated worker that the replay scheduler still gives to replay. */
   private static final double MIN_SPARE_FRACTION = 0.1;
+
+  /**
+   * A catch-up runs at this share of the measured speed, as the rack's store has failed too and all
+   * survivors fetch, allocate and compile at once. See journal/continuous-protection.md.
+   */
+  private static final double CATCH_UP_EFFICIENCY = 0.4;
 
   private static final double PRIOR_BYTES_PER_ROW = 16;
   private static final long EVENT_SPEED_SAMPLE_MILLIS = 1_000;
@@ -28,6 +35,7 @@ final class RecoveryEstimator {
   /** By standby, how many partitions it takes over if this worker's rack fails. */
   private final Map<NodeIdentity, Integer> takeoverCounts = new HashMap<>();
 
+  private final Map<NodeIdentity, BitSet> fetchedLogPartitions = new HashMap<>();
   private final Map<NodeIdentity, Double> reportedUtilizations = new HashMap<>();
   private final Deque<Long> delaySamples = new ArrayDeque<>();
   private long measuredDelayMillis;
@@ -89,12 +97,16 @@ final class RecoveryEstimator {
     double bytesPerRow = (input.byteCount() + PRIOR_BYTES_PER_ROW) / (input.rowCount() + 1);
     // A standby fetches a whole log partition to read any of its partitions.
     double fetchSeconds =
-        Math.max(takeoverCount, (double) layout.partitionCount() / layout.logPartitionCount())
+        (double) layout.partitionCount()
+            / layout.logPartitionCount()
+            * (fetchedLogPartitions.get(standby) instanceof BitSet fetched
+                ? fetched.cardinality()
+                : 1)
             * bytesPerRow
             * speed.getFetchSecondsPerByte();
     Long replayLimit = job.getPlan().recovery().maxReplayRowsPerSecond();
     return new RecoveryConditions(
-        1 / Math.max(aggregationSeconds / spareFraction, fetchSeconds),
+        CATCH_UP_EFFICIENCY / Math.max(aggregationSeconds / spareFraction, fetchSeconds),
         1 / Math.max(aggregationSeconds, fetchSeconds),
         replayLimit == null ? Double.POSITIVE_INFINITY : Math.max(1, replayLimit) / takeoverCount,
         job.isLive() ? 1 : eventSpeed,
@@ -106,12 +118,16 @@ final class RecoveryEstimator {
 
   private void countTakeovers(JobState job) {
     takeoverCounts.clear();
+    fetchedLogPartitions.clear();
     for (int partition = 0; partition < job.getPlan().layout().partitionCount(); partition++) {
       Assignment assignment = job.getAssignment(partition);
       if (assignment.primary() != null
           && assignment.standby() != null
           && assignment.primary().rack().equals(environment.identity().rack())) {
         takeoverCounts.merge(assignment.standby(), 1, Integer::sum);
+        fetchedLogPartitions
+            .computeIfAbsent(assignment.standby(), _ -> new BitSet())
+            .set(job.getPlan().layout().getLogPartition(partition));
       }
     }
     reportedUtilizations.keySet().retainAll(takeoverCounts.keySet());

@@ -47,7 +47,7 @@ public final class StandbyStore {
     }
     if (!copies
         .computeIfAbsent(message.partition(), _ -> new PartitionCopies())
-        .applyMessage(message, environment.clock().getMonotonicMillis())) {
+        .handleMessage(message, environment.clock().getMonotonicMillis())) {
       BackupMessage request = BackupMessage.createReply(message, List.of());
       environment
           .transport()
@@ -151,17 +151,21 @@ public final class StandbyStore {
               && !identity.equals(assignment.primary())
               && !identity.equals(assignment.nextStandby())) {
             boolean isReserve = identity.equals(assignment.reserve());
+            if (!isReserve) {
+              held.dropWaitingMessages();
+            }
             held.removeCopies(
                 copy ->
                     !isReserve || nowMillis - copy.getUpdatedAtMillis() >= RESERVE_TIMEOUT_MILLIS);
           }
         });
-    copies.values().removeIf(held -> held.listCopies().isEmpty());
+    copies.values().removeIf(PartitionCopies::isEmpty);
     streamCopies().forEach(copy -> copy.dropFinishedWindows(finishedEndsByOperator));
   }
 
   public long getRetainedBytes() {
-    return streamCopies().mapToLong(StandbyCopy::getRetainedBytes).sum();
+    return streamCopies().mapToLong(StandbyCopy::getRetainedBytes).sum()
+        + copies.values().stream().mapToLong(PartitionCopies::countWaitingBytes).sum();
   }
 
   private Stream<StandbyCopy> streamCopies() {

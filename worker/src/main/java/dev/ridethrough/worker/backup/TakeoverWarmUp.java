@@ -42,6 +42,7 @@ public final class TakeoverWarmUp {
   private static final int MAX_PARTIAL_BYTES = 128 << 10;
 
   private static final long INTERVAL_MILLIS = 250;
+  private static final long IDLE_INTERVAL_MILLIS = 3_000;
 
   private final Clock clock;
   private final StandbyStore store;
@@ -70,6 +71,7 @@ public final class TakeoverWarmUp {
         return true;
       }
     }
+    nextRehearsalMillis = clock.getMonotonicMillis() + IDLE_INTERVAL_MILLIS;
     return false;
   }
 
