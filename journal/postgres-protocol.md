@@ -56,6 +56,9 @@ The 32-core machine was shared and overloaded, so these are not figures to publi
 | `sum` over all rows, million rows/s | 5.6 | 5.9 | 3.8 | |
 | CSV over HTTP, million rows/s | 1.2 | 0.9 | 1.7 | |
 
+With priority on 14 cores, at a load average of 90 to 115, the rounds gave 14.5, 7.6 and 7.7 ms for the latest value, 47, 34 and 36 ms for the hour,
+and 0.72, 0.66 and 0.69 million rows/s for `SELECT *`. So a scan that returns every row misses its target. Encoding on a second thread is the next thing to try.
+
 A filtered read decodes only the blocks of 128 groups whose key range can match (`KeyRangeIndex`). Its gain was not measured by itself.
 In a scan, about a quarter of the Java samples fill the engine's vectors, over a quarter read them back, and the same again encodes text. All of it is on one thread.
 

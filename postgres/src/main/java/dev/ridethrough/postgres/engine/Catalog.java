@@ -116,6 +116,7 @@ public final class Catalog {
       long tableOid = assignOid(table.schema + "." + table.name, namesByOid);
       int ordinal = 0;
       for (Column column : table.createLayout().columns()) {
+        ordinal++;
         boolean isDecimal = column.type().kind() == Kind.DECIMAL;
         rows.add(
             new @Nullable Object[] {
@@ -124,7 +125,7 @@ public final class Catalog {
               tableOid,
               table.name,
               searchedSchemas.contains(table.schema),
-              ++ordinal,
+              ordinal,
               column.name(),
               PostgresType.fromColumnType(column.type()).getOid(),
               isDecimal ? column.type().precision() : null,
