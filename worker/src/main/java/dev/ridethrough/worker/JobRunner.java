@@ -49,6 +49,7 @@ final class JobRunner {
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextTimerMillis = Long.MIN_VALUE;
   private boolean isIdle;
+  private boolean wasClosing;
 
   JobRunner(
       WorkerContext worker,
@@ -160,9 +161,10 @@ final class JobRunner {
         measureMemory();
       }
     }
-    if (context.host().isStartingPartitions() || (isAnyPeerSilent && isClosing)) {
+    if (context.host().isStartingPartitions() || (isClosing && (isAnyPeerSilent || !wasClosing))) {
       wakeUp();
     }
+ wasClosing = isClosing;
     isIdle =
         context.isIdle()
             || (!isClosing

@@ -16,7 +16,7 @@ final class LiveComponent implements JobComponent {
   /** A close has priority over the next pane's input for the pane's length divided by this. */
   private static final int CLOSE_PRIORITY_DIVISOR = 4;
 
-  private static final long QUIET_INTERVAL_MILLIS = 100;
+  private static final long QUIET_INTERVAL_MILLIS = 500;
 
   private final JobContext context;
   private final MergeComponent merges;
@@ -105,9 +105,9 @@ final class LiveComponent implements JobComponent {
 
   /** {@code pollMillis} is the deadline unless the job is quiet. */
   long findDeadlineMillis(long pollMillis) {
-    return isQuiet()
-        ? WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS)
-        : pollMillis;
+    return Math.min(
+        backups.findDeadlineMillis(),
+        isQuiet() ? WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS) : pollMillis);
   }
 
   int runStep() {

@@ -26,17 +26,21 @@ public record RenderedSegment(
   /**
    * A range of {@code json}.
    *
-   * @param key the key of its group; null for the text before and after the groups
+   * @param key the key of its group; null for text that every reader of the segment takes
    * @param startsGroup whether it starts its group, and so has a leading comma
    */
   record Span(
       int startIndex, int endIndex, @Nullable List<@Nullable Object> key, boolean startsGroup) {}
 
-  /** Renders the segment that starts at {@code position}, or the first if that is null. */
+  /**
+   * Renders the segment that starts at {@code position}, or the first if that is null.
+   *
+   * @param keepsKeys false if no reader filters it, so that all its groups are one span
+   */
   public static RenderedSegment renderSegment(
       ServedResult result,
       IntFunction<byte[]> recordSource,
-      PayloadReader.@Nullable Position position) {
+      PayloadReader.@Nullable Position position, boolean keepsKeys) {
     PayloadReader reader = new PayloadReader(result, recordSource, position);
     List<Span> spans = new ArrayList<>();
     long spanBytes = 4 * SPAN_BYTES;
@@ -46,8 +50,14 @@ public record RenderedSegment(
         spans.add(new Span(0, writer.getSizeBytes(), null, false));
       }
       while (hasMore(reader) && writer.getSizeBytes() + spanBytes < TARGET_RETAINED_BYTES) {
-        spans.add(renderSpan(reader, writer));
-        spanBytes += estimateSpanBytes(reader.getCurrentGroup().key());
+        int startIndex = writer.getSizeBytes();
+        boolean startsGroup = !reader.hasNextRow();
+        do {
+          renderGroup(reader, writer);
+        } while (!keepsKeys && hasMore(reader) && writer.getSizeBytes() < TARGET_RETAINED_BYTES);
+        List<@Nullable Object> key = reader.getCurrentGroup().key();
+        spans.add(new Span(startIndex, writer.getSizeBytes(), keepsKeys ? key : null, startsGroup));
+        spanBytes += estimateSpanBytes(key);
       }
       if (!hasMore(reader)) {
         int startIndex = writer.getSizeBytes();
@@ -64,10 +74,9 @@ public record RenderedSegment(
     return reader.hasNextRow() || reader.hasNextGroup();
   }
 
-  private static Span renderSpan(PayloadReader reader, ResultJsonWriter writer) {
-    int startIndex = writer.getSizeBytes();
-    boolean startsGroup = !reader.hasNextRow();
-    if (startsGroup) {
+  /** Starts or continues one group, until its end or that of the segment. */
+  private static void renderGroup(PayloadReader reader, ResultJsonWriter writer) {
+    if (!reader.hasNextRow()) {
       writer.writeComma().writeGroupStart(reader.readGroup());
     }
     while (reader.hasNextRow() && writer.getSizeBytes() < TARGET_RETAINED_BYTES) {
@@ -79,7 +88,6 @@ public record RenderedSegment(
     if (!reader.hasNextRow()) {
       writer.writeEnd();
     }
-    return new Span(startIndex, writer.getSizeBytes(), reader.getCurrentGroup().key(), startsGroup);
   }
 
   private static long estimateSpanBytes(List<@Nullable Object> key) {

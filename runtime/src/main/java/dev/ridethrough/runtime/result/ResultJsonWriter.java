@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.databind.ObjectWriter;
 
 /**
@@ -29,21 +30,28 @@ public final class ResultJsonWriter implements AutoCloseable {
   private static final ObjectWriter WRITER = ApiJson.MAPPER.writer().withRootValueSeparator("");
 
   /** The text between a group's key and its first row, by its status. */
-  private static final Map<ResultStatus, String> GROUP_INFIXES =
+  private static final Map<ResultStatus, SerializedString> GROUP_INFIXES =
       Stream.of(ResultStatus.values())
           .collect(
               Collectors.toUnmodifiableMap(
                   status -> status,
-                  status -> ",\"status\":" + WRITER.writeValueAsString(status) + ",\"rows\":["));
+                  status -> new SerializedString(",\"status\":" + WRITER.writeValueAsString(status) + ",\"rows\":[")));
+
+  private static final SerializedString GROUP_PREFIX = new SerializedString("{\"key\":");
+  private static final SerializedString SERIALIZED_END = new SerializedString(END);
+  private static final int MAX_LONG_DIGITS = 18;
 
   private final ServedResult result;
-  private final ResultSchema schema;
+  private final SerializedString[] keyNames;
+  private final SerializedString[] rowNames;
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final JsonGenerator generator = WRITER.createGenerator(buffer);
 
   public ResultJsonWriter(ServedResult result) {
     this.result = result;
-    this.schema = result.query().getQuery().resultSchema();
+    ResultSchema schema = result.query().getQuery().resultSchema();
+ keyNames = encodeNames(schema.keyColumns());
+ rowNames = encodeNames(schema.rowColumns());
   }
 
   /** Writes the text before the first group. */
@@ -71,17 +79,17 @@ public final class ResultJsonWriter implements AutoCloseable {
 
   /** Writes the text before a group's first row. */
   public ResultJsonWriter writeGroupStart(GroupHeader group) {
-    generator.writeRaw("{\"key\":").writeStartObject();
-    writeValues(schema.keyColumns(), group.key());
+    generator.writeRaw(GROUP_PREFIX).writeStartObject();
+    writeValues(keyNames, group.key());
     generator.writeEndObject().writeRaw(GROUP_INFIXES.get(group.status()));
     return this;
   }
 
   public ResultJsonWriter writeRow(WindowResult.Row row) {
     generator.writeStartObject();
-    writeValues(schema.rowColumns(), row.values());
+    writeValues(rowNames, row.values());
     if (!row.bounds().isEmpty()) {
-      writeBounds(schema.rowColumns(), row.bounds());
+      writeBounds(row.bounds());
     }
     generator.writeEndObject();
     return this;
@@ -106,18 +114,23 @@ public final class ResultJsonWriter implements AutoCloseable {
   }
 
   void writeEnd() {
-    generator.writeRaw(END);
+    generator.writeRaw(SERIALIZED_END);
   }
 
   int getSizeBytes() {
     return buffer.size() + generator.streamWriteOutputBuffered();
   }
 
-  private void writeValues(List<Column> columns, List<@Nullable Object> values) {
-    for (int index = 0; index < columns.size(); index++) {
-      generator.writeName(columns.get(index).name());
+  private static SerializedString[] encodeNames(List<Column> columns) {
+    return columns.stream().map(column -> new SerializedString(column.name())).toArray(SerializedString[]::new);
+  }
+
+  private void writeValues(SerializedString[] names, List<@Nullable Object> values) {
+    for (int index = 0; index < names.length; index++) {
+      generator.writeName(names[index]);
       switch (values.get(index)) {
         case null -> generator.writeNull();
+        case BigDecimal number when number.scale() == 0 && number.precision() <= MAX_LONG_DIGITS -> generator.writeNumber(number.longValue());
         case BigDecimal number -> generator.writeNumber(number);
         case Boolean flag -> generator.writeBoolean(flag);
         case Object textOrInstant -> generator.writeString(textOrInstant.toString());
@@ -125,12 +138,12 @@ public final class ResultJsonWriter implements AutoCloseable {
     }
   }
 
-  private void writeBounds(List<Column> columns, List<WindowResult.@Nullable Bounds> bounds) {
+  private void writeBounds(List<WindowResult.@Nullable Bounds> bounds) {
     generator.writeObjectPropertyStart("bounds");
-    for (int index = 0; index < columns.size(); index++) {
+    for (int index = 0; index < rowNames.length; index++) {
       WindowResult.Bounds columnBounds = bounds.get(index);
       if (columnBounds != null) {
-        generator.writeArrayPropertyStart(columns.get(index).name());
+        generator.writeName(rowNames[index]).writeStartArray();
         generator.writeNumber(columnBounds.lower()).writeNumber(columnBounds.upper());
         generator.writeEndArray();
       }
