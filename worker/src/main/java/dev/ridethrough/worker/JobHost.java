@@ -117,10 +117,8 @@ final class JobHost {
     }
   }
 
-  void runTimers(long nowMillis, boolean isAnyPeerSilent, int jobCount) {
-    if (runner != null && (isAnyPeerSilent || runner.hasDueTimer(nowMillis))) {
-      callRunner(current -> current.runTimers(isAnyPeerSilent));
-    }
+  void runTimers(long nowMillis, int jobCount) {
+    callRunner(JobRunner::applyPendingUpdate);
     suspendIfFailed();
     if (nowMillis < nextStatusMillis || (runner != null && runner.isSealing())) {
       return;

@@ -43,6 +43,7 @@ final class JobRunner {
   private final HedgeComponent hedges;
   private final List<JobComponent> components;
   private final List<WorkScheduler.Task> tasks = new ArrayList<>();
+  private final WorkScheduler.Task timerTask;
   private final WorkScheduler scheduler;
   private final FailureLatch latch;
   private int runningOperatorCount;
@@ -82,6 +83,9 @@ final class JobRunner {
     this.latch = latch;
     scheduler = worker.scheduler();
     Supplier<WorkScheduler.Priority> background = () -> WorkScheduler.Priority.BACKGROUND;
+    timerTask =
+        scheduler.addTask(
+            background, () -> latch.computeValue(this::runTimers, 0), () -> nextTimerMillis);
     addTask(
         live::getPriority,
         live::runStep,
@@ -107,7 +111,7 @@ final class JobRunner {
 
   void handleJobChange(JobState job) {
     wakeUp();
-    nextTimerMillis = Long.MIN_VALUE;
+    timerTask.wakeUp();
     boolean isUpdated = applied.isUpdatePending(job);
     applied.applyChange(job);
     if (isUpdated) {
@@ -134,17 +138,21 @@ final class JobRunner {
     backups.handleMessage(senderAddress, message);
   }
 
-  /** Returns whether {@link #runTimers} has work. */
-  boolean hasDueTimer(long nowMillis) {
-    return nowMillis >= nextTimerMillis || applied.isUpdatePending(applied.getJob());
-  }
-
-  /** While {@code isAnyPeerSilent}, hedges and alternates are checked at every wake-up. */
-  void runTimers(boolean isAnyPeerSilent) {
-    // A worker defers other changes of the cluster, but its parts read the plan from the job.
+  /** A worker defers other changes of the cluster, but its parts read the plan from the job. */
+  void applyPendingUpdate() {
     if (applied.isUpdatePending(applied.getJob())) {
       handleJobChange(applied.getJob());
     }
+  }
+
+  /** Checks the hedges and the alternate mergers at once. */
+  void handleSilentPeer() {
+    timerTask.wakeUp();
+    wakeUp();
+  }
+
+  /** This is a task, so that the timers of many jobs cannot starve their live work. */
+  private int runTimers() {
     long nowMillis = clock.getMonotonicMillis();
     boolean isClosing = applied.isClosing();
     hedges.runTimer(nowMillis);
@@ -161,10 +169,10 @@ final class JobRunner {
         measureMemory();
       }
     }
-    if (context.host().isStartingPartitions() || (isClosing && (isAnyPeerSilent || !wasClosing))) {
+    if (context.host().isStartingPartitions() || (isClosing && !wasClosing)) {
       wakeUp();
     }
- wasClosing = isClosing;
+    wasClosing = isClosing;
     isIdle =
         context.isIdle()
             || (!isClosing
@@ -177,9 +185,11 @@ final class JobRunner {
                 ? scheduler.findNextPollMillis()
                 : WorkScheduler.alignDeadline(nowMillis, HEDGE_INTERVAL_MILLIS))
             : nextMaintenanceMillis;
+    return 0;
   }
 
   void close() {
+    timerTask.close();
     tasks.forEach(WorkScheduler.Task::close);
     components.forEach(JobComponent::close);
     context.memory().recordUsage(new MemoryUsage());

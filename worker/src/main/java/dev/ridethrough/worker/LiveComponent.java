@@ -107,7 +107,9 @@ final class LiveComponent implements JobComponent {
   long findDeadlineMillis(long pollMillis) {
     return Math.min(
         backups.findDeadlineMillis(),
-        isQuiet() ? WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS) : pollMillis);
+        isQuiet()
+            ? WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS)
+            : pollMillis);
   }
 
   int runStep() {

@@ -69,7 +69,9 @@ final class LossReporter {
       if (reported.hasAny()) {
         lost = reported.intersectRanges(state.getBacklog().findNeededPanes()).addRanges(lost);
       }
-      lostByPartition.merge(state.getPartition(), lost, TimeRanges::addRanges);
+      if (lost.hasAny() || reported.hasAny()) {
+        lostByPartition.merge(state.getPartition(), lost, TimeRanges::addRanges);
+      }
     }
     for (Map.Entry<Integer, TimeRanges> entry : lostByPartition.entrySet()) {
       // Flow control would wait for an omitted pane forever, so the report is a superset.

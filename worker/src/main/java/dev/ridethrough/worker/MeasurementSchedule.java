@@ -8,7 +8,7 @@ final class MeasurementSchedule {
   private static final long MEMORY_INTERVAL_NANOS = 2_000_000;
 
   /** With this much free memory, or half of the pool, the periodic measurement is rarer. */
-  private static final long AMPLE_FREE_BYTES = 1L << 30;
+  private static final long AMPLE_FREE_BYTES = 256L << 20;
 
   private static final long AMPLE_MEMORY_INTERVAL_MILLIS = 1_000;
 

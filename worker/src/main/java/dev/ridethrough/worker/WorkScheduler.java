@@ -2,6 +2,7 @@ package dev.ridethrough.worker;
 
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.StepDeadline;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -86,6 +87,9 @@ final class WorkScheduler {
   /** Keeps a worker's answers to probes well within their timeout. */
   private static final long MAX_BATCH_NANOS = 20_000_000;
 
+  /** Covers the cost of the sockets and the log client in each cycle of the event loop. */
+  private static final long MIN_BATCH_NANOS = 2_000_000;
+
   private static final int MANY_TASKS_COUNT = 100;
   private static final long MANY_TASKS_POLL_INTERVAL_MILLIS = 100;
 
@@ -150,7 +154,8 @@ final class WorkScheduler {
    */
   int runSteps(long overheadNanos, BooleanSupplier mayContinue) {
     long endNanos =
-        clock.getNanos() + Math.min(MAX_BATCH_NANOS, WORK_TO_OVERHEAD_RATIO * overheadNanos);
+        clock.getNanos()
+            + Math.clamp(WORK_TO_OVERHEAD_RATIO * overheadNanos, MIN_BATCH_NANOS, MAX_BATCH_NANOS);
     int workCount = 0;
     int stepWorkCount;
     do {
@@ -190,9 +195,10 @@ final class WorkScheduler {
 
   /**
    * Like {@link #runNextStep}, without the tasks that had no work earlier in this cycle. A step may
-   * append to {@link #awakeTasks}.
+   * append to {@link #awakeTasks}. Polls that have taken a whole step count as work.
    */
   private int continueCycle() {
+    StepDeadline deadline = StepDeadline.startStep(clock);
     for (int index = 0; index < awakeTasks.size(); index++) {
       Task task = awakeTasks.get(index);
       if (task.idleCycle == cycle) {
@@ -201,10 +207,10 @@ final class WorkScheduler {
       long startNanos = clock.getNanos();
       int workCount = task.step.getAsInt();
       long stepNanos = clock.getNanos() - startNanos;
+      virtualNanos = task.getVirtualStartNanos();
+      task.virtualEndNanos =
+          virtualNanos + Math.max(MIN_STEP_NANOS, stepNanos) / task.priority.get().weight;
       if (workCount > 0) {
-        virtualNanos = task.getVirtualStartNanos();
-        task.virtualEndNanos =
-            virtualNanos + Math.max(MIN_STEP_NANOS, stepNanos) / task.priority.get().weight;
         return workCount;
       }
       task.deadlineMillis = task.deadline.getAsLong();
@@ -215,6 +221,9 @@ final class WorkScheduler {
       } else {
         task.idleCycle = cycle;
         cycleEndNanos += CYCLE_TO_POLL_RATIO * Math.min(stepNanos, MAX_POLL_NANOS);
+      }
+      if (deadline.hasPassed() && index + 1 < awakeTasks.size()) {
+        return 1;
       }
     }
     return 0;

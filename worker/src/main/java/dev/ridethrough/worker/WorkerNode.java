@@ -49,6 +49,7 @@ public final class WorkerNode implements Agent {
   private final Map<UUID, JobHost> jobs = new LinkedHashMap<>();
   private Consumer<Throwable> jobFailureListener = _ -> {};
   private long nextApplyNanos;
+  private boolean wasAnyPeerSilent;
   private int backupSessionCount;
   private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private long appliedVersion = Long.MIN_VALUE;
@@ -125,9 +126,13 @@ public final class WorkerNode implements Agent {
     boolean isIdle = member.isReady();
     long nowMillis = environment.clock().getMonotonicMillis();
     boolean isAnyPeerSilent = member.getPeerMonitor().isAnyPeerSilent();
+    if (isAnyPeerSilent && !wasAnyPeerSilent) {
+      jobs.values().forEach(job -> job.callRunner(JobRunner::handleSilentPeer));
+    }
+    wasAnyPeerSilent = isAnyPeerSilent;
     log.pollCursors();
     for (JobHost job : jobs.values()) {
-      job.runTimers(nowMillis, isAnyPeerSilent, jobs.size());
+      job.runTimers(nowMillis, jobs.size());
       JobRunner runner = job.findRunner();
       isInputStalled |= runner != null && runner.isInputStalled();
       isIdle &= runner == null || runner.isIdle();

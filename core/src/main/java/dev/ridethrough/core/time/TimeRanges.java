@@ -72,6 +72,9 @@ public record TimeRanges(List<TimeRange> ranges) {
   }
 
   public TimeRanges addRanges(TimeRanges other) {
+    if (!other.hasAny()) {
+      return this;
+    }
     List<TimeRange> sorted = new ArrayList<>(ranges);
     sorted.addAll(other.ranges);
     sorted.sort(Comparator.comparingLong(TimeRange::startMillis));
@@ -87,6 +90,9 @@ public record TimeRanges(List<TimeRange> ranges) {
   }
 
   public TimeRanges subtractRanges(TimeRanges other) {
+    if (!hasAny() || !other.hasAny()) {
+      return this;
+    }
     List<TimeRange> difference = new ArrayList<>();
     int firstIndex = 0;
     for (TimeRange range : ranges) {

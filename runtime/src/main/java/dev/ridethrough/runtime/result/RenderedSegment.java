@@ -40,7 +40,8 @@ public record RenderedSegment(
   public static RenderedSegment renderSegment(
       ServedResult result,
       IntFunction<byte[]> recordSource,
-      PayloadReader.@Nullable Position position, boolean keepsKeys) {
+      PayloadReader.@Nullable Position position,
+      boolean keepsKeys) {
     PayloadReader reader = new PayloadReader(result, recordSource, position);
     List<Span> spans = new ArrayList<>();
     long spanBytes = 4 * SPAN_BYTES;

@@ -35,7 +35,9 @@ public final class ResultJsonWriter implements AutoCloseable {
           .collect(
               Collectors.toUnmodifiableMap(
                   status -> status,
-                  status -> new SerializedString(",\"status\":" + WRITER.writeValueAsString(status) + ",\"rows\":[")));
+                  status ->
+                      new SerializedString(
+                          ",\"status\":" + WRITER.writeValueAsString(status) + ",\"rows\":[")));
 
   private static final SerializedString GROUP_PREFIX = new SerializedString("{\"key\":");
   private static final SerializedString SERIALIZED_END = new SerializedString(END);
@@ -50,8 +52,8 @@ public final class ResultJsonWriter implements AutoCloseable {
   public ResultJsonWriter(ServedResult result) {
     this.result = result;
     ResultSchema schema = result.query().getQuery().resultSchema();
- keyNames = encodeNames(schema.keyColumns());
- rowNames = encodeNames(schema.rowColumns());
+    keyNames = encodeNames(schema.keyColumns());
+    rowNames = encodeNames(schema.rowColumns());
   }
 
   /** Writes the text before the first group. */
@@ -122,7 +124,9 @@ public final class ResultJsonWriter implements AutoCloseable {
   }
 
   private static SerializedString[] encodeNames(List<Column> columns) {
-    return columns.stream().map(column -> new SerializedString(column.name())).toArray(SerializedString[]::new);
+    return columns.stream()
+        .map(column -> new SerializedString(column.name()))
+        .toArray(SerializedString[]::new);
   }
 
   private void writeValues(SerializedString[] names, List<@Nullable Object> values) {
@@ -130,7 +134,8 @@ public final class ResultJsonWriter implements AutoCloseable {
       generator.writeName(names[index]);
       switch (values.get(index)) {
         case null -> generator.writeNull();
-        case BigDecimal number when number.scale() == 0 && number.precision() <= MAX_LONG_DIGITS -> generator.writeNumber(number.longValue());
+        case BigDecimal number when number.scale() == 0 && number.precision() <= MAX_LONG_DIGITS ->
+            generator.writeNumber(number.longValue());
         case BigDecimal number -> generator.writeNumber(number);
         case Boolean flag -> generator.writeBoolean(flag);
         case Object textOrInstant -> generator.writeString(textOrInstant.toString());

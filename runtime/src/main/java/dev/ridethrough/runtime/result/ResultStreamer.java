@@ -32,7 +32,12 @@ public final class ResultStreamer {
   public static final int MAX_CHUNK_BYTES = (8 << 10) - 8;
 
   private record SegmentKey(
-      UUID jobId, int queryIndex, long windowEndMillis, long version, boolean keepsKeys, int segmentIndex) {}
+      UUID jobId,
+      int queryIndex,
+      long windowEndMillis,
+      long version,
+      boolean keepsKeys,
+      int segmentIndex) {}
 
   private final Function<ServedResult, IntFunction<byte[]>> recordSourceFactory;
   private final PooledCache<SegmentKey, RenderedSegment> cache;
@@ -175,14 +180,16 @@ public final class ResultStreamer {
     /** Renders a missing segment once, however many threads ask for it together. */
     private RenderedSegment getSegment() {
       // The keys of a large result take more memory than its text, and only a filter needs them.
-      boolean keepsKeys = !filter.acceptsEveryKey() || result.version().fragmentOffsets().size() <= 1;
+      boolean keepsKeys =
+          !filter.acceptsEveryKey() || result.version().fragmentOffsets().size() <= 1;
       SegmentKey key =
           new SegmentKey(
               result.query().jobId(),
               result.query().queryIndex(),
               result.version().windowEndMillis(),
               result.version().version(),
-              keepsKeys, segmentIndex);
+              keepsKeys,
+              segmentIndex);
       RenderedSegment segment = cache.findValue(key);
       if (segment != null) {
         return segment;

@@ -60,6 +60,7 @@ class ResultStreamerTest {
           public void write(byte[] bytes, int offset, int length) throws IOException {
             if (output.size() == 0) {
               writeResult(OutputStream.nullOutputStream(), sample.encodeResult(2), Map.of());
+              writeResult(OutputStream.nullOutputStream(), sample.encodeResult(3), Map.of());
               System.gc();
               assertThat(loadedRecords).isNotEmpty().allMatch(record -> record.refersTo(null));
               assertThat(pool.getReservedBytes()).isBetween(10L << 20, pool.getCapacityBytes() / 8);

@@ -130,6 +130,10 @@ public final class ReplayBacklog {
   }
 
   private TimeRanges collectPanes(Function<WindowOperator, TimeRanges> selector) {
-    return operators.stream().map(selector).reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+    TimeRanges panes = TimeRanges.EMPTY;
+    for (WindowOperator operator : operators) {
+      panes = panes.addRanges(selector.apply(operator));
+    }
+    return panes;
   }
 }
