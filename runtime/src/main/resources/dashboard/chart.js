@@ -1,7 +1,7 @@
 import { createPlaceholder, createShape, getElement, renderChildren } from "./dom.js";
-import { formatCount, formatDigits, formatPercent, formatDate, formatTime, formatWindow, MIN_DATED_WINDOW_MILLIS } from "./format.js";
-import { getGroupStatus } from "./result-feed.js";
-import { updateSelection } from "./selection.js";
+import { formatCount, formatDigits, formatKey, formatPercent, formatDate, formatTime, formatWindow, MIN_DATED_WINDOW_MILLIS } from "./format.js";
+import { getEndMillis, getGroupStatus } from "./result-feed.js";
+import { formatWindowSelection, updateSelection } from "./selection.js";
 
 const MARGIN = { left: 58, right: 10, top: 8, bottom: 22 };
 const BOUNDS_PLOT_HEIGHT = 64;
@@ -19,12 +19,24 @@ export function renderChart(feed, columnName, rowIndex) {
   const width = Math.max(MIN_CHART_SIZE, getElement("chart").clientWidth);
   const height = Math.max(MIN_CHART_SIZE, getElement("chart").clientHeight);
   const points = [...feed.history.values()]
-    .sort((left, right) => left.startMillis - right.startMillis)
-    .map((entry) => ({ ...createPoint(entry, columnName, rowIndex), lateRecordCount: feed.lateRecordCounts.get(entry.startMillis) ?? 0 }));
-  renderChildren("chart", { queryId: feed.query.id, points, width, height, pinned: feed.pinnedStartMillis }, () =>
+    .sort((left, right) => left.endMillis - right.endMillis)
+    .map((entry) => ({ ...createPoint(entry, columnName, rowIndex), lateRecordCount: feed.lateRecordCounts.get(entry.endMillis) ?? 0 }));
+  const emptyText = describeEmptyChart(feed, columnName, rowIndex);
+  renderChildren("chart", { queryId: feed.query.id, points, width, height, emptyText, pinned: getPinnedEnd(feed) }, () =>
     points.some((point) => point.value !== null)
       ? createChart(feed, points, width, height)
-      : createPlaceholder(columnName ? "No value to plot yet" : "This query has no numeric column"));
+      : createPlaceholder(emptyText));
+}
+
+const getPinnedEnd = (feed) => feed.pinned && getEndMillis(feed.displayed);
+
+function describeEmptyChart({ history, selectedKey, query }, columnName, rowIndex) {
+  const entries = [...history.values()];
+  if (!columnName) return "This query has no numeric column";
+  if (entries.length === 0) return "No value to plot yet";
+  if (entries.some((entry) => entry.status === "unavailable")) return "The value is unavailable until recovery ends";
+  if (entries.every((entry) => !entry.group)) return `No group has ${formatKey(selectedKey)} in ${formatCount(entries.length, "window")}`;
+  return query.ranking_limit ? `Rank ${rowIndex + 1} has no value in these windows` : `${columnName} is NULL in these windows`;
 }
 
 function createPoint({ startMillis, endMillis, status, group, superseded }, columnName, rowIndex) {
@@ -42,21 +54,21 @@ function createPoint({ startMillis, endMillis, status, group, superseded }, colu
 
 function createChart(feed, points, width, height) {
   const slideMillis = feed.query.window_slide_millis;
-  const lastStartMillis = points.at(-1).startMillis;
-  const windowCount = Math.max(MIN_WINDOW_COUNT, (lastStartMillis - points[0].startMillis) / slideMillis + 1);
+  const lastEndMillis = points.at(-1).endMillis;
+  const windowCount = Math.max(MIN_WINDOW_COUNT, (lastEndMillis - points[0].endMillis) / slideMillis + 1);
   const right = width - MARGIN.right;
   const step = (right - MARGIN.left) / windowCount;
-  const getX = (startMillis) => right - ((lastStartMillis - startMillis) / slideMillis + 0.5) * step;
+  const getX = (endMillis) => right - ((lastEndMillis - endMillis) / slideMillis + 0.5) * step;
   const bottom = height - MARGIN.bottom;
   const layout = { right, step, getX, slideMillis };
   const tickMillis = Math.ceil(MIN_TICK_SPACING / step) * slideMillis;
   const formatLabel = slideMillis >= MIN_DATED_WINDOW_MILLIS ? formatDate : formatTime;
   const timeLabels = [];
-  for (let start = lastStartMillis - slideMillis; getX(start) > MARGIN.left + 20; start -= tickMillis) {
-    const attributes = { x: getX(start), y: height - 5, "text-anchor": "middle" };
+  for (let end = lastEndMillis - slideMillis; getX(end) > MARGIN.left + 20; end -= tickMillis) {
+    const attributes = { x: getX(end), y: height - 5, "text-anchor": "middle" };
     // A clock change moves the windows of a time zone by less than half a slide.
-    const point = points.find((candidate) => Math.abs(candidate.startMillis - start) <= slideMillis / 2);
-    timeLabels.push(createShape("text", attributes, formatLabel(point?.endMillis ?? start + feed.query.window_size_millis)));
+    const point = points.find((candidate) => Math.abs(candidate.endMillis - end) <= slideMillis / 2);
+    timeLabels.push(createShape("text", attributes, formatLabel(point?.endMillis ?? end)));
   }
   return createShape(
     "svg",
@@ -88,7 +100,7 @@ function createGridLine(layout, y, text, className = "grid") {
 function createBand(point, layout, upperY, lowerY) {
   return createShape("rect", {
     class: point.status === "approximate" ? "band" : "band superseded",
-    x: layout.getX(point.startMillis) - layout.step * 0.4,
+    x: layout.getX(point.endMillis) - layout.step * 0.4,
     width: layout.step * 0.8,
     y: upperY,
     height: Math.max(1, lowerY - upperY),
@@ -96,19 +108,19 @@ function createBand(point, layout, upperY, lowerY) {
 }
 
 function createMarker(point, layout, y) {
-  return createShape("circle", { class: `point ${point.status}`, cx: layout.getX(point.startMillis), cy: y, r: 3 });
+  return createShape("circle", { class: `point ${point.status}`, cx: layout.getX(point.endMillis), cy: y, r: 3 });
 }
 
 function createValuePlot(points, layout, top, bottom) {
   const plotted = points.filter((point) => point.value !== null);
   const ticks = listTicks(plotted.flatMap((point) => [point.value, ...(point.estimate?.bounds ?? [])]).map(Number));
   const getY = (value) => bottom - ((value - ticks[0]) / (ticks.at(-1) - ticks[0] || 1)) * (bottom - top);
-  const formatPosition = (point) => `${layout.getX(point.startMillis)} ${getY(point.value)}`;
+  const formatPosition = (point) => `${layout.getX(point.endMillis)} ${getY(point.value)}`;
   const lines = plotted.slice(1).map((point, index) => {
     const previous = plotted[index];
     const status = previous.status === "exact" ? point.status : previous.status;
     return (
-      point.startMillis - previous.startMillis === layout.slideMillis &&
+      point.endMillis - previous.endMillis === layout.slideMillis &&
       createShape("path", { class: `line ${status}`, d: `M${formatPosition(previous)} L${formatPosition(point)}` })
     );
   });
@@ -160,9 +172,9 @@ function describePoint(point) {
 
 /** States the displayed window's value and bounds as text, which needs no pointer. */
 export function renderReadout(feed, group, columnName, rowIndex) {
-  const startMillis = Date.parse(feed.displayed?.window_start);
-  // A pinned window may be older than the history.
-  const entry = feed.history.get(startMillis) ?? { startMillis, endMillis: Date.parse(feed.displayed?.window_end), status: feed.displayed && getGroupStatus(feed.displayed, group), group };
+  const endMillis = getEndMillis(feed.displayed);
+  // The history of a pinned window may still be loading.
+  const entry = feed.history.get(endMillis) ?? { startMillis: Date.parse(feed.displayed?.window_start), endMillis, status: feed.displayed && getGroupStatus(feed.displayed, group), group };
   const readout = getElement("chart-readout");
   readout.className = entry.status ?? "";
   readout.textContent = feed.displayed && columnName ? describePoint(createPoint(entry, columnName, rowIndex)) : "";
@@ -170,12 +182,12 @@ export function renderReadout(feed, group, columnName, rowIndex) {
 
 function createWindowTarget(feed, point, layout, bottom) {
   const attributes = {
-    class: `window ${point.status} ${point.lateRecordCount > 0 ? "late" : ""} ${point.startMillis === feed.pinnedStartMillis ? "pinned" : ""}`,
-    x: layout.getX(point.startMillis) - layout.step / 2,
+    class: `window ${point.status} ${point.lateRecordCount > 0 ? "late" : ""} ${point.endMillis === getPinnedEnd(feed) ? "pinned" : ""}`,
+    x: layout.getX(point.endMillis) - layout.step / 2,
     width: layout.step,
     y: MARGIN.top,
     height: bottom - MARGIN.top,
-    onClick: () => updateSelection({ window: point.startMillis }),
+    onClick: () => updateSelection(formatWindowSelection(feed.query, point.startMillis, point.endMillis)),
   };
   return createShape("rect", attributes, createShape("title", {}, describePoint(point)));
 }

@@ -14,6 +14,10 @@ export function listNodes(cluster) {
 
 export function renderRacks(cluster) {
   const nodes = listNodes(cluster);
+  const toleratedCount = cluster.tolerated_rack_losses;
+  const isReduced = toleratedCount < cluster.fault_tolerance;
+  renderChildren("rack-tolerance", [toleratedCount, isReduced], () =>
+    createLabel(isReduced ? "degraded" : "active", toleratedCount > 0 ? `survives the loss of ${formatCount(toleratedCount, "rack")}` : "cannot lose a rack"));
   getElement("racks").classList.toggle("compact", nodes.length > MAX_NAMED_NODE_COUNT);
   renderChildren("racks", nodes, () =>
     [...Map.groupBy(nodes, (node) => node.rack)].map(([rack, rackNodes]) =>

@@ -29,6 +29,16 @@ export function createLabel(status, text = (STATUS_SYMBOLS[status] ?? "") + stat
 
 export const createPlaceholder = (text) => createElement("p", { class: "placeholder" }, text);
 
+/** `rows` has a list of cells for each row. */
+export function createTable(headings, rows) {
+  return createElement(
+    "table",
+    {},
+    createElement("tr", {}, headings.map((heading) => createElement("th", {}, heading))),
+    rows.map((cells) => createElement("tr", {}, cells.map((cell) => createElement("td", {}, cell)))),
+  );
+}
+
 /** Rebuilds the element's children only if `model` has changed, and preserves the keyboard focus. */
 export function renderChildren(id, model, buildChildren) {
   const element = getElement(id);

@@ -48,6 +48,18 @@ export class GatewayClient {
     return parse(text);
   }
 
+  /**
+   * Sends a job file to the page's own origin, since other gateways accept only GET from it. An
+   * empty `token` means the page's.
+   */
+  async sendJobFile(method, path, text, token) {
+    const bearer = token || sessionStorage.getItem(TOKEN_STORAGE_KEY);
+    const response = await fetch(new URL(path, location.href), { method, body: text, headers: bearer ? { Authorization: `Bearer ${bearer}` } : {} });
+    const body = await response.json();
+    if (!response.ok) throw new ApiError(response.status, body.detail);
+    return body;
+  }
+
   /** Reads Server-Sent Events until the stream ends. EventSource could not send a token. */
   async readEvents(path, signal, handleOpen, handleData) {
     let partialLine = "";

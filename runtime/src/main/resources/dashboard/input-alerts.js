@@ -65,6 +65,6 @@ function findRejectionAlert(job, nowMillis) {
   if (recordCount === 0) return null;
   const lastMillis = Math.max(...listRejections(job).map((total) => Date.parse(total.last_rejected_at)));
   const text = `Results omit ${formatCount(recordCount, "rejected record")} (${formatRejections(job)}). ` +
-    `The last rejection was at ${formatInstant(lastMillis)}. GET /v1/jobs/${job.name}/rejected lists them.`;
+    `The last rejection was at ${formatInstant(lastMillis)}. They are listed under Rejected records.`;
   return nowMillis - lastMillis < RECENT_REJECTION_MILLIS ? ["unavailable", "Records rejected", text] : ["neutral", "Earlier rejections", text];
 }

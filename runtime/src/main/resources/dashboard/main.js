@@ -5,10 +5,13 @@ import { createLabel, getElement, renderChildren, renderOptions } from "./dom.js
 import { formatDuration } from "./format.js";
 import { GatewayClient, sleep } from "./gateway-client.js";
 import { getLateRecordCount } from "./input-alerts.js";
+import { addJobEditor } from "./job-editor.js";
+import { LoadPanel } from "./load-panel.js";
 import { renderOperatorGraph } from "./operator-graph.js";
-import { isStale, listJobAlerts, renderAlerts, renderIndicators, renderQueryTabs } from "./overview.js";
+import { addFeedStatus, isStale, listJobAlerts, renderAlerts, renderIndicators, renderQueryTabs } from "./overview.js";
 import { QueryPanel } from "./query-panel.js";
-import { formatLink, getSelectedKey, getSelection, hasSelectedKey, updateSelection } from "./selection.js";
+import { RejectedPanel } from "./rejected-panel.js";
+import { formatLink, getSelectedKey, getSelection, hasSelectedKey, selectKey, updateSelection } from "./selection.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 const RETRY_DELAY_MILLIS = 300;
@@ -16,6 +19,8 @@ const DISCONNECTED_AFTER_MILLIS = 4000;
 
 const client = new GatewayClient();
 const queryPanel = new QueryPanel(client, requestRender);
+const loadPanel = new LoadPanel(client);
+const rejectedPanel = new RejectedPanel(client, requestRender);
 
 /** The last complete poll. `receivedMillis` is on the monotonic clock. */
 let snapshot = { cluster: null, job: null, receivedMillis: performance.now() };
@@ -27,6 +32,15 @@ let resumePolling = () => {};
 
 function setSelection(selection) {
   location.assign(formatLink(selection));
+}
+
+/** Keeps the selected group if the other query has the same key columns. */
+function selectQuery(job, current, name) {
+  const formatKeyNames = (query) => JSON.stringify(query.key_columns.map((column) => column.name));
+  const key = getSelectedKey(current);
+  const keepsKey = key && formatKeyNames(current) === formatKeyNames(job.queries.find((query) => query.name === name));
+  setSelection({ job: job.name, query: name });
+  if (keepsKey) selectKey(key, { replace: true });
 }
 
 async function pollStatus() {
@@ -107,7 +121,8 @@ function renderOrReportError() {
 
 function renderPage() {
   const { cluster, receivedMillis } = snapshot;
-  const job = snapshot.job?.name === getSelection("job") ? snapshot.job : null;
+  const polledJob = snapshot.job?.name === getSelection("job") ? snapshot.job : null;
+  const job = polledJob && addFeedStatus(polledJob, queryPanel.feed);
   if (job?.queries.length > 0 && getSelection("query") === null) updateSelection({ query: job.queries[0].name }, { replace: true });
   const namedQuery = job?.queries.find(({ name }) => name === getSelection("query"));
   const selectionAlert = findSelectionAlert(cluster, job, namedQuery);
@@ -136,6 +151,7 @@ function renderPage() {
   getElement("job-select").hidden = cluster.jobs.length === 0;
   getElement("no-job").hidden = cluster.jobs.length > 0;
   getElement("job").hidden = !query;
+  getElement("edit-button").hidden = !job;
   renderRacks(disconnected && brokers ? { ...cluster, brokers } : cluster);
   renderRecoveries(job, nowMillis);
   queryPanel.selectQuery(job, query);
@@ -145,11 +161,13 @@ function renderPage() {
 function renderJob(job, query, cluster, nowMillis, disconnected) {
   const { displayed, connected } = queryPanel.feed;
   queryPanel.feed.updateLateRecords(getLateRecordCount(job));
-  renderIndicators(job, query, cluster);
-  renderQueryTabs(job, query.name, nowMillis, (name) => setSelection({ job: job.name, query: name }));
+  renderIndicators(job, snapshot.job.queries.find(({ id }) => id === query.id), cluster);
+  renderQueryTabs(job, query.name, nowMillis, (name) => selectQuery(job, query, name));
   queryPanel.renderPanel(disconnected || !connected || (displayed !== null && isStale(job, query, displayed.window_end, nowMillis)));
   getElement("backup-mode").textContent = `mode: ${job.backup_mode}`;
   renderOperatorGraph(job);
+  loadPanel.renderPanel(job);
+  rejectedPanel.renderPanel(job);
 }
 
 getElement("job-select").addEventListener("change", (event) => setSelection({ job: event.target.value }));
@@ -165,7 +183,12 @@ window.addEventListener("hashchange", () => {
   if (getSelection("job") !== snapshot.job?.name) resumePolling();
   requestRender();
 });
+addJobEditor(client, () => snapshot.job, (name) => {
+  setSelection({ job: name });
+  resumePolling();
+});
 window.addEventListener("resize", requestRender);
+document.addEventListener("toggle", requestRender, { capture: true });
 setInterval(requestRender, POLL_INTERVAL_MILLIS);
 pollForever();
 pollBrokersForever();

@@ -1,6 +1,6 @@
 import { describeBackups } from "./backup-policy.js";
-import { createElement, createLabel, createPlaceholder, createShape, renderChildren } from "./dom.js";
-import { formatCompact, formatCount } from "./format.js";
+import { createElement, createLabel, createPlaceholder, createShape, createTable, renderChildren } from "./dom.js";
+import { formatBytes, formatCompact, formatCount, formatDuration, formatPercent } from "./format.js";
 
 const OPERATOR_ROW_PIXELS = 124;
 const QUERY_ROW_PIXELS = 42;
@@ -14,6 +14,15 @@ export function renderOperatorGraph(job) {
   const operators = job.operators.map((operator) => ({ ...operator, facts: describeBackups(operator, job.backup_mode) }));
   renderChildren("operator-graph", [job.source, operators, queries], () =>
     job.operators.length === 0 ? createPlaceholder("No worker has reported its operators") : createGraph(job.source, operators, queries));
+  const checkpoints = job.checkpoints.map((entry) => [
+    entry.queries.join(" + "),
+    `${entry.partition_count} of ${job.partition_count}`,
+    entry.age_millis === null ? "–" : formatDuration(entry.age_millis),
+    formatBytes(entry.size_bytes),
+    entry.input_bytes > 0 ? `${formatPercent(entry.written_bytes / entry.input_bytes)} of the input's bytes` : "–",
+  ]);
+  renderChildren("checkpoints", checkpoints, () =>
+    checkpoints.length === 0 ? [] : createTable(["checkpoints of", "partitions", "oldest", "size", "cost"], checkpoints));
 }
 
 function createGraph(source, operators, queries) {

@@ -1,7 +1,7 @@
 import { createElement, createLabel, renderChildren } from "./dom.js";
 import { formatCompact, formatCount, formatDate, formatDuration, formatTime } from "./format.js";
 import { findHolderName, formatRejections, listInputAlerts, sumRejectedRecords } from "./input-alerts.js";
-import { formatLink } from "./selection.js";
+import { formatLink, formatWindowSelection } from "./selection.js";
 
 const MAX_LINK_COUNT = 6;
 
@@ -23,6 +23,26 @@ export function isStale(job, query, windowEnd, nowMillis) {
 function getQueryStatus(job, query, nowMillis) {
   if (!query.latest) return "neutral";
   return isStale(job, query, query.latest.window_end, nowMillis) ? "stale" : query.latest.status;
+}
+
+/**
+ * The status is polled, so it may precede a result that `feed` has. This returns it with the less
+ * exact of the two, so that no banner calls a displayed value exact too early.
+ */
+export function addFeedStatus(job, feed) {
+  const { displayed, newest } = feed ?? {};
+  const results = [newest, displayed && { endMillis: Date.parse(displayed.window_end), status: displayed.status }];
+  const addResult = (query, result) => {
+    if (query.id !== feed?.query.id || !result || result.status === "exact") return query;
+    if (result.endMillis < Date.parse(query.latest?.window_end)) {
+      return { ...query, inexact_window_count: Math.max(query.inexact_window_count, query.latest.status === "exact" ? 1 : 2) };
+    }
+    const end = new Date(result.endMillis).toISOString();
+    const isNewer = result.endMillis !== Date.parse(query.latest?.window_end);
+    const latest = isNewer ? { window_end: end, next_window_end: new Date(result.endMillis + query.window_slide_millis).toISOString() } : query.latest;
+    return { ...query, latest: { ...latest, status: result.status } };
+  };
+  return { ...job, queries: job.queries.map((query) => results.reduce(addResult, query)) };
 }
 
 /** Returns [status, title, text] for each condition that a viewer of the results must know. */
@@ -66,7 +86,7 @@ function findOlderResultsAlert(job) {
   const links = job.queries.flatMap((query) =>
     query.oldest_inexact_windows.filter((entry) => entry.window_end !== query.latest.window_end).map((entry) => [
       `${query.name} at ${formatTime(entry.window_end)}`,
-      formatLink({ job: job.name, query: query.name, window: Date.parse(entry.window_start) }),
+      formatLink({ job: job.name, query: query.name, ...formatWindowSelection(query, Date.parse(entry.window_start), Date.parse(entry.window_end)) }),
     ]));
   return ["approximate", "Not exact", `${formatCount(olderCount, "older result")} not exact${job.missing_input.length > 0 ? "" : " yet"}:`, links.slice(0, MAX_LINK_COUNT)];
 }

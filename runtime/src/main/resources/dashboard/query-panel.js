@@ -1,12 +1,15 @@
 import { renderChart, renderReadout } from "./chart.js";
 import { addKeyNavigation, createLabel, getElement, renderChildren, renderOptions } from "./dom.js";
 import { formatCount, formatDate, formatKey, formatWindow } from "./format.js";
-import { getGroupId, ResultFeed } from "./result-feed.js";
-import { arrangeGroups, listMeasureNames, markOverflow, renderGroups, renderRanking, scrollToGroup } from "./result-table.js";
-import { getSelectedInteger, getSelectedKey, getSelection, selectKey, updateSelection } from "./selection.js";
+import { getEndMillis, getGroupId, ResultFeed } from "./result-feed.js";
+import { arrangeGroups, isGroupVisible, listMeasureNames, markOverflow, renderGroups, renderRanking, scrollToGroup } from "./result-table.js";
+import { formatWindowSelection, getSelectedInteger, getSelectedKey, getSelection, selectKey, updateSelection } from "./selection.js";
+import { addWindowControls } from "./window-controls.js";
 
 /** For each control: its element ID, its parameter in the URL, and its default value. */
 const ARRANGEMENT_CONTROLS = [["group-search", "filter", ""], ["group-order", "order", "descending"]];
+
+const MAX_UNSCROLLED_RANK_COUNT = 25;
 
 const getRowIndex = () => (getSelectedInteger("rank") || 1) - 1;
 
@@ -24,7 +27,8 @@ export class QueryPanel {
   #allowsLateness = false;
   #columnName;
   #selectedGroup;
-  #scrolledGroupId = null;
+  #revealsSelection = false;
+  #selectedIndex = -1;
   #arrangementInputs = [];
   #arrangement;
 
@@ -36,13 +40,21 @@ export class QueryPanel {
       requestRender();
     });
     getElement("ranking").addEventListener("scroll", requestRender);
-    getElement("follow-button").addEventListener("click", () => updateSelection({ window: null }));
+    // Back and Forward restore another selection, so the table returns to its first rows.
+    window.navigation?.addEventListener("navigate", ({ navigationType }) => {
+      if (navigationType !== "traverse") return;
+      this.#selectedIndex = -1;
+      getElement("group-viewport").scrollTop = 0;
+    });
+    addWindowControls(() => this.feed);
     for (const [id, name, defaultValue] of ARRANGEMENT_CONTROLS) {
       const restoreValue = () => (getElement(id).value = getSelection(name) ?? defaultValue);
       restoreValue();
       window.addEventListener("hashchange", restoreValue);
       getElement(id).addEventListener("input", ({ target }) => {
         updateSelection({ [name]: target.value === defaultValue ? null : target.value }, { replace: true });
+        this.#revealsSelection = false;
+        this.#selectedIndex = -1;
         getElement("group-viewport").scrollTop = 0;
         requestRender();
       });
@@ -51,25 +63,32 @@ export class QueryPanel {
     this.#addKeyListeners();
   }
 
+  /** Scrolls to a group that the user has just selected. A reload or Back leaves the table at its top. */
+  #selectGroup(key, options) {
+    this.#revealsSelection = true;
+    selectKey(key, options);
+    this.#requestRender();
+  }
+
   /** A step by key replaces the history entry, so that Back does not repeat every step. */
   #addKeyListeners() {
     addKeyNavigation("group-viewport", () => {
       const { groups } = this.#arrangeGroups();
       return [groups, findGroupIndex(groups, getSelectedKey(this.feed.query))];
-    }, (group) => selectKey(group.key, { replace: true }));
+    }, (group) => this.#selectGroup(group.key, { replace: true }));
     addKeyNavigation("ranking", () => [[...(this.#selectedGroup?.rows ?? []).keys()], getRowIndex()], (rowIndex) => {
       getElement("ranking").children[rowIndex + 1]?.scrollIntoView({ block: "nearest" });
       updateSelection({ rank: rowIndex + 1 }, { replace: true });
     });
     addKeyNavigation("chart", () => {
-      const starts = [...this.feed.history.keys()].sort((left, right) => left - right);
-      return [starts, starts.indexOf(getSelectedInteger("window") ?? starts.at(-1))];
-    }, (startMillis) => updateSelection({ window: startMillis }, { replace: true }));
+      const entries = [...this.feed.history.values()].sort((left, right) => left.endMillis - right.endMillis);
+      return [entries, entries.findIndex((entry) => entry.endMillis === getEndMillis(this.feed.displayed))];
+    }, (entry) => updateSelection(formatWindowSelection(this.feed.query, entry.startMillis, entry.endMillis), { replace: true }));
     getElement("group-search").addEventListener("keydown", (event) => {
       if (event.key !== "Enter") return;
       const { groups } = this.#arrangeGroups();
       const group = groups.find(({ key }) => Object.values(key).includes(event.target.value.trim())) ?? groups[0];
-      if (group) selectKey(group.key);
+      if (group) this.#selectGroup(group.key);
     });
   }
 
@@ -77,7 +96,7 @@ export class QueryPanel {
   closeFeed() {
     this.feed?.close();
     this.feed = null;
-    this.#scrolledGroupId = null;
+    this.#selectedIndex = -1;
   }
 
   /** Follows `query`, or nothing if it is undefined. A resubmitted job or a redefined query has a new ID. */
@@ -99,18 +118,19 @@ export class QueryPanel {
     this.#columnName = measureNames.find((name) => name === getSelection("column")) ?? measureNames[0];
     const arrangement = this.#arrangeGroups();
     if (getSelectedKey(query) === null && arrangement.groups.length > 0) selectKey(arrangement.groups[0].key, { replace: true });
-    feed.pinWindow(getSelectedInteger("window"));
+    feed.pinWindow(getSelectedInteger("window"), getSelectedInteger("end"));
     feed.selectGroup(getSelectedKey(query));
-    const entry = feed.history.get(Date.parse(displayed?.window_start));
+    const entry = feed.history.get(getEndMillis(displayed));
     this.#selectedGroup = entry ? entry.group : displayed?.groups[findGroupIndex(displayed.groups, feed.selectedKey)];
 
     const keyText = feed.selectedKey === null ? query.name : formatKey(feed.selectedKey);
     getElement("results").classList.toggle("ranked", query.ranking_limit !== null);
-    this.#renderWindowHeader(stale && feed.pinnedStartMillis === null);
-    renderGroups(feed, arrangement, this.#columnName, selectKey);
+    this.#renderWindowHeader(stale && feed.pinned === null);
+    renderGroups(feed, arrangement, this.#columnName, (key) => this.#selectGroup(key));
     this.#scrollToSelection(arrangement.groups);
 
     const rowIndex = query.ranking_limit ? getRowIndex() : 0;
+    getElement("results").style.setProperty("--ranking-rows", Math.min(query.ranking_limit ?? 0, MAX_UNSCROLLED_RANK_COUNT));
     const subject = query.ranking_limit ? `rank ${rowIndex + 1} in ${keyText}` : keyText;
     getElement("chart-title").textContent = this.#columnName ? `${this.#columnName} of ${subject}` : subject;
     getElement("column-select").hidden = measureNames.length < 2;
@@ -125,13 +145,13 @@ export class QueryPanel {
     ["group-viewport", "ranking"].forEach(markOverflow);
   }
 
-  /** Scrolls once for each selection, so that new results do not move the viewport. */
+  /** Follows a group that the user has selected through new results, until the user scrolls away from it. */
   #scrollToSelection(groups) {
-    const groupId = getGroupId(this.feed.selectedKey);
-    if (groupId === this.#scrolledGroupId || groups.length === 0) return;
-    this.#scrolledGroupId = groupId;
     const index = findGroupIndex(groups, this.feed.selectedKey);
-    if (index >= 0) scrollToGroup(index);
+    const followsSelection = this.#revealsSelection || isGroupVisible(this.#selectedIndex);
+    if (followsSelection && index >= 0 && (this.#revealsSelection || index !== this.#selectedIndex)) scrollToGroup(index);
+    this.#selectedIndex = followsSelection ? index : -1;
+    this.#revealsSelection = false;
   }
 
   /** Sorts again only when an input has changed, and not at every scroll event. */
@@ -145,18 +165,18 @@ export class QueryPanel {
   }
 
   #renderWindowHeader(stale) {
-    const { displayed, pinnedStartMillis } = this.feed;
+    const { displayed, pinned } = this.feed;
     const title = getElement("window-title");
     title.textContent = displayed ? `${formatWindow(displayed.window_start, displayed.window_end)} UTC` : "Groups";
     title.title = displayed ? `${formatDate(displayed.window_start)}, version ${displayed.version}` : "";
     const statuses = displayed ? [displayed.status, ...(stale ? ["stale"] : [])] : [];
-    const lateRecordCount = this.feed.lateRecordCounts.get(Date.parse(displayed?.window_start));
+    const lateRecordCount = this.feed.lateRecordCounts.get(getEndMillis(displayed));
     const labels = statuses.map((status) => [status]);
     if (displayed && Number(displayed.revision) > 0) labels.push(["neutral", `revision ${displayed.revision}`]);
     if (displayed && this.#allowsLateness) labels.push(["neutral", displayed.final ? "final" : "not final"]);
     if (lateRecordCount) labels.push(["late", `omits ${formatCount(lateRecordCount, "late record")}`]);
     renderChildren("window-status", labels, () => labels.map((label) => createLabel(...label)));
     getElement("groups-card").className = `card ${statuses.at(-1) ?? ""}`;
-    getElement("follow-button").hidden = pinnedStartMillis === null;
+    getElement("follow-button").hidden = pinned === null;
   }
 }

@@ -7,7 +7,7 @@ const OVERSCAN_ROW_COUNT = 6;
 const MIN_TEXT_CHARACTERS = 10;
 const MAX_COLUMN_CHARACTERS = 48;
 
-const holdsNumbers = (column) => /^(INT|BIGINT|DECIMAL)/.test(column.type);
+const holdsNumbers = (column) => /^(INT|BIGINT|DECIMAL|DOUBLE)/.test(column.type);
 const isMeasure = (query, column) => query.value_columns.includes(column.name) && holdsNumbers(column);
 const getMagnitude = (row, columnName) => Math.abs(row?.[columnName]) || 0;
 
@@ -18,7 +18,7 @@ export function listMeasureNames(query) {
 
 /** Compares two decimal strings exactly, also if they round to the same double. */
 function compareDecimals(left, right) {
-  if (left === right || left - right !== 0) return left - right;
+  if (left === right || left - right !== 0 || /e/i.test(left + right)) return left - right;
   const parts = [left, right].map((text) => text.split("."));
   const scale = Math.max(...parts.map(([, fraction = ""]) => fraction.length));
   const [leftUnits, rightUnits] = parts.map(([whole, fraction = ""]) => BigInt(whole + fraction.padEnd(scale, "0")));
@@ -31,19 +31,25 @@ export function markOverflow(id) {
   element.classList.toggle("overflowing", element.scrollLeft + element.clientWidth < element.scrollWidth - 1);
 }
 
-/** Filters and sorts the groups of a result. Unavailable groups come first, so they are seen, and NULL values last. */
+/** Filters and sorts the groups of a result. Unavailable groups come first, so they are seen, and NULL values last. A group's position is that among all groups. */
 export function arrangeGroups(result, columnName, searchText, order) {
   const needle = searchText.trim().toLowerCase();
   const entries = (result?.groups ?? [])
-    .filter((group) => !needle || Object.values(group.key).some((value) => formatValue(value).toLowerCase().includes(needle)))
     .map((group) => ({ group, missing: group.status === "unavailable", value: group.rows[0]?.[columnName] ?? null }));
   const direction = { ascending: 1, descending: -1, key: 0 }[order] ?? 0;
   entries.sort((left, right) =>
     right.missing - left.missing || (direction && ((left.value === null) - (right.value === null) || direction * compareDecimals(left.value, right.value))));
   return {
-    groups: entries.map((entry) => entry.group),
+    groups: entries
+      .map(({ group }, index) => ({ ...group, position: index + 1 }))
+      .filter((group) => !needle || Object.values(group.key).some((value) => formatValue(value).toLowerCase().includes(needle))),
     maxMagnitude: entries.reduce((max, entry) => Math.max(max, Math.abs(entry.value)), 0),
   };
+}
+
+export function isGroupVisible(index) {
+  const { scrollTop, clientHeight } = getElement("group-viewport");
+  return index >= 0 && (index + 1) * ROW_HEIGHT_PIXELS > scrollTop && index * ROW_HEIGHT_PIXELS < scrollTop + clientHeight;
 }
 
 export function scrollToGroup(index) {
@@ -63,12 +69,14 @@ export function renderGroups(feed, { groups, maxMagnitude }, columnName, selectG
   const columns = [...query.key_columns, ...rowColumns];
   const widths = measureColumns(query, columns, visibleGroups.map((group) => ({ ...group.rows[0], ...group.key })));
   const selectedId = getGroupId(feed.selectedKey);
-  const emptyText = displayed ? (displayed.reason ?? "No groups") : feed.pinnedStartMillis === null ? "No window has a result yet" : "The selected window has no result";
+  const emptyText = displayed ? (displayed.reason ?? "No groups") : feed.pinned === null ? "No window has a result yet" : "The selected window has no result";
   const style = getElement("group-rows").style;
   style.height = `${groups.length * ROW_HEIGHT_PIXELS}px`;
   style.paddingTop = `${firstIndex * ROW_HEIGHT_PIXELS}px`;
   getElement("group-count").textContent = formatCount(groups.length, "group");
-  renderChildren("group-header", [...widths], () => [
+  const positionStyle = { "flex-basis": `${formatDigits(displayed?.groups.length ?? 0).length + 1}ch` };
+  renderChildren("group-header", [[...widths], positionStyle], () => [
+    createElement("span", { class: "rank", style: positionStyle }, "#"),
     ...createCells(query, columns, widths, (column) =>
       query.ranking_limit && column.name === columnName ? "rank 1" : column.name),
     createElement("span", { class: "status" }, "status"),
@@ -81,6 +89,7 @@ export function renderGroups(feed, { groups, maxMagnitude }, columnName, selectG
             { status: group.status, row: group.rows[0], columnName, maxMagnitude },
             getGroupId(group.key) === selectedId,
             () => selectGroup(group.key),
+            createElement("span", { class: "rank", style: positionStyle }, formatDigits(group.position)),
             createValueCells(query, query.key_columns, widths, group.key),
             createValueCells(query, rowColumns, widths, group.rows[0]),
           )));

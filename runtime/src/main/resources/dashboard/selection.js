@@ -31,5 +31,10 @@ export function selectKey(key, options) {
   updateSelection(Object.fromEntries(entries), options);
 }
 
+/** Cumulative windows share their start, so their selection also has the end. */
+export function formatWindowSelection(query, startMillis, endMillis) {
+  return { window: startMillis, ...(query.window_kind === "cumulative" && { end: endMillis }) };
+}
+
 /** Returns null if the parameter is absent, or is not a non-negative integer. */
 export const getSelectedInteger = (name) => (/^\d{1,15}$/.test(getSelection(name)) ? Number(getSelection(name)) : null);

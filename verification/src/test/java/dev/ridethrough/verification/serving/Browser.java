@@ -100,6 +100,14 @@ final class Browser implements AutoCloseable {
             selector));
   }
 
+  boolean isScrollable(String selector) {
+    return Boolean.TRUE.equals(
+        driver.executeScript(
+            "const element = document.querySelector(arguments[0]); return element.scrollHeight >"
+                + " element.clientHeight",
+            selector));
+  }
+
   void runScript(String script) {
     driver.executeScript(script);
   }

@@ -31,7 +31,8 @@ class DashboardValuesIT {
   private static final String FEED_MOCK_SCRIPT =
       """
       window.createResult = (second, version, total) => ({
-        window_start: new Date(second * 1000).toISOString(), version, groups: [{key: {id: 1}, total}]});
+        window_start: new Date(second * 1000).toISOString(), window_end: new Date(second * 1000 + 1000).toISOString(),
+        version, groups: [{key: {id: 1}, total}]});
       let results = [createResult(1, 3, "old"), createResult(2, 4, "old")];
       let events = [];
       let endStream;
@@ -139,6 +140,13 @@ class DashboardValuesIT {
       mockStatus(browser, "job.input_rows_per_second = 777; job.partition_count = 99");
       browser.waitForText("#indicators", "99 partitions");
       assertThat(browser.getText("#indicators")).doesNotContain("777/s");
+
+      mockStatus(
+          browser,
+          "job.checkpoints = [{queries: ['totals'], partition_count: 3, age_millis: 9000,"
+              + " size_bytes: 5e6, written_bytes: 1, input_bytes: 50}]");
+      browser.waitForText("#checkpoints", "9 s\t5 MB\t2% of the input");
+      assertThat(browser.getText("#rack-tolerance")).contains("rack");
 
       mockLatestVersion(browser, "approximate", "22:13:21.600");
       mockLatestVersion(browser, "exact", "22:13:38");
