@@ -144,7 +144,7 @@ abstract class LoadFixture {
   void storeBatch(HttpExchange exchange) throws IOException {
     try (exchange) {
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-      if (body.isBlank()) {
+      if (body.startsWith("\n") && body.isBlank()) {
         exchange.sendResponseHeaders(200, 0);
         exchange.getResponseBody().write("{\"accepted\":0}".getBytes(UTF_8));
         return;

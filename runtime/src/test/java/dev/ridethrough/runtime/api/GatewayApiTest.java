@@ -18,7 +18,14 @@ import org.junit.jupiter.api.Test;
 class GatewayApiTest {
   private static final Principal READER = new Principal(Set.of(AccessRight.READ));
   private static final Set<String> ADMIN_OPERATIONS =
-      Set.of("submitJob", "explainJob", "updateJob", "deleteJob", "resetSource", "setBrokerState");
+      Set.of(
+          "submitJob",
+          "explainJob",
+          "updateJob",
+          "deleteJob",
+          "resetSource",
+          "setBrokerState",
+          "removeLostBroker");
 
   @Test
   void checksTheRightOfEveryOperationBeforeItUsesTheGateway() {
