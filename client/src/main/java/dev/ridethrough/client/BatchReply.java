@@ -1,7 +1,5 @@
 package dev.ridethrough.client;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +21,16 @@ public record BatchReply(
   public record Rejection(int index, String reason, String message) {}
 
   /** The records from {@code index} on; one if {@code count} is null. */
-  private record RejectedRange(
+  record RejectedRange(
       int index,
       @Nullable Integer count,
       String reason,
       String message,
-      @Nullable Boolean unconfirmed) {}
+      @Nullable Boolean unconfirmed) {
+    int getRecordCount() {
+      return Objects.requireNonNullElse(count, 1);
+    }
+  }
 
   private record Body(@Nullable Long accepted, @Nullable List<RejectedRange> rejected) {}
 
@@ -46,19 +48,8 @@ public record BatchReply(
     List<RejectedRange> ranges = Objects.requireNonNullElse(body.rejected(), List.of());
     return new BatchReply(
         body.accepted(),
-        expandRanges(ranges),
+        new RejectionList(ranges),
         response.followsUnknownAttempt()
             || ranges.stream().anyMatch(range -> Objects.equals(range.unconfirmed, true)));
-  }
-
-  private static List<Rejection> expandRanges(List<RejectedRange> ranges) {
-    List<Rejection> rejections = new ArrayList<>();
-    for (RejectedRange range : ranges) {
-      int recordCount = Objects.requireNonNullElse(range.count, 1);
-      for (int offset = 0; offset < recordCount; offset++) {
-        rejections.add(new Rejection(range.index + offset, range.reason, range.message));
-      }
-    }
-    return Collections.unmodifiableList(rejections);
   }
 }

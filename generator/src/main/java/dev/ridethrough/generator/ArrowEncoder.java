@@ -3,6 +3,7 @@ package dev.ridethrough.generator;
 import com.google.flatbuffers.FlatBufferBuilder;
 import dev.ridethrough.generator.ReadingColumn.DecimalType;
 import dev.ridethrough.generator.ReadingColumn.IdType;
+import dev.ridethrough.generator.ReadingColumn.IntSource;
 import dev.ridethrough.generator.ReadingColumn.IntegerType;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -80,17 +81,22 @@ final class ArrowEncoder {
   @SuppressWarnings("ByteBufferBackingArray") // The array is used with its offset.
   private static void writeValues(
       ReadingBatch batch, ReadingColumn column, int valueBytes, ByteBuffer target) {
-    for (int row = 0; row < batch.rowCount; row++) {
-      long value = column.values().getValue(batch, row);
-      int offset = row * valueBytes;
-      if (column.type() instanceof IdType id) {
-        id.writeId(value, target.array(), target.arrayOffset() + offset);
-      } else if (valueBytes == Integer.BYTES) {
-        target.putInt(offset, (int) value);
-      } else if (valueBytes == Long.BYTES) {
-        target.putLong(offset, value);
-      } else {
-        target.putLong(offset, value).putLong(offset + Long.BYTES, value >> 63);
+    if (column.type() == IntegerType.INT) {
+      target.asIntBuffer().put(((IntSource) column.values()).getInts(batch), 0, batch.rowCount);
+      return;
+    }
+    long[] values = column.values().getValues(batch);
+    switch (column.type()) {
+      case IntegerType _ -> target.asLongBuffer().put(values, 0, batch.rowCount);
+      case DecimalType _ -> {
+        for (int row = 0; row < batch.rowCount; row++) {
+          target.putLong(values[row]).putLong(values[row] >> 63);
+        }
+      }
+      case IdType id -> {
+        for (int row = 0; row < batch.rowCount; row++) {
+          id.writeId(values[row], target.array(), target.arrayOffset() + row * valueBytes);
+        }
       }
     }
   }

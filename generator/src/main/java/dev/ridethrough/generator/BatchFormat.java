@@ -45,13 +45,15 @@ public enum BatchFormat {
       String start = index > 0 ? "," : this == CSV ? "" : "{";
       prefixes[index] = this == CSV ? start : start + '"' + columns.get(index).name() + "\":";
     }
+    long[][] values =
+        columns.stream().map(column -> column.values().getValues(batch)).toArray(long[][]::new);
     StringBuilder text =
         new StringBuilder(batch.rowCount * prefixes.length * (this == CSV ? 10 : 22))
             .append(header);
     for (int row = 0; row < batch.rowCount; row++) {
       text.append(row == 0 ? "" : separator);
       for (int index = 0; index < prefixes.length; index++) {
-        columns.get(index).appendText(batch, row, text.append(prefixes[index]));
+        columns.get(index).appendText(values[index][row], text.append(prefixes[index]));
       }
       text.append(this == CSV ? "" : "}");
     }

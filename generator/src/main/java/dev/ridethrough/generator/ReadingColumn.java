@@ -3,12 +3,24 @@ package dev.ridethrough.generator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.math.BigDecimal;
+import java.util.Arrays;
 
 /** One column of a {@link ReadingSchema}. */
 record ReadingColumn(String name, Type type, ValueSource values) {
-  /** Returns a row's integer, unscaled decimal, or the number in its ID. */
+  /** Returns each row's integer, unscaled decimal, or the number in its ID. */
   interface ValueSource {
-    long getValue(ReadingBatch batch, int row);
+    /** The array may be longer than the batch, and must not be modified. */
+    long[] getValues(ReadingBatch batch);
+  }
+
+  /** The source of every INT column, which Arrow takes without a conversion. */
+  interface IntSource extends ValueSource {
+    int[] getInts(ReadingBatch batch);
+
+    @Override
+    default long[] getValues(ReadingBatch batch) {
+      return Arrays.stream(getInts(batch), 0, batch.rowCount).asLongStream().toArray();
+    }
   }
 
   sealed interface Type {
@@ -64,8 +76,7 @@ record ReadingColumn(String name, Type type, ValueSource values) {
   }
 
   /** Appends the form that CSV and JSON share. */
-  void appendText(ReadingBatch batch, int row, StringBuilder text) {
-    long value = values.getValue(batch, row);
+  void appendText(long value, StringBuilder text) {
     switch (type) {
       case IntegerType _ -> text.append(value);
       case DecimalType decimal -> text.append(BigDecimal.valueOf(value, decimal.scale));

@@ -6,8 +6,10 @@ import static dev.ridethrough.generator.ReadingColumn.IntegerType.TIMESTAMP;
 
 import dev.ridethrough.generator.ReadingColumn.DecimalType;
 import dev.ridethrough.generator.ReadingColumn.IdType;
+import dev.ridethrough.generator.ReadingColumn.IntSource;
 import dev.ridethrough.generator.ReadingColumn.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -45,16 +47,15 @@ public enum ReadingSchema {
     List<ReadingColumn> columns = new ArrayList<>();
     columns.add(
         this == INTEGER_IDS || this == TOPOLOGY
-            ? new ReadingColumn("meter_id", BIGINT, (batch, row) -> batch.meterIds[row])
-            : new ReadingColumn(
-                "meter_id", METER_ID, (batch, row) -> batch.meterIds[row] ^ Long.MIN_VALUE));
+            ? new ReadingColumn("meter_id", BIGINT, batch -> batch.meterIds)
+            : new ReadingColumn("meter_id", METER_ID, ReadingSchema::computeMeterNumbers));
     if (this != TOPOLOGY) {
-      columns.add(new ReadingColumn("feeder_id", feederType, (batch, row) -> batch.feederIds[row]));
+      columns.add(new ReadingColumn("feeder_id", feederType, (IntSource) batch -> batch.feederIds));
       columns.add(
-          new ReadingColumn("district_id", districtType, (batch, row) -> batch.districtIds[row]));
+          new ReadingColumn("district_id", districtType, (IntSource) batch -> batch.districtIds));
     }
-    columns.add(new ReadingColumn("ts", TIMESTAMP, (batch, row) -> batch.timesMillis[row]));
-    columns.add(new ReadingColumn("energy_wh", energyType, (batch, row) -> batch.energiesWh[row]));
+    columns.add(new ReadingColumn("ts", TIMESTAMP, batch -> batch.timesMillis));
+    columns.add(new ReadingColumn("energy_wh", energyType, batch -> batch.energiesWh));
     if (this == REAL) {
       columns.add(createMeasurement("reactive_varh", new DecimalType(9, 1), -20_000, 20_000));
       columns.add(createMeasurement("voltage_v", new DecimalType(4, 1), 2_070, 2_530));
@@ -64,15 +65,25 @@ public enum ReadingSchema {
     return columns;
   }
 
+  private static long[] computeMeterNumbers(ReadingBatch batch) {
+    long[] numbers = new long[batch.rowCount];
+    Arrays.setAll(numbers, row -> batch.meterIds[row] ^ Long.MIN_VALUE);
+    return numbers;
+  }
+
   /** The unscaled values are uniformly distributed, so they compress no better than their range. */
   private static ReadingColumn createMeasurement(
       String name, DecimalType type, long minimum, long maximum) {
     return new ReadingColumn(
         name,
         type,
-        (batch, row) -> {
-          long bits = Population.mixBits(batch.meterIds[row] + batch.timesMillis[row] * maximum);
-          return minimum + Math.unsignedMultiplyHigh(bits, maximum - minimum + 1);
+        batch -> {
+          long[] values = new long[batch.rowCount];
+          for (int row = 0; row < values.length; row++) {
+            long bits = Population.mixBits(batch.meterIds[row] + batch.timesMillis[row] * maximum);
+            values[row] = minimum + Math.unsignedMultiplyHigh(bits, maximum - minimum + 1);
+          }
+          return values;
         });
   }
 }

@@ -27,16 +27,17 @@ public final class TopologyWriter {
 
   private static final List<ReadingColumn> COLUMNS =
       List.of(
+          new ReadingColumn("meter_id", ReadingColumn.IntegerType.BIGINT, batch -> batch.meterIds),
           new ReadingColumn(
-              "meter_id", ReadingColumn.IntegerType.BIGINT, (batch, row) -> batch.meterIds[row]),
+              "feeder_id",
+              ReadingColumn.IntegerType.INT,
+              (ReadingColumn.IntSource) batch -> batch.feederIds),
           new ReadingColumn(
-              "feeder_id", ReadingColumn.IntegerType.INT, (batch, row) -> batch.feederIds[row]),
+              "district_id",
+              ReadingColumn.IntegerType.INT,
+              (ReadingColumn.IntSource) batch -> batch.districtIds),
           new ReadingColumn(
-              "district_id", ReadingColumn.IntegerType.INT, (batch, row) -> batch.districtIds[row]),
-          new ReadingColumn(
-              "since",
-              ReadingColumn.IntegerType.TIMESTAMP,
-              (batch, row) -> batch.timesMillis[row]));
+              "since", ReadingColumn.IntegerType.TIMESTAMP, batch -> batch.timesMillis));
   private static final int ROWS_PER_REQUEST = 250_000;
   private static final int LOAD_THREAD_COUNT = 4;
   private static final int CHANGE_INTERVAL_MILLIS = 100;

@@ -36,15 +36,30 @@ public record BatchRejections(List<Long> recordCounts, LatePanes latePanes) {
     LatePanes latePanes = new LatePanes();
     PaneLayout panes = plan.createPaneLayout();
     Long2LongMap countsByPaneStart = new Long2LongOpenHashMap();
-    for (Rejection rejection : reply.rejections()) {
-      recordCounts[getCounterIndex(rejection.reason(), reply.isUnconfirmed())]++;
-      if (rejection.reason() == Rejection.Reason.LATE) {
-        long timeMillis = Objects.requireNonNull(rows).getEventTimeMillis(rejection.index());
-        countsByPaneStart.mergeLong(panes.getPaneStart(timeMillis), 1, Long::sum);
+    for (RejectionRuns.Run run : reply.listRuns()) {
+      recordCounts[getCounterIndex(run.reason(), reply.isUnconfirmed())] +=
+          run.toRow() - run.fromRow();
+      if (run.reason() == Rejection.Reason.LATE) {
+        countByPane(run, Objects.requireNonNull(rows), panes, countsByPaneStart);
       }
     }
     countsByPaneStart.forEach(latePanes::addRecords);
     return new BatchRejections(Arrays.stream(recordCounts).boxed().toList(), latePanes);
+  }
+
+  private static void countByPane(
+      RejectionRuns.Run run, RowBatch rows, PaneLayout panes, Long2LongMap countsByPaneStart) {
+    for (int row = run.fromRow(); row < run.toRow(); ) {
+      int fromRow = row++;
+      long startMillis = panes.getPaneStart(rows.getEventTimeMillis(fromRow));
+      long endMillis = panes.getPaneEnd(startMillis);
+      while (row < run.toRow()
+          && rows.getEventTimeMillis(row) >= startMillis
+          && rows.getEventTimeMillis(row) < endMillis) {
+        row++;
+      }
+      countsByPaneStart.mergeLong(startMillis, row - fromRow, Long::sum);
+    }
   }
 
   public static BatchRejections readFrom(ByteReader reader) {

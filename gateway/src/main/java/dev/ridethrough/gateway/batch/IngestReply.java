@@ -2,7 +2,6 @@ package dev.ridethrough.gateway.batch;
 
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
@@ -22,6 +21,14 @@ public record IngestReply(int acceptedCount, List<Rejection> rejections, boolean
   private static final String FUTURE_MESSAGE =
       "the record's event time is more than 1 minute ahead of the clock";
 
+  public IngestReply {
+    rejections = RejectionRuns.copyOf(rejections);
+  }
+
+  public List<RejectionRuns.Run> listRuns() {
+    return RejectionRuns.copyOf(rejections).listRuns();
+  }
+
   /** Classifies {@code rows}, which must have been encoded, by the range that was acknowledged. */
   public static IngestReply fromRange(RowBatch rows, Admission admission, AcceptedRange range) {
     String lateMessage =
@@ -38,16 +45,29 @@ public record IngestReply(int acceptedCount, List<Rejection> rejections, boolean
   private static List<Rejection> listRejections(
       RowBatch rows, AcceptedRange range, String lateMessage) {
     Iterator<Rejection> invalidRows = rows.listRejections().iterator();
-    List<Rejection> rejections = new ArrayList<>();
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      if (rows.isRejected(row)) {
-        rejections.add(invalidRows.next());
-      } else if (rows.getEventTimeMillis(row) < range.fromMillis()) {
-        rejections.add(new Rejection(row, Rejection.Reason.LATE, lateMessage));
-      } else if (rows.getEventTimeMillis(row) > range.untilMillis()) {
-        rejections.add(new Rejection(row, Rejection.Reason.FUTURE, FUTURE_MESSAGE));
+    RejectionRuns rejections = new RejectionRuns();
+    for (int row = 0; row < rows.getRowCount(); ) {
+      int fromRow = row++;
+      if (rows.isRejected(fromRow)) {
+        rejections.addRejection(invalidRows.next());
+        continue;
+      }
+      int side = compareTime(rows.getEventTimeMillis(fromRow), range);
+      while (row < rows.getRowCount()
+          && !rows.isRejected(row)
+          && compareTime(rows.getEventTimeMillis(row), range) == side) {
+        row++;
+      }
+      if (side < 0) {
+        rejections.addRows(fromRow, row, Rejection.Reason.LATE, lateMessage);
+      } else if (side > 0) {
+        rejections.addRows(fromRow, row, Rejection.Reason.FUTURE, FUTURE_MESSAGE);
       }
     }
     return rejections;
+  }
+
+  private static int compareTime(long timeMillis, AcceptedRange range) {
+    return timeMillis < range.fromMillis() ? -1 : timeMillis > range.untilMillis() ? 1 : 0;
   }
 }

@@ -13,17 +13,21 @@ import dev.ridethrough.core.codec.ByteWriter;
  */
 public record RowValidity(int rowCount, long invalidRowsHash) {
   public static RowValidity fromReply(IngestReply reply) {
-    return fromRejections(reply.acceptedCount() + reply.rejections().size(), reply.rejections());
+    long hash = 0;
+    for (RejectionRuns.Run run : reply.listRuns()) {
+      if (run.reason() == Rejection.Reason.INVALID) {
+        for (int row = run.fromRow(); row < run.toRow(); row++) {
+          hash = Hashing.xxh3_64().hashLongLongToLong(hash, row);
+        }
+      }
+    }
+    return new RowValidity(reply.acceptedCount() + reply.rejections().size(), hash);
   }
 
   public static RowValidity fromRejections(int rowCount, Iterable<Rejection> rejections) {
-    long hash = 0;
-    for (Rejection rejection : rejections) {
-      if (rejection.reason() == Rejection.Reason.INVALID) {
-        hash = Hashing.xxh3_64().hashLongLongToLong(hash, rejection.index());
-      }
-    }
-    return new RowValidity(rowCount, hash);
+    RejectionRuns runs = new RejectionRuns();
+    rejections.forEach(runs::addRejection);
+    return fromReply(new IngestReply(rowCount - runs.size(), runs, false));
   }
 
   public static RowValidity readFrom(ByteReader reader) {

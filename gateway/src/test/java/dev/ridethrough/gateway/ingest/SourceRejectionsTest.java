@@ -14,6 +14,9 @@ import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.RejectedRecord;
 import dev.ridethrough.gateway.batch.SourceAdvance;
+import dev.ridethrough.gateway.entry.LedgerCodec;
+import dev.ridethrough.gateway.entry.LedgerCommand.CommitSource;
+import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.entry.TopicIdentity;
 import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.ledger.RejectionTable;
@@ -65,7 +68,18 @@ class SourceRejectionsTest {
   @Test
   void listsAndCountsALateMessageAfterAKillThatFollowsTheCommit() {
     var log = fixture.getGateway(0).getLog();
-    runOnRejectedAppend(() -> log.setBlockedReadPartitions(Set.of(Topics.getLedger(JOB_ID))));
+    // An earlier block could hide a previous entry, without which the gateway sends no commit.
+    fixture
+        .cluster
+        .getBroker()
+        .addAppendListener(
+            (partition, record) -> {
+              if (partition.equals(Topics.getLedger(JOB_ID))
+                  && LedgerCodec.decodeRecord(record.value()) instanceof LedgerRecord.Entry entry
+                  && entry.commands().stream().anyMatch(CommitSource.class::isInstance)) {
+                log.setBlockedReadPartitions(Set.of(partition));
+              }
+            });
     var attempt = sendMessage(0, HISTORY_MILLIS);
     assertThat(fixture.scheduler.runUntil(() -> getCommittedOffset(1, 0).offset() == 2, 2_000))
         .isTrue();

@@ -79,7 +79,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
       queue.closeInput();
       if (!queue.isServed()) {
-        closeAfterWrites();
+        // The last response may still be among this thread's tasks.
+        channel.eventLoop().execute(this::closeAfterWrites);
       }
     }
   }
@@ -209,6 +210,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void closeAfterWrites() {
     boolean expectsInput = !queue.isDrained();
     queue.discardInput();
+    if (!channel.isActive()) {
+      return;
+    }
     channel
         .writeAndFlush(Unpooled.EMPTY_BUFFER)
         .addListener(
