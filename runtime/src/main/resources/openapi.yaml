@@ -765,7 +765,7 @@ components:
           items:
             type: object
             properties:
-              kind: {enum: [column_added, query_added, query_removed, query_discarded, error_budget, delay_target, retention, setting, input_setting]}
+              kind: {enum: [column_added, query_added, query_changed, query_removed, query_discarded, error_budget, delay_target, retention, setting, input_setting]}
               name: {type: [string, "null"], description: "The query, column or setting."}
               previous_value: {type: [string, "null"]}
               value: {type: [string, "null"]}
@@ -773,13 +773,13 @@ components:
                 type: string
                 format: date-time
                 description: >
-                  The event time from which a column is read or an input setting applies; the start of an added query's first window; the end of a removed
+                  The event time from which a column is read or an input setting applies; the start of an added or changed query's first window; the end of a removed
                   query's last window; the time after which the windows of a new budget end; otherwise the time of the update.
     Query:
       type: object
       properties:
         name: {type: string}
-        id: {type: string, description: Changes when the query is redefined or the job is submitted again.}
+        id: {type: string, description: Changes when the query is discarded or the job is submitted again.}
         window_kind: {type: string}
         window_size_millis: {type: integer, format: int64}
         window_slide_millis: {type: integer, format: int64}

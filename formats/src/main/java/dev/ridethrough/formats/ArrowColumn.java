@@ -30,6 +30,7 @@ final class ArrowColumn {
   private final ArrowValueDecoder decoder;
   private final LongConsumer textByteCounter;
   private final ColumnVector dictionary;
+  private final RoundedRows roundedEntries;
   private final BitSet invalidEntries = new BitSet();
   private final Int2ObjectMap<String> entryErrors = new Int2ObjectOpenHashMap<>();
 
@@ -41,6 +42,7 @@ final class ArrowColumn {
     parser = builder.getParser(column);
     decoder = new ArrowValueDecoder(field, parser, textByteCounter);
     dictionary = new ColumnVector(vector.getType(), 0);
+    roundedEntries = parser.getRoundedRows(dictionary);
   }
 
   boolean usesDictionary(long dictionaryId) {
@@ -51,6 +53,7 @@ final class ArrowColumn {
   void loadDictionary(ArrowBatchCursor cursor, boolean delta) {
     if (!delta) {
       dictionary.truncateRows(0);
+      roundedEntries.truncateRows(0);
       invalidEntries.clear();
       entryErrors.clear();
     }
@@ -191,6 +194,11 @@ final class ArrowColumn {
       textByteCounter.accept(length);
       vector.appendText(dictionary.getTextBytes(), dictionary.getTextOffset(entry), length);
     } else {
+      if (roundedEntries.containsRow(entry)) {
+        parser
+            .getRoundedRows(vector)
+            .addRow(vector.getRowCount(), roundedEntries.getMessage(entry));
+      }
       vector.appendLong(dictionary.getLong(entry));
     }
   }

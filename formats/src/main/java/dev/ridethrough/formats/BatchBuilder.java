@@ -60,7 +60,10 @@ final class BatchBuilder {
       parsers[index] =
           new ValueParser(
               column,
-              source.textFormat(),
+              schema.epochs().stream()
+                      .allMatch(epoch -> epoch.roundedColumns().contains(column.name()))
+                  ? ValueParser.Rounding.ALWAYS
+                  : ValueParser.Rounding.BY_ROW,
               () ->
                   new TimestampParser(
                       source.textFormat(), schema.isSubmittedWithVersion1(), equivalenceTest));
@@ -160,12 +163,7 @@ final class BatchBuilder {
   void checkKeys(
       Supplier<@Nullable String> version1Check,
       Function<EpochRules, @Nullable String> currentCheck) {
-    int timeColumn = source.eventTimeIndex();
-    EpochRules rules =
-        schema.findRules(
-            timeColumn >= 0 && hasValue(timeColumn) && !vectors[timeColumn].isNull(rowCount)
-                ? vectors[timeColumn].getLong(rowCount)
-                : Long.MAX_VALUE);
+    EpochRules rules = findRules(rowCount);
     // Version 1 judges a row by its batch, so it must see the rows of later epochs too.
     String version1Error = schema.isSubmittedWithVersion1() ? version1Check.get() : null;
     String error = rules.isVersion1() ? version1Error : currentCheck.apply(rules);
@@ -184,8 +182,9 @@ final class BatchBuilder {
 
   /** Removes the values of the current row. */
   void clearRow() {
-    for (ColumnVector vector : vectors) {
-      vector.truncateRows(rowCount);
+    for (int column = 0; column < vectors.length; column++) {
+      vectors[column].truncateRows(rowCount);
+      parsers[column].getRoundedRows(vectors[column]).truncateRows(rowCount);
     }
   }
 
@@ -208,6 +207,7 @@ final class BatchBuilder {
   }
 
   RowBatch buildBatch(@Nullable IntFunction<String> originalText) {
+    rejectRoundedRows();
     RowBatch batch = new RowBatch(source, List.of(vectors), originalText);
     for (int index = 0; index < messages.size(); index++) {
       copyRejection(batch, detailedRows.getInt(index), messages.get(index));
@@ -222,6 +222,32 @@ final class BatchBuilder {
     version1Rules.checkBatch(batch, absentColumns);
     absentColumns.addWarnings(batch, schema, version1Rules::mayBeRenamed);
     return batch;
+  }
+
+  private EpochRules findRules(int row) {
+    int timeColumn = source.eventTimeIndex();
+    return schema.findRules(
+        timeColumn >= 0
+                && row < vectors[timeColumn].getRowCount()
+                && !vectors[timeColumn].isNull(row)
+            ? vectors[timeColumn].getLong(row)
+            : Long.MAX_VALUE);
+  }
+
+  private void rejectRoundedRows() {
+    for (int column = 0; column < vectors.length; column++) {
+      RoundedRows rounded = parsers[column].getRoundedRows(vectors[column]);
+      String name = schema.getColumnName(column);
+      rounded
+          .streamRows()
+          .filter(row -> row < rowCount && !rejectedRows.get(row))
+          .filter(row -> !findRules(row).roundedColumns().contains(name))
+          .forEach(
+              row -> {
+                rejectRow(row, rounded.getMessage(row));
+                planRejectedRows.set(row);
+              });
+    }
   }
 
   private void copyRejection(RowBatch batch, int row, String message) {

@@ -26,6 +26,7 @@ public record EpochRules(
     int parserVersion,
     Set<Integer> alwaysReadColumns,
     List<String> optionalColumns,
+    List<String> roundedColumns,
     PaneLayout panes,
     boolean readsEventTime) {
 
@@ -46,6 +47,7 @@ public record EpochRules(
               epoch.parserVersion(),
               columns,
               epoch.optionalColumns(),
+              epoch.listRoundedColumns(plan),
               panes,
               readsEventTime));
     }

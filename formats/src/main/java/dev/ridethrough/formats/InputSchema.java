@@ -58,6 +58,7 @@ public record InputSchema(
             InputEpoch.CURRENT_PARSER_VERSION,
             IntStream.range(0, columnCount).boxed().collect(Collectors.toSet()),
             table.optionalColumns(),
+            source.textFormat().roundedColumns(),
             PaneLayout.createUniform(1),
             true);
     return new InputSchema(source, 1, List.of(List.of()), columnCount, List.of(rules));

@@ -9,8 +9,11 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.TextFormat;
 import java.math.BigDecimal;
+import java.util.IdentityHashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Converts input values to one column's type, and appends them to a vector. Not thread-safe. */
 final class ValueParser {
@@ -20,9 +23,26 @@ final class ValueParser {
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
   private static final int MAX_LONG_SCALE = 18;
 
+  /** Whether a DECIMAL's excess digits are rounded. BY_ROW notes the row in {@link RoundedRows}. */
+  enum Rounding {
+    NEVER,
+    ALWAYS,
+    BY_ROW
+  }
+
+  private interface Conversion {
+    long convertValue(NumberConverter converter) throws InvalidRecordException;
+  }
+
   private final Column column;
   private final Kind kind;
   private final NumberConverter numbers;
+
+  /** Null unless the caller decides for each row whether it may be rounded. */
+  private final @Nullable NumberConverter fallbackNumbers;
+
+  private final Map<ColumnVector, RoundedRows> roundedRows = new IdentityHashMap<>();
+
   private final TimestampParser timestamps;
   private final NumberScanner numberScanner = new NumberScanner();
   private final IsoTimestampScanner isoScanner = new IsoTimestampScanner();
@@ -36,18 +56,22 @@ final class ValueParser {
   private long lastValue;
 
   ValueParser(Column column, TextFormat format) {
-    this(column, format, () -> new TimestampParser(format));
+    this(
+        column,
+        format.roundedColumns().contains(column.name()) ? Rounding.ALWAYS : Rounding.NEVER,
+        () -> new TimestampParser(format));
   }
 
   /** Calls {@code timestampParserFactory} only for a TIMESTAMP column. */
-  ValueParser(Column column, TextFormat format, Supplier<TimestampParser> timestampParserFactory) {
+  ValueParser(Column column, Rounding rounding, Supplier<TimestampParser> timestampParserFactory) {
     this.column = column;
     kind = column.type().kind();
     NumberConverter exactConverter = NumberConverter.forType(column.type());
-    numbers =
-        format.roundedColumns().contains(column.name())
+    numbers = rounding == Rounding.ALWAYS ? exactConverter.copyWithRounding() : exactConverter;
+    fallbackNumbers =
+        rounding == Rounding.BY_ROW && kind == Kind.DECIMAL
             ? exactConverter.copyWithRounding()
-            : exactConverter;
+            : null;
     timestamps =
         kind == Kind.TIMESTAMP
             ? timestampParserFactory.get()
@@ -70,6 +94,10 @@ final class ValueParser {
 
   NumberConverter getNumbers() {
     return numbers;
+  }
+
+  RoundedRows getRoundedRows(ColumnVector vector) {
+    return roundedRows.computeIfAbsent(vector, _ -> new RoundedRows(column));
   }
 
   TimestampParser getTimestamps() {
@@ -180,7 +208,10 @@ final class ValueParser {
     try {
       target.appendLong(numbers.convertDecimal(value));
     } catch (InvalidRecordException cause) {
-      throw describeError(value.toString(), cause.getMessage());
+      appendRounded(
+          target,
+          converter -> converter.convertDecimal(value),
+          describeError(value.toString(), cause.getMessage()));
     }
   }
 
@@ -230,11 +261,30 @@ final class ValueParser {
               default -> numbers.parseNumber(text);
             };
       } catch (InvalidRecordException error) {
-        throw describeError(text, error.getMessage());
+        appendRounded(
+            target,
+            converter -> converter.parseNumber(text),
+            describeError(text, error.getMessage()));
+        return;
       }
       lastText = text;
     }
     target.appendLong(lastValue);
+  }
+
+  /** Throws {@code error}, which is that of the exact conversion, unless rounding avoids it. */
+  private void appendRounded(
+      ColumnVector target, Conversion conversion, InvalidRecordException error)
+      throws InvalidRecordException {
+    if (fallbackNumbers == null) {
+      throw error;
+    }
+    try {
+      target.appendLong(conversion.convertValue(fallbackNumbers));
+    } catch (InvalidRecordException _) {
+      throw error;
+    }
+    getRoundedRows(target).addRow(target.getRowCount() - 1, error.getMessage());
   }
 
   private static long parseBoolean(String text) throws InvalidRecordException {

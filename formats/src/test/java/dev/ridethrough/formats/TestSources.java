@@ -47,6 +47,7 @@ final class TestSources {
             parserVersion,
             Set.copyOf(summedColumns),
             List.of(),
+            source.textFormat().roundedColumns(),
             PaneLayout.fromQueries(paneMillis, List.of()),
             false);
     return new InputSchema(

@@ -2,7 +2,6 @@ package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
   private static final String SOURCE_KEYS =
       "source\\.(?!columns\\.|(log_)?partitions$|optional_columns$"
-          + "|allowed_lateness$|revision_interval$"
+          + "|allowed_lateness$|revision_interval$|watermark_delay$|producer_timeout$|rounded_columns$"
           + "|max_log_size$|kafka\\.(compacted|subject|unknown_schema)$).*";
 
   /** Runs before the file is planned, whose queries might fail for lack of the column. */
@@ -53,15 +52,10 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
         current.recovery().withDelayTarget(null),
         plan.recovery().withDelayTarget(null),
         "(backup|replay)\\..*");
-    KafkaEndpoint currentSink = current.resultSink();
-    KafkaEndpoint sink = plan.resultSink();
-    if (currentSink == null || sink == null) {
-      checkEqual(currentSink, sink, "results\\.kafka\\..*");
-    } else {
-      checkEqual(
-          currentSink.bootstrapServers(),
-          sink.bootstrapServers(),
-          "results\\.kafka\\.bootstrap_servers");
+    if (current.resultSink() != null
+        && plan.resultSink() != null
+        && current.resultSink().topic().equals(plan.resultSink().topic())) {
+      checkEqual(current.sinkFormat(), plan.sinkFormat(), "results\\.kafka\\.format");
     }
     checkEqual(current.lifetime(), plan.lifetime(), "time_to_live|hidden");
   }
@@ -97,12 +91,11 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
             .orElse(file)
             .getLocation()
             .lineNumber(),
-        ("an update cannot change %s; it can change error_budget, recovery.delay_target,"
-                + " results.retention, an existing results.kafka.topic, source.optional_columns,"
-                + " source.allowed_lateness, source.revision_interval,"
-                + " source.max_log_size, source.kafka.compacted, .subject and .unknown_schema,"
-                + " add and remove queries, and add columns. Otherwise,"
-                + " submit the file as a new job under another name")
+        ("an update cannot change %s; it can change the queries, the list of tables, error_budget,"
+             + " recovery.delay_target and results, add columns, and change these keys of source:"
+             + " watermark_delay, allowed_lateness, revision_interval, producer_timeout,"
+             + " max_log_size, optional_columns, rounded_columns, kafka.compacted, .subject and"
+             + " .unknown_schema. Otherwise, submit the file as a new job under another name")
             .formatted(differences));
   }
 

@@ -7,13 +7,10 @@ import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobChange.Kind;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
-import dev.ridethrough.core.plan.KafkaEndpoint;
-import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -93,39 +90,16 @@ public final class UpdatePlanner {
     }
     DefinitionValue source = JobDefinition.parseText(currentYaml).root().getChild("source");
     return Optional.ofNullable(SourceSection.readLateness(source))
+        .map(lateness -> current.withSource(current.source().withLateness(lateness)))
         .map(
-            lateness ->
+            plan ->
                 new JobUpdate(
                     currentYaml,
-                    current.withSource(current.source().withLateness(lateness)),
+                    plan,
                     List.of(),
                     List.of(),
-                    listLatenessChanges(null, lateness),
+                    SettingChanges.listChanges(current, plan),
                     current.history().epochs().getLast().parserVersion()));
-  }
-
-  private static List<JobChange> listLatenessChanges(
-      @Nullable LatenessPlan previous, @Nullable LatenessPlan next) {
-    List<JobChange> latenessChanges = new ArrayList<>();
-    latenessChanges.add(
-        createDurationChange(
-            "source.allowed_lateness",
-            previous == null ? 0 : previous.allowedMillis(),
-            next == null ? 0 : next.allowedMillis()));
-    if (previous != null && next != null) {
-      latenessChanges.add(
-          createDurationChange(
-              "source.revision_interval",
-              previous.revisionIntervalMillis(),
-              next.revisionIntervalMillis()));
-    }
-    latenessChanges.removeIf(change -> Objects.equals(change.previousValue(), change.value()));
-    return List.copyOf(latenessChanges);
-  }
-
-  private static JobChange createDurationChange(String key, long previousMillis, long millis) {
-    return new JobChange(
-        Kind.SETTING, key, Settings.formatMillis(previousMillis), Settings.formatMillis(millis), 0);
   }
 
   private JobUpdate planUpdate(String sourceText, Set<String> discardedNames) {
@@ -137,20 +111,9 @@ public final class UpdatePlanner {
     discardedNames.forEach(this::discardRemovedQuery);
     removedIndexes.stream()
         .filter(index -> !discardedIndexes.contains(index))
+        .filter(index -> target.findQueryIndex(queries.get(index).name()) < 0)
         .forEach(index -> addChange(Kind.QUERY_REMOVED, queries.get(index).name(), null, null));
-    compareSetting(Kind.DELAY_TARGET, null, formatDelayTarget(current), formatDelayTarget(target));
-    compareSetting(
-        Kind.RETENTION,
-        null,
-        Settings.formatMillis(current.resultRetentionMillis()),
-        Settings.formatMillis(target.resultRetentionMillis()));
-    compareSourceSettings();
-    compareSinkSettings();
-    compareSetting(
-        Kind.SETTING,
-        "tables",
-        TablePlan.listNames(current.tables()).toString(),
-        TablePlan.listNames(target.tables()).toString());
+    changes.addAll(SettingChanges.listChanges(current, target));
     JobPlan plan =
         new JobPlan(
             current.name(),
@@ -178,52 +141,6 @@ public final class UpdatePlanner {
         InputEpoch.CURRENT_PARSER_VERSION);
   }
 
-  private void compareSourceSettings() {
-    compareSetting(
-        Kind.INPUT_SETTING,
-        "parser_version",
-        current.history().epochs().getLast().parserVersion().toString(),
-        Integer.toString(InputEpoch.CURRENT_PARSER_VERSION));
-    compareSetting(
-        Kind.INPUT_SETTING,
-        "source.optional_columns",
-        current.source().optionalColumns().toString(),
-        target.source().optionalColumns().toString());
-    compareSetting(
-        Kind.SETTING,
-        "source.max_log_size",
-        Settings.formatBytes(current.source().maxLogBytes()),
-        Settings.formatBytes(target.source().maxLogBytes()));
-    changes.addAll(listLatenessChanges(current.source().lateness(), target.source().lateness()));
-    KafkaEndpoint previous = current.source().kafka();
-    KafkaEndpoint kafka = target.source().kafka();
-    if (previous != null && kafka != null) {
-      compareSetting(
-          Kind.SETTING,
-          "source.kafka.compacted",
-          previous.compacted().toString(),
-          kafka.compacted().toString());
-      compareSetting(
-          Kind.SETTING,
-          "source.kafka.subject",
-          Objects.toString(previous.subject(), "its default"),
-          Objects.toString(kafka.subject(), "its default"));
-      compareSetting(
-          Kind.SETTING,
-          "source.kafka.unknown_schema",
-          Settings.formatChoice(previous.unknownSchema()),
-          Settings.formatChoice(kafka.unknownSchema()));
-    }
-  }
-
-  private void compareSinkSettings() {
-    KafkaEndpoint previous = current.resultSink();
-    KafkaEndpoint sink = target.resultSink();
-    if (previous != null && sink != null) {
-      compareSetting(Kind.SETTING, "results.kafka.topic", previous.topic(), sink.topic());
-    }
-  }
-
   private void planQuery(QueryPlan query, boolean mayReplace) {
     String name = query.name();
     int index = current.findQueryIndex(name);
@@ -241,15 +158,9 @@ public final class UpdatePlanner {
       return;
     }
     if (isRunning && !mayReplace) {
-      throw file.getChild("queries")
-          .getChild(name)
-          .createError(
-              ("the query differs from the running one%2$s, whose results are kept under this name;"
-                      + " give it a new name, or delete those results with --discard %1$s"
-                      + " (?discard=%1$s)")
-                  .formatted(
-                      name,
-                      hasSameText ? " (an earlier release kept a line break in a literal)" : ""));
+      changeQuery(
+          queries.get(index), catalog.planQuery(bound, name, query.errorBudget()), hasSameText);
+      return;
     }
     if (index >= 0 && !mayReplace && current.resultSink() != null) {
       throw file.getChild("queries")
@@ -265,6 +176,37 @@ public final class UpdatePlanner {
     }
     queries.add(catalog.planQuery(bound, name, query.errorBudget()));
     addChange(Kind.QUERY_ADDED, name, null, null);
+  }
+
+  /** Ends {@code running} at the boundary. Readers of its name then get the windows of both. */
+  private void changeQuery(QueryPlan running, QueryPlan successor, boolean hasSameText) {
+    String difference =
+        hasSameText
+            ? "a literal, in which an earlier release kept a line break"
+            : !running.window().equals(successor.window())
+                ? "its windows"
+                : !running.resultSchema().equals(successor.resultSchema())
+                        || !running
+                            .listAggregatedRowColumns()
+                            .equals(successor.listAggregatedRowColumns())
+                    ? "the names, types or roles of its result columns"
+                    : null;
+    if (difference != null) {
+      throw file.getChild("queries")
+          .getChild(running.name())
+          .createError(
+              ("the query differs from the running one, whose results are kept under this name, in"
+                   + " %2$s; give it a new name, or delete those results with --discard %1$s"
+                   + " (?discard=%1$s)")
+                  .formatted(running.name(), difference));
+    }
+    queries.add(successor);
+    addChange(Kind.QUERY_CHANGED, successor.name(), null, null);
+    compareSetting(
+        Kind.ERROR_BUDGET,
+        successor.name(),
+        Settings.formatErrorBudget(running.errorBudget()),
+        Settings.formatErrorBudget(successor.errorBudget()));
   }
 
   /** Earlier releases planned a literal with the line break and indentation of the job file. */
@@ -310,7 +252,7 @@ public final class UpdatePlanner {
   }
 
   private void discardQuery(int index) {
-    discardedIndexes.add(index);
+    discardedIndexes.addAll(current.listDefinitionIndexes(index));
     addChange(Kind.QUERY_DISCARDED, queries.get(index).name(), null, null);
   }
 
@@ -332,10 +274,5 @@ public final class UpdatePlanner {
   private void addChange(
       Kind kind, @Nullable String subject, @Nullable String previousValue, @Nullable String value) {
     changes.add(new JobChange(kind, subject, previousValue, value, 0));
-  }
-
-  private static String formatDelayTarget(JobPlan plan) {
-    return Settings.formatMillis(
-        plan.recovery().computeDelayTargetMillis(plan.source().watermarkDelayMillis()));
   }
 }

@@ -8,6 +8,7 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.core.plan.PartitionLayout;
+import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.ResultSchema;
 import java.io.IOException;
@@ -43,6 +44,17 @@ class ExamplesTest {
     assertThat(plan.derivedColumns()).isEmpty();
     assertThat(plan.paneMillis()).isEqualTo(10_000);
     assertThat(plan.layout()).isEqualTo(new PartitionLayout(48, 6, 64));
+  }
+
+  @Test
+  void plansGridwellTopologyWithTheResultsOfGridwell() throws IOException {
+    JobPlan plan = planExample("gridwell-topology");
+
+    assertThat(plan.tables().getFirst().partitioned()).isTrue();
+    assertThat(plan.aggregations()).hasSize(2);
+    assertThat(plan.queries().stream().map(QueryPlan::resultSchema))
+        .isEqualTo(
+            planExample("gridwell").queries().stream().map(QueryPlan::resultSchema).toList());
   }
 
   @Test

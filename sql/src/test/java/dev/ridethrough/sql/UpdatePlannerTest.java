@@ -17,6 +17,7 @@ import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.sqloracle.JobFileTemplate;
 import java.util.List;
 import java.util.Set;
@@ -158,11 +159,10 @@ class UpdatePlannerTest {
           amount: BIGINT    | amount: INT                        | cannot change from BIGINT
           partition_key: id | partition_key: tag                 | source.partition_key from 'id' to 'tag'
           event_time: ts    | event_time: ts$  partitions: 7     | source.partitions from its default to '7'
-          event_time: ts    | event_time: ts$  rounded_columns: [value] | source.rounded_columns
           queries:          | backup: {mode: none}$queries:      | backup.mode
-          queries:          | results: {kafka: {topic: t}}$queries: | results.kafka.topic
           queries:          | time_to_live: 1h$queries:          | time_to_live
-          SUM(amount)       | MIN(amount)                        | --discard q0
+          AS total          | AS sum_total                       | of its result columns; give it a new name
+          SECOND            | MINUTE                             | in its windows
           """)
   void refusesChangeWithItsReason(String oldPart, String newPart, String reason) {
     String yaml = text.replace(oldPart, newPart.replace('$', '\n'));
@@ -170,6 +170,43 @@ class UpdatePlannerTest {
     assertThatThrownBy(() -> applyUpdate(yaml, 0))
         .isInstanceOf(JobFileException.class)
         .hasMessageContaining(reason);
+  }
+
+  @Test
+  void continuesChangedQueryUnderItsNameAndDiscardsEveryDefinition() {
+    applyUpdate(text.replace("SUM(amount)", "SUM(2 * amount)"), 20_000);
+    applyUpdate(text.replace("SUM(2 * amount)", "SUM(3 * amount)"), 40_000);
+
+    assertThat(plan.listDefinitionIndexes(0)).containsExactly(0, 2, 3);
+    assertThat(plan.getActiveEnds(0)).isEqualTo(TimeRanges.of(1, 20_001));
+    assertThat(plan.getActiveEnds(2)).isEqualTo(TimeRanges.of(20_001, 40_001));
+    assertThat(plan.listRemovedQueryIndexes()).isEmpty();
+    assertThat(plan.history().updates().getLast().changes())
+        .containsExactly(new JobChange(JobChange.Kind.QUERY_CHANGED, "q0", null, null, 40_000));
+    assertThat(
+            UpdatePlanner.planUpdate(
+                    text, plan, text.replace("AS total", "AS other"), Set.of("q0", "q1"))
+                .discardedQueryIndexes())
+        .containsExactlyInAnyOrder(0, 1, 2, 3);
+  }
+
+  @Test
+  void changesSourceSettingsAndSink() {
+    applyUpdate(
+        text.replace(
+                "event_time: ts",
+                "event_time: ts\n  producer_timeout: 7s\n  rounded_columns: [value]")
+            + "results: {kafka: {topic: t}}\n",
+        20_000);
+
+    assertThat(plan.history().updates().getLast().changes())
+        .extracting(JobChange::subject)
+        .containsExactly(
+            "source.rounded_columns", "source.producer_timeout", "results.kafka.topic");
+    assertThat(plan.history().epochs())
+        .extracting(epoch -> epoch.listRoundedColumns(plan))
+        .containsExactly(List.of(), List.of("value"));
+    assertThat(plan.source().producerTimeoutMillis()).isEqualTo(7_000);
   }
 
   @Test

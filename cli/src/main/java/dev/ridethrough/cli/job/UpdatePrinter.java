@@ -42,6 +42,7 @@ record UpdatePrinter(PrintWriter output) {
     return switch (change.path("kind").asString()) {
       case "column_added", "input_setting" -> "for records from " + time;
       case "query_added" -> "first window starts " + time;
+      case "query_changed" -> "for windows from " + time;
       case "query_removed" -> "last window ends " + time;
       case "error_budget" -> "for windows that end after " + time;
       default -> "at " + time;

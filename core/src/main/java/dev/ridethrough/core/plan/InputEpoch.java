@@ -2,6 +2,7 @@ package dev.ridethrough.core.plan;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the rows from an event time on, up to the next epoch, are parsed and stored. It depends on a
@@ -13,6 +14,7 @@ import java.util.Objects;
  * @param derivedColumnCount the leading derived columns that a block stores
  * @param parserVersion the rules that decide whether a record is valid
  * @param optionalColumns see {@link SourcePlan#optionalColumns}
+ * @param roundedColumns see {@link #listRoundedColumns}; null in a plan before format version 4
  */
 public record InputEpoch(
     int planVersion,
@@ -22,7 +24,8 @@ public record InputEpoch(
     int sourceColumnCount,
     int derivedColumnCount,
     Integer parserVersion,
-    List<String> optionalColumns) {
+    List<String> optionalColumns,
+    @Nullable List<String> roundedColumns) {
   /** The rules of the plans before format version 4. Their next update replaces them. */
   public static final int RELEASED_PARSER_VERSION = 1;
 
@@ -32,5 +35,23 @@ public record InputEpoch(
   public InputEpoch {
     parserVersion = Objects.requireNonNullElse(parserVersion, RELEASED_PARSER_VERSION);
     optionalColumns = Objects.requireNonNullElse(optionalColumns, List.of());
+  }
+
+  /** Returns the {@link TextFormat#roundedColumns} of this epoch of {@code plan}. */
+  public List<String> listRoundedColumns(JobPlan plan) {
+    return Objects.requireNonNullElse(roundedColumns, plan.source().textFormat().roundedColumns());
+  }
+
+  InputEpoch withRoundedColumns(List<String> names) {
+    return new InputEpoch(
+        planVersion,
+        fromMillis,
+        paneMillis,
+        queryIndexes,
+        sourceColumnCount,
+        derivedColumnCount,
+        parserVersion,
+        optionalColumns,
+        names);
   }
 }

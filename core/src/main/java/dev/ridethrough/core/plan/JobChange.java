@@ -22,6 +22,8 @@ public record JobChange(
     COLUMN_ADDED,
     /** The start of the query's first window. */
     QUERY_ADDED,
+    /** The start of the first window that has the new SQL. */
+    QUERY_CHANGED,
     /** The end of the query's last window. */
     QUERY_REMOVED,
     /** The time of the update, which has deleted the results and stopped the open windows. */

@@ -279,6 +279,21 @@ public record JobPlan(
     return index >= 0 && isDiscarded(index) ? -1 : index;
   }
 
+  /**
+   * Returns the queries that are served under the name of a query, oldest first. There are several
+   * once an update has changed its SQL. They have equal windows and result columns, and consecutive
+   * lifetimes.
+   */
+  public List<Integer> listDefinitionIndexes(int queryIndex) {
+    String queryName = queries.get(queryIndex).name();
+    return isDiscarded(queryIndex)
+        ? List.of(queryIndex)
+        : IntStream.range(0, queries.size())
+            .filter(index -> queries.get(index).name().equals(queryName) && !isDiscarded(index))
+            .boxed()
+            .toList();
+  }
+
   /** Returns the windows that a query publishes, as a set of {@link WindowEnds}. */
   public TimeRanges getActiveEnds(int queryIndex) {
     QueryLifetime query = history.lifetimes().get(queryIndex);

@@ -68,6 +68,7 @@ public record JobUpdate(
         !lifetimes.equals(current.history().lifetimes())
             || plan.source().columns().size() > current.source().columns().size()
             || !parserVersion.equals(current.history().epochs().getLast().parserVersion())
+            || !plan.source().textFormat().equals(current.source().textFormat())
             || !plan.source().optionalColumns().equals(current.source().optionalColumns());
     LatenessPlan lateness =
         LatenessPlan.applyUpdate(
@@ -77,7 +78,7 @@ public record JobUpdate(
             new PlanHistory(
                 lifetimes,
                 changesInput
-                    ? listEpochs(version, lifetimes, position.boundaryMillis)
+                    ? listEpochs(current, version, lifetimes, position.boundaryMillis)
                     : current.history().epochs(),
                 listPreviousBudgets(current, position),
                 List.copyOf(updates)));
@@ -99,8 +100,9 @@ public record JobUpdate(
 
   /** Panes respect the removed queries until their last windows end, and are then larger again. */
   private List<InputEpoch> listEpochs(
-      int version, List<QueryLifetime> lifetimes, long boundaryMillis) {
+      JobPlan current, int version, List<QueryLifetime> lifetimes, long boundaryMillis) {
     List<InputEpoch> epochs = new ArrayList<>(plan.history().epochs());
+    epochs.replaceAll(epoch -> epoch.withRoundedColumns(epoch.listRoundedColumns(current)));
     while (epochs.size() > 1 && epochs.getLast().fromMillis() >= boundaryMillis) {
       epochs.removeLast();
     }
@@ -127,7 +129,8 @@ public record JobUpdate(
         plan.source().columns().size(),
         plan.derivedColumns().size(),
         parserVersion,
-        plan.source().optionalColumns());
+        plan.source().optionalColumns(),
+        plan.source().textFormat().roundedColumns());
   }
 
   private List<PlanHistory.PreviousBudget> listPreviousBudgets(JobPlan current, Position position) {
@@ -150,7 +153,7 @@ public record JobUpdate(
     int index = plan.queries().stream().map(QueryPlan::name).toList().lastIndexOf(change.subject());
     return switch (change.kind()) {
       case COLUMN_ADDED, INPUT_SETTING -> position.boundaryMillis;
-      case QUERY_ADDED ->
+      case QUERY_ADDED, QUERY_CHANGED ->
           getWindow(index)
               .getFirstPaneStart(
                   getWindow(index).getFirstEnd(lifetimes.get(index).afterEndMillis()));

@@ -46,7 +46,8 @@ public record PlanHistory(
                 source.columns().size(),
                 derivedColumnCount,
                 parserVersion,
-                source.optionalColumns())),
+                source.optionalColumns(),
+                source.textFormat().roundedColumns())),
         List.of(),
         List.of());
   }

@@ -67,8 +67,11 @@ public record TextFormat(
 
   /** Returns this format without the settings of other columns than {@code columns}. */
   TextFormat selectColumns(List<Column> columns) {
-    List<String> rounded =
-        columns.stream().map(Column::name).filter(roundedColumns::contains).toList();
+    return withRoundedColumns(
+        columns.stream().map(Column::name).filter(roundedColumns::contains).toList());
+  }
+
+  TextFormat withRoundedColumns(List<String> rounded) {
     return new TextFormat(
         separator,
         timestampFormat,

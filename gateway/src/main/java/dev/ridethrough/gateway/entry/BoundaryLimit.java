@@ -34,7 +34,7 @@ public record BoundaryLimit(long maxGapMillis, long acceptedBoundaryMillis) {
 
   private static boolean waitsForBoundary(JobChange change) {
     return switch (change.kind()) {
-      case COLUMN_ADDED, QUERY_ADDED, QUERY_REMOVED -> true;
+      case COLUMN_ADDED, QUERY_ADDED, QUERY_CHANGED, QUERY_REMOVED -> true;
       // Any update of an older job changes its parser version, without the user's request.
       case INPUT_SETTING -> !"parser_version".equals(change.subject());
       case QUERY_DISCARDED, ERROR_BUDGET, DELAY_TARGET, RETENTION, SETTING -> false;

@@ -54,6 +54,8 @@ public final class LedgerState {
 
   /** Must follow each change of the plan, which may be the first version with lateness. */
   void handlePlanChange() {
+    watermark.setDelayMillis(getPlan().source().watermarkDelayMillis());
+    source.setDelayMillis(getPlan().source().watermarkDelayMillis());
     if (lateInput == null && getPlan().source().allowsLateness()) {
       lateInput = new LateInputTable(planState, watermark);
       lateInput.startAfterClose(closingMillis, getClosedMillis());

@@ -13,10 +13,9 @@ import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -104,6 +103,22 @@ final class JobResults {
     return reader.getIndex().getQuery(queryIndex);
   }
 
+  QueryVersions getVersions(int queryIndex) {
+    return new QueryVersions(
+        listDefinitionIndexes(queryIndex).stream().map(this::getQuery).toList());
+  }
+
+  private List<Integer> listDefinitionIndexes(int queryIndex) {
+    return queryIndex < plan.queries().size()
+        ? plan.listDefinitionIndexes(queryIndex)
+        : List.of(queryIndex);
+  }
+
+  /** The results topic may name a query's successor before the control topic does. */
+  private boolean hasUnknownQuery() {
+    return getIndex().countQueries() > plan.queries().size();
+  }
+
   int countWindows() {
     return reader.getIndex().countWindows();
   }
@@ -180,6 +195,7 @@ final class JobResults {
 
   void applyPlan(JobPlan updatedPlan) {
     plan = updatedPlan;
+    polledNextOffset = -1;
     barrier.applyPlan(plan);
     reader.setRetentionMillis(plan.resultRetentionMillis());
   }
@@ -199,18 +215,23 @@ final class JobResults {
       long toEndMillis,
       int limit,
       Callback<ResultPage> callback) {
-    NavigableMap<Long, ResultVersion> windows =
-        getQuery(query.queryIndex()).selectWindows(fromEndMillis, toEndMillis);
-    List<ResultVersion> versions = takeVersions(windows.values(), _ -> true, limit, MAX_PAGE_BYTES);
-    Long nextEnd =
-        versions.isEmpty() ? null : windows.higherKey(versions.getLast().windowEndMillis());
+    QueryVersions windows = getVersions(query.queryIndex());
+    List<ResultVersion> versions =
+        takeVersions(
+            windows.selectWindows(fromEndMillis, toEndMillis), _ -> true, limit, MAX_PAGE_BYTES);
+    Iterator<ResultVersion> remaining =
+        windows
+            .selectWindows(
+                versions.isEmpty() ? toEndMillis : versions.getLast().windowEndMillis() + 1,
+                toEndMillis)
+            .iterator();
+    Long nextEnd = remaining.hasNext() ? remaining.next().windowEndMillis() : null;
 
     loadResults(query, versions, results -> new ResultPage(results, nextEnd), callback);
   }
 
   void listLatestResults(QueryHandle query, int limit, Callback<List<ServedResult>> callback) {
-    Collection<ResultVersion> newestFirst =
-        getQuery(query.queryIndex()).selectWindows(0, Long.MAX_VALUE).descendingMap().values();
+    Iterable<ResultVersion> newestFirst = getVersions(query.queryIndex()).selectWindowsDescending();
     loadResults(
         query,
         takeVersions(newestFirst, _ -> true, limit, MAX_PAGE_BYTES),
@@ -232,19 +253,29 @@ final class JobResults {
       // Every window of a job has changed since an event of its deleted namesake.
       position =
           lastPosition.jobId().equals(query.jobId())
-              ? reader.getIndex().rewindPosition(query.queryIndex(), lastPosition)
+              ? rewindPosition(query, lastPosition)
               : StreamPosition.ofFirstVersion(query.jobId());
     }
     return new Subscription(
         query, fromEndMillis == null ? 0 : Math.max(0, fromEndMillis), position);
   }
 
+  private StreamPosition rewindPosition(QueryHandle query, StreamPosition lastPosition) {
+    StreamPosition position = lastPosition;
+    for (int queryIndex : listDefinitionIndexes(query.queryIndex())) {
+      position = getIndex().rewindPosition(queryIndex, position);
+    }
+    return position;
+  }
+
   void pollSubscription(Subscription subscription, Callback<Subscription.Batch> callback) {
     Runnable timeoutHandler =
         () -> {
           StreamPosition position =
-              StreamPosition.ofLaterVersions(
-                  jobId, getIndex().getNextOffset() - 1, getIndex().getMaxAppendTimeMillis());
+              hasUnknownQuery()
+                  ? subscription.position()
+                  : StreamPosition.ofLaterVersions(
+                      jobId, getIndex().getNextOffset() - 1, getIndex().getMaxAppendTimeMillis());
           callback.handleSuccess(new Subscription.Batch(List.of(), subscription.moveTo(position)));
         };
     addPoll(() -> tryServeBatch(subscription, callback), timeoutHandler, callback);
@@ -317,7 +348,7 @@ final class JobResults {
       callback.handleFailure(new ServingException(ErrorCode.QUERY_NOT_FOUND, message));
       return true;
     }
-    List<ResultVersion> versions = selectNextVersions(subscription);
+    List<ResultVersion> versions = hasUnknownQuery() ? List.of() : selectNextVersions(subscription);
     if (versions.isEmpty()) {
       return false;
     }
@@ -328,14 +359,14 @@ final class JobResults {
   }
 
   private List<ResultVersion> selectNextVersions(Subscription subscription) {
-    QueryIndex query = getQuery(subscription.query().queryIndex());
+    QueryVersions query = getVersions(subscription.query().queryIndex());
     StreamPosition position = subscription.position();
     long minEndMillis = subscription.minWindowEndMillis();
     if (position.replaying()) {
       long fromMillis = Math.max(minEndMillis, position.windowEndMillis() + 1);
       List<ResultVersion> versions =
           takeVersions(
-              query.selectWindows(fromMillis, Long.MAX_VALUE).values(),
+              query.selectWindows(fromMillis, Long.MAX_VALUE),
               version -> version.version() <= position.version(),
               MAX_BATCH_RESULTS,
               MAX_BATCH_BYTES);
@@ -353,7 +384,7 @@ final class JobResults {
 
   /** Returns the first matching versions, up to the one that reaches {@code maxBytes}. */
   private static List<ResultVersion> takeVersions(
-      Collection<ResultVersion> versions,
+      Iterable<ResultVersion> versions,
       Predicate<ResultVersion> filter,
       int maxCount,
       long maxBytes) {

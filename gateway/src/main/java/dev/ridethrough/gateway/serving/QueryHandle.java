@@ -22,9 +22,9 @@ public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
     return new QueryHandle(jobId, plan, queryIndex);
   }
 
-  /** Returns an ID that changes when the job is submitted again or the query is redefined. */
+  /** Returns an ID that changes when the job is submitted again or the query is discarded. */
   public String formatId() {
-    return jobId + "/" + queryIndex;
+    return jobId + "/" + plan.listDefinitionIndexes(queryIndex).getFirst();
   }
 
   public QueryPlan getQuery() {

@@ -111,6 +111,10 @@ final class ResultIndex {
     };
   }
 
+  int countQueries() {
+    return queries.size();
+  }
+
   int countWindows() {
     return queries.stream().mapToInt(QueryIndex::getWindowCount).sum();
   }

@@ -305,15 +305,10 @@ public final class ResultService implements Agent {
     JobResults job = jobs.get(jobId);
     List<QuerySummary> summaries = new ArrayList<>();
     for (int index = 0; job != null && index < job.getPlan().queries().size(); index++) {
-      QueryIndex query = job.getQuery(index);
-      Map.Entry<Long, ResultVersion> latest = query.selectWindows(0, Long.MAX_VALUE).lastEntry();
       summaries.add(
-          new QuerySummary(
-              job.getPlan().queries().get(index).name(),
-              query.getWindowCount(),
-              query.getInexactWindowCount(),
-              query.listOldestInexactEnds(MAX_LISTED_INEXACT_WINDOW_COUNT),
-              latest == null ? null : latest.getValue()));
+          job.getVersions(index)
+              .createSummary(
+                  job.getPlan().queries().get(index).name(), MAX_LISTED_INEXACT_WINDOW_COUNT));
     }
     return summaries;
   }

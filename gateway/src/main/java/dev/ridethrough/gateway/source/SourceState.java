@@ -33,9 +33,9 @@ public final class SourceState {
   /** No partition is reported as holding while the event time is this close to the clock. */
   static final long MIN_REPORTED_LAG_MILLIS = 2_000;
 
-  private final long delayMillis;
   private final List<Partition> partitions = new ArrayList<>();
 
+  private long delayMillis;
   private SourceBinding binding = SourceBinding.INITIAL;
   private @Nullable String lastGap;
   private @Nullable Format1SourceOffset format1SourceOffset;
@@ -75,6 +75,11 @@ public final class SourceState {
           writer.writeOptional(partition.report(), report -> report.writeTo(writer));
           writer.writeVarLong(partition.reportActiveMillis());
         });
+  }
+
+  public void setDelayMillis(long newDelayMillis) {
+    delayMillis = newDelayMillis;
+    updateWatermark();
   }
 
   public SourceBinding getBinding() {

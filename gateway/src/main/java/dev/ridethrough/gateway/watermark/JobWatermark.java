@@ -29,7 +29,7 @@ public final class JobWatermark {
   private final Supplier<JobPlan> planSupplier;
   private final LedgerTime time;
   private final ProducerTable producers;
-  private final long delayMillis;
+
   private final EventTimeProgress progress;
   private final SourceState source;
   private long recordActiveMillis;
@@ -45,7 +45,7 @@ public final class JobWatermark {
     this.time = time;
     this.producers = producers;
     this.progress = new EventTimeProgress(time);
-    this.delayMillis = planSupplier.get().source().watermarkDelayMillis();
+
     this.source = source;
     isLive = planSupplier.get().source().mode() == SourceMode.LIVE;
   }
@@ -96,7 +96,7 @@ public final class JobWatermark {
     long endMillis =
         planSupplier.get().createPaneLayout().getPaneEnd(panes.ranges().getFirst().startMillis());
     return !isLive
-        && endMillis + delayMillis
+        && endMillis + getDelayMillis()
             < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
   }
 
@@ -130,14 +130,14 @@ public final class JobWatermark {
 
   private boolean isNearTime(long timeMillis, long clockMillis) {
     long liveLagMillis =
-        Math.max(EventTimeSummary.CLOCK_TOLERANCE_MILLIS, delayMillis + LIVE_MARGIN_MILLIS);
+        Math.max(EventTimeSummary.CLOCK_TOLERANCE_MILLIS, getDelayMillis() + LIVE_MARGIN_MILLIS);
     long unclampedMillis = Math.min(computeProgress(clockMillis), getHoldMillis());
     return Math.max(forcedMillis, unclampedMillis) >= timeMillis - liveLagMillis;
   }
 
   /** Returns whether the job has rows, and by the clock none of their windows is due yet. */
   boolean precedesFirstResult(TimeRanges populatedTimes) {
-    long dueMillis = time.getAppendTimeMillis() + DUE_MARGIN_MILLIS - delayMillis;
+    long dueMillis = time.getAppendTimeMillis() + DUE_MARGIN_MILLIS - getDelayMillis();
     return populatedTimes.hasAny()
         && planSupplier.get().getLastWindowEnd(dueMillis)
             <= populatedTimes.ranges().getFirst().startMillis();
@@ -158,12 +158,12 @@ public final class JobWatermark {
     return !isLive
         && maxInlierTimeMillis - reachedMillis
             <= planSupplier.get().getLongestWindowMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS
-        && planSupplier.get().getLastWindowEnd(maxInlierTimeMillis - delayMillis)
-            > planSupplier.get().getLastWindowEnd(reachedMillis - delayMillis);
+        && planSupplier.get().getLastWindowEnd(maxInlierTimeMillis - getDelayMillis())
+            > planSupplier.get().getLastWindowEnd(reachedMillis - getDelayMillis());
   }
 
   public long computeWatermark(long clockMillis) {
-    long unheldMillis = Math.min(computeProgress(clockMillis), clockMillis - delayMillis);
+    long unheldMillis = Math.min(computeProgress(clockMillis), clockMillis - getDelayMillis());
     return Math.max(forcedMillis, Math.min(unheldMillis, getHoldMillis()));
   }
 
@@ -204,14 +204,14 @@ public final class JobWatermark {
 
   private long computeProgress(long clockMillis) {
     if (isLive || hasSingleRecordTimeoutElapsed(clockMillis)) {
-      return clockMillis - delayMillis;
+      return clockMillis - getDelayMillis();
     }
     long eventTimeMillis =
         planSupplier.get().source().mode() == SourceMode.BACKFILL
             ? source.findMaxReachedMillis()
             : progress.getConfirmedMillis();
     return Math.max(
-        Math.max(eventTimeMillis - delayMillis, findSourceEndMillis()),
+        Math.max(eventTimeMillis - getDelayMillis(), findSourceEndMillis()),
         producers.getMaxDeclaredWatermarkMillis());
   }
 
@@ -268,7 +268,11 @@ public final class JobWatermark {
   }
 
   private boolean isLeadingWindowDue(long clockMillis) {
-    return planSupplier.get().getLastWindowEnd(clockMillis - delayMillis)
+    return planSupplier.get().getLastWindowEnd(clockMillis - getDelayMillis())
         > progress.getTracker().getLeadingMillis();
+  }
+
+  private long getDelayMillis() {
+    return planSupplier.get().source().watermarkDelayMillis();
   }
 }

@@ -19,11 +19,10 @@ public final class LoggedWatermark {
   /** A {@link FollowClock} whose writer had not applied more entries than this is ignored. */
   private static final int MAX_UNOBSERVED_ENTRY_COUNT = 64;
 
-  private final long delayMillis;
-
   /** For each recent entry, the lowest hold that its commands can have added. Newest first. */
   private final Deque<Long> recentHoldsMillis = new ArrayDeque<>();
 
+  private long delayMillis;
   private long entryCount;
   private long timeMillis;
   private boolean isLive;
@@ -42,6 +41,11 @@ public final class LoggedWatermark {
   public void writeTo(ByteWriter writer) {
     writer.writeList(recentHoldsMillis, writer::writeVarLong);
     writer.writeVarLong(entryCount).writeVarLong(timeMillis).writeBoolean(isLive);
+  }
+
+  /** A longer delay pauses the watermark, which never decreases. */
+  public void setDelayMillis(long newDelayMillis) {
+    delayMillis = newDelayMillis;
   }
 
   public long getTimeMillis() {

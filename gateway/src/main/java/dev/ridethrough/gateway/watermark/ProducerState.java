@@ -8,6 +8,7 @@ import dev.ridethrough.gateway.batch.EventTimeTracker;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
 import dev.ridethrough.gateway.entry.LedgerTime;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,7 @@ public final class ProducerState {
   /** Extends the start delay while the hold delays no result. */
   private static final long RUN_START_EXTENSION_MILLIS = 9_000;
 
-  private final SourcePlan source;
+  private final Supplier<SourcePlan> source;
   private final LedgerTime time;
   private final String id;
   private SequenceRun run = new SequenceRun();
@@ -68,7 +69,7 @@ public final class ProducerState {
   /** Whether the watermark omits the run's latest advance, which the job has not confirmed. */
   private boolean hasPendingJump;
 
-  ProducerState(SourcePlan source, LedgerTime time, String id, long watermarkMillis) {
+  ProducerState(Supplier<SourcePlan> source, LedgerTime time, String id, long watermarkMillis) {
     this.source = source;
     this.time = time;
     this.id = id;
@@ -76,7 +77,7 @@ public final class ProducerState {
     renewalActiveMillis = time.getActiveMillis();
   }
 
-  static ProducerState readFrom(ByteReader reader, SourcePlan source, LedgerTime time) {
+  static ProducerState readFrom(ByteReader reader, Supplier<SourcePlan> source, LedgerTime time) {
     ProducerState producer = new ProducerState(source, time, reader.readString(), 0);
     producer.run = SequenceRun.readFrom(reader);
     producer.origin = WatermarkOrigin.values()[reader.readByte()];
@@ -145,7 +146,7 @@ public final class ProducerState {
     boolean isBackfill =
         !jobWatermark.isLive()
             && summary != null
-            && summary.maxInlierTimeMillis() + source.watermarkDelayMillis()
+            && summary.maxInlierTimeMillis() + source.get().watermarkDelayMillis()
                 < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
     boolean ignoresEventTimes = jobWatermark.requiresDeclaredWatermark();
     updateProgress(headers, commit, ignoresEventTimes ? null : summary, jobWatermark, isBackfill);
@@ -187,7 +188,7 @@ public final class ProducerState {
   void checkTimeout(long expiryActiveMillis, boolean mayDeferRunStart) {
     long expiryMillis =
         (isTimedOut() ? time.getActiveMillis() : expiryActiveMillis)
-            - source.producerTimeoutMillis();
+            - source.get().producerTimeoutMillis();
     long startMillis =
         runStartActiveMillis + (mayDeferRunStart && !isDeclared() ? RUN_START_EXTENSION_MILLIS : 0);
     // The watermark cannot move before the run starts, so the run starts before the timeout.
@@ -243,7 +244,8 @@ public final class ProducerState {
         && jobWatermark.isUnconfirmed(run.getTracker().getReachedMillis())) {
       long supportedMillis = jumpSummary.fourthLargestSampleMillis();
       if (extendsRun && supportedMillis > 0 && !jobWatermark.isUnconfirmed(supportedMillis)) {
-        updateWatermark(supportedMillis - source.watermarkDelayMillis(), WatermarkOrigin.DERIVED);
+        updateWatermark(
+            supportedMillis - source.get().watermarkDelayMillis(), WatermarkOrigin.DERIVED);
       }
       if (!hasPendingJump) {
         restartTimeout(time.getActiveMillis());
@@ -270,7 +272,7 @@ public final class ProducerState {
       long startDelayMillis) {
     commitActiveMillis = time.getActiveMillis();
     boolean isRecentRun =
-        commitActiveMillis - runStartActiveMillis < source.producerTimeoutMillis();
+        commitActiveMillis - runStartActiveMillis < source.get().producerTimeoutMillis();
     if (run.getNextSequence() == 0 && !run.isStartUndecided()) {
       runStartActiveMillis = commitActiveMillis + startDelayMillis;
     } else if (headers.sequence() != null && run.precedesAllAnswers(headers.sequence())) {
@@ -289,7 +291,7 @@ public final class ProducerState {
   private void deriveWatermark() {
     hasPendingJump = false;
     EventTimeTracker tracker = run.getTracker();
-    long delayMillis = source.watermarkDelayMillis();
+    long delayMillis = source.get().watermarkDelayMillis();
     if (tracker.getReachedMillis() > 0) {
       long derivedMillis = tracker.getReachedMillis() - delayMillis;
       if (origin == WatermarkOrigin.PROVISIONAL || derivedMillis > watermarkMillis) {

@@ -8,6 +8,7 @@ import dev.ridethrough.gateway.entry.LedgerTime;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The named producers of a job, and the hold that they have on its windows. */
@@ -15,7 +16,7 @@ public final class ProducerTable {
   /** The most producers that have not timed out. Gateways refuse further IDs. */
   public static final int MAX_PRODUCER_COUNT = 4096;
 
-  private final SourcePlan source;
+  private final Supplier<SourcePlan> source;
   private final LedgerTime time;
   private final Map<String, ProducerState> producers = new LinkedHashMap<>();
 
@@ -27,7 +28,7 @@ public final class ProducerTable {
   /** The active time up to which the current entry ends timeouts; 0 between entries. */
   private long expiryActiveMillis;
 
-  ProducerTable(SourcePlan source, LedgerTime time) {
+  ProducerTable(Supplier<SourcePlan> source, LedgerTime time) {
     this.source = source;
     this.time = time;
   }
@@ -77,7 +78,7 @@ public final class ProducerTable {
     for (ProducerState producer : producers.values()) {
       if (!producer.isTimedOut()) {
         producer.restartTimeout(time.getActiveMillis());
-        producer.postponeRunStart(time.getActiveMillis() + source.producerTimeoutMillis());
+        producer.postponeRunStart(time.getActiveMillis() + source.get().producerTimeoutMillis());
       }
     }
   }

@@ -54,7 +54,7 @@ public final class WatermarkPolicy {
     this.planSupplier = planSupplier;
     this.time = time;
     this.logged = logged;
-    producers = new ProducerTable(planSupplier.get().source(), time);
+    producers = new ProducerTable(() -> planSupplier.get().source(), time);
     watermark = new JobWatermark(planSupplier, time, producers, source);
   }
 

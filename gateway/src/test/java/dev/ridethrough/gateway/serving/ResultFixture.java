@@ -7,7 +7,9 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.ResultSchema;
@@ -81,13 +83,41 @@ final class ResultFixture {
 
   /** Appends a candidate with one group, whose value is {@code text}. */
   void publishResult(long windowEndMillis, ResultStatus status, String text) {
+    publishResult(0, windowEndMillis, status, text);
+  }
+
+  void publishResult(int queryIndex, long windowEndMillis, ResultStatus status, String text) {
     List<WindowResult.Row> rows = List.of(new WindowResult.Row(List.of(text), List.of()));
     List<WindowResult.Group> groups =
         status == ResultStatus.UNAVAILABLE
             ? List.of()
             : List.of(new WindowResult.Group(List.of(BigDecimal.ONE), status, rows));
-    WindowResult result = new WindowResult(0, windowEndMillis, 0, status, null, groups);
+    WindowResult result = new WindowResult(queryIndex, windowEndMillis, 0, status, null, groups);
     codec.encodeCandidate(result, scheduler.getRandom().nextLong()).forEach(this::appendRecord);
+  }
+
+  /**
+   * Returns the plan after an update that changes the query's SQL from {@code boundaryMillis} on.
+   */
+  JobPlan createChangedPlan(long boundaryMillis) {
+    JobPlan plan = query.plan();
+    JobPlan extended =
+        new JobPlan(
+                plan.name(),
+                plan.source(),
+                List.of(),
+                null,
+                WINDOW_MILLIS,
+                List.of(),
+                List.of(query.getQuery(), query.getQuery()),
+                null,
+                plan.resultRetentionMillis(),
+                null,
+                null)
+            .withHistory(plan.history());
+    return new JobUpdate(
+            "", extended, List.of(0), List.of(), List.of(), InputEpoch.CURRENT_PARSER_VERSION)
+        .createPlan(plan, new JobUpdate.Position(boundaryMillis, 0, 0, 0));
   }
 
   void appendRecord(byte[] record) {

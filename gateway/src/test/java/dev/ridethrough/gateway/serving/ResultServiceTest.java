@@ -54,6 +54,28 @@ class ResultServiceTest {
   }
 
   @Test
+  void streamsTheWindowsOfChangedQueryThatPrecedeItsPlan() {
+    SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
+    Subscription subscription = openSubscription(gateway, null, null);
+    fixture.publishResult(1, 2 * WINDOW_MILLIS, EXACT, "new SQL");
+    subscription = pollSubscription(gateway, subscription).next();
+    fixture.publishResult(0, WINDOW_MILLIS, EXACT, "old SQL");
+    fixture.publishResult(1, 3 * WINDOW_MILLIS, EXACT, "new SQL");
+    fixture.scheduler.runFor(1_000);
+
+    gateway.submitTask(
+        () ->
+            gateway
+                .getAgent()
+                .applyPlan(fixture.query.jobId(), fixture.createChangedPlan(WINDOW_MILLIS)));
+
+    assertThat(listEnds(pollSubscription(gateway, subscription).results()))
+        .containsExactly(20_000L, 10_000L, 30_000L);
+    assertThat(listEnds(fixture.listAllResults(gateway)))
+        .containsExactly(10_000L, 20_000L, 30_000L);
+  }
+
+  @Test
   void endsStreamsWhenCutOffFromTheLog() {
     SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
     Subscription subscription = openSubscription(gateway, null, null);

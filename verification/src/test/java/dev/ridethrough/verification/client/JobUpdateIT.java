@@ -125,6 +125,38 @@ class JobUpdateIT {
   }
 
   @Test
+  void changesSqlDelayAndSinkInPlace() {
+    gateway.submitJob(settings + totals).requireStatus(201);
+    gateway.postRecords(job, "text/csv", HEADER + formatRow(1, "5")).requireStatus(200);
+    String queryId = gateway.getJobStatus(job).at("/queries/0/id").asString();
+    String changed =
+        settings.replace("1h", "1s") + formatQuery("totals", "SUM(2 * amount)", 60, "");
+
+    gateway
+        .updateJob(job, "", changed + "results: {kafka: {topic: %s}}\n".formatted(job))
+        .requireStatus(200);
+    otherGateway
+        .postRecords(job, "text/csv", HEADER + formatRow(2, "1") + formatRow(61, "7"))
+        .requireStatus(200);
+    // With the delay of an hour, these records would close no window.
+    gateway
+        .postRecords(
+            job,
+            "text/csv",
+            HEADER
+                + IntStream.range(122, 132)
+                    .mapToObj(second -> formatRow(second, "1"))
+                    .collect(Collectors.joining()))
+        .requireStatus(200);
+
+    assertThat(List.of(readValue("totals", 0), readValue("totals", 60))).containsExactly(6L, 14L);
+    assertThat(otherGateway.getJobStatus(job).at("/queries/0/id").asString()).isEqualTo(queryId);
+    Waits.waitUntil(
+        "two results in the sink", Duration.ofSeconds(60), () -> readSink().size() == 2);
+    assertThat(gateway.updateJob(job, "", changed).requireStatus(200).body()).contains("none");
+  }
+
+  @Test
   void printsResultsOfRemovedQuery() throws Exception {
     gateway
         .submitJob(settings + totals + formatQuery("peaks", "MAX(amount)", 60, ""))
@@ -168,8 +200,12 @@ class JobUpdateIT {
     assertThat(readValue("totals", 0)).isEqualTo(5);
     String redefined = settings + formatQuery("totals", "MAX(amount)", 60, "");
 
-    assertThat(gateway.updateJob(job, "", yaml.replace("1h", "2h")).requireStatus(400).body())
-        .contains("line 7", "source.watermark_delay from '1h' to '2h'");
+    assertThat(
+            gateway
+                .updateJob(job, "", yaml.replace("partition_key: id", "partition_key: site"))
+                .requireStatus(400)
+                .body())
+        .contains("line 5", "source.partition_key from 'id' to 'site'");
     assertThat(gateway.updateJob(job, "", redefined).requireStatus(400).body())
         .contains("discard=totals");
     gateway.updateJob(job, "?expected_version=x", yaml).requireStatus(400);
