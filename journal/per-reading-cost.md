@@ -14,6 +14,49 @@ Code that runs once for each message then stays in its profiled form for minutes
 
 The ages differ, so this overstates the gain; an earlier comparison at equal ages gave 31 to 76. Every node now has the low thresholds, unless its machine has fewer cores than nodes, where they [delay the first window](cold-start.md).
 
+## The backlog that never drained
+
+At 14M readings/s, producers that had paused beyond their timeout never caught up, although no node was busy.
+
+The first guess was memory: a request reserved room for the most rows that its bytes could hold, 50 times its size, so large requests were parsed one at a time. It now reserves for the rows that it has.
+That was not the limit. A backfill ran at about 30M/s before and after.
+
+The limit was the rejection of late rows. Each had an object in the gateway and another in the client, which lived until the response. Collector pauses stopped all threads, so the nodes looked idle.
+Runs of rows with one cause now share an object (`RejectionRuns`).
+
+| after a pause of 20 s | gateways' collector threads | 30 s later |
+| --- | --- | --- |
+| an object for each row | 84 | nearly every reading is still late |
+| runs | 10 | caught up, after about 20 s |
+
+## Smaller changes
+
+| change | before | after |
+| --- | --- | --- |
+| The encoder reads a column in order before it gathers, and hashes keys in a vectorized loop. Alone, at the same time, for requests of 100,000 and 25,000 rows | 22.4, 15.4 | 19.0, 13.0 |
+| A gateway keeps each plan's input schema; at 8M and 2M readings/s | 0.6, 3.1 | not measured |
+| With 8 jobs or more, a gateway steps a job at its events and at most every 60 ms, instead of at every wake-up (`JobPoller`) | | not measured alone |
+
+## What remains
+
+From the profile at 110 s, with the smaller changes applied. The floors are products of measured primitives on another machine, so they are estimates.
+
+| stage | now | floor | what would close the gap |
+| --- | --- | --- | --- |
+| gateway: read a body | 14 | 3 | The kernel reads into a pooled direct buffer. Pooled memory [has left the cache too](copies-of-a-reading.md), so expect 7, and the parsers take arrays. |
+| gateway: hash the body | 6 | 2 | Nothing: the hash is part of a batch's stored ID. |
+| gateway: partition, gather, pack | 21 | 6 | Bit widths for the whole batch, and a scatter straight into the blocks. |
+| gateway: send three copies | 14 | 8 | One direct buffer for the three connections saves 2. |
+| broker: receive and check | 20 | 6 | Frames in pooled direct buffers, with reference counts through the store's index, writer and cursors. Expect 10. |
+| broker: write, and send to workers | 20 | 9 | The same buffers save 3. Of the rest, 11 are the kernel's writes to memory-backed files. |
+| broker: Raft, scrubbing, collector | 14 | 3 | Fewer timer wake-ups. |
+| worker: receive, check, queue | 11 | 4 | |
+| worker: look up and aggregate | 23 | 8 | |
+| all: the rest of the event loops and request threads | 35 | 4 | No item exceeds 3. |
+| all: compiler threads | 23 | 0 | It decays: a worker compiles for 7 s in its first 30 s, and 0.4 s in its sixth. One JVM for several workers would compile once. |
+
+The two checksums of a block cost 1 each in the gateway, so they were left alone. One covers the stored entry, and the other the record, also after a copy to another log.
+
 ## Tried, and not kept
 
 | change | outcome |

@@ -156,6 +156,11 @@ public final class ServerRequest {
     return isCompressed() ? decompressBody(body) : body;
   }
 
+  /** Returns whether the body has broken off or stalled. */
+  public boolean hasUploadFailed() {
+    return connection.getQueue().hasUploadFailed();
+  }
+
   private boolean isCompressed() {
     return "gzip".equalsIgnoreCase(findHeader(HttpHeaderNames.CONTENT_ENCODING));
   }
@@ -167,7 +172,7 @@ public final class ServerRequest {
         try {
           return super.read(bytes, offset, length);
         } catch (IOException e) {
-          if (connection.getQueue().hasUploadFailed()) {
+          if (hasUploadFailed()) {
             throw e;
           }
           throw new ProblemException(

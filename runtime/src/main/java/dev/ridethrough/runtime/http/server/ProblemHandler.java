@@ -18,13 +18,16 @@ import tools.jackson.core.exc.JacksonIOException;
 record ProblemHandler(Handler next) implements Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProblemHandler.class);
 
-  /** An I/O failure is that of the connection, which can then take no response. */
   @Override
   public void handle(ServerRequest request, ServerResponse response) throws IOException {
     try {
       next.handle(request, response);
-    } catch (UncheckedIOException | JacksonIOException e) {
-      throw new IOException(e);
+    } catch (IOException | UncheckedIOException | JacksonIOException e) {
+      // A connection that has failed can take no response.
+      if (request.hasUploadFailed() || response.findStatus() != null) {
+        throw new IOException(e);
+      }
+      sendProblem(request, response, e);
     } catch (RuntimeException | StackOverflowError e) {
       sendProblem(request, response, e);
     }
