@@ -12,6 +12,7 @@ import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,13 +37,19 @@ class NexmarkExampleIT {
   private static final long SIZE_MILLIS = 10_000;
 
   @Test
-  void computesHotItemsAndChannelStatistics() throws IOException {
+  void computesEveryQuery() throws IOException {
     Path examples = Commands.findRepositoryRoot().resolve("examples");
     String csv = Files.readString(examples.resolve("nexmark-bids.csv"));
     List<Bid> bids = csv.lines().skip(1).map(Bid::parseLine).toList();
     ApiClient gateway = SharedCluster.getCluster().getGateway(0);
 
     gateway.submitJob(Files.readString(examples.resolve("nexmark.yaml"))).requireStatus(201);
+    gateway
+        .sendPost(
+            "/v1/jobs/nexmark/tables/side_input/rows",
+            "text/csv",
+            Files.readString(examples.resolve("nexmark-side-input.csv")))
+        .requireStatus(200);
     gateway.postRecords("nexmark", "text/csv", csv).requireStatus(200);
     gateway.postWatermark("nexmark", START_MILLIS + 60_000);
 
@@ -53,7 +60,31 @@ class NexmarkExampleIT {
     checkChannels(
         gateway.waitForExactResult("nexmark", "channel_statistics", START_MILLIS),
         selectBids(bids, START_MILLIS));
+    checkStandardQueries(gateway, selectBids(bids, START_MILLIS));
     gateway.deleteJob("nexmark");
+  }
+
+  private static void checkStandardQueries(ApiClient gateway, List<Bid> bids) {
+    Map<Long, Long> counts =
+        bids.stream().collect(groupingBy(Bid::auction, TreeMap::new, counting()));
+    long maxCount = Collections.max(counts.values());
+    BigDecimal maxPrice = bids.stream().map(Bid::price).max(BigDecimal::compareTo).orElseThrow();
+
+    assertThat(gateway.waitForExactResult("nexmark", "q5", START_MILLIS).get("groups").values())
+        .map(group -> group.at("/key/auction").asLong())
+        .isEqualTo(
+            counts.keySet().stream().filter(auction -> counts.get(auction) == maxCount).toList());
+    assertThat(
+            gateway.waitForExactResult("nexmark", "q7", START_MILLIS).at("/groups/0/rows").values())
+        .map(row -> row.get("bidder").asLong())
+        .isEqualTo(
+            bids.stream().filter(bid -> bid.price.equals(maxPrice)).map(Bid::bidder).toList());
+    assertThat(
+            gateway
+                .waitForExactResult("nexmark", "q13", START_MILLIS)
+                .at("/groups/0/rows/0/bid_count")
+                .asLong())
+        .isEqualTo(bids.stream().filter(bid -> bid.auction % 10 % 3 == 0).count());
   }
 
   private static List<Bid> selectBids(List<Bid> bids, long startMillis) {

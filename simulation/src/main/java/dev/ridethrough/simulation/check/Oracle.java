@@ -95,6 +95,27 @@ final class Oracle {
                           : BigDecimal.valueOf(100 / (row.rowId() % 41)))
               .reduce(BigDecimal::add)
               .orElse(null);
+      case FIRST_AMOUNT, LAST_AMOUNT -> {
+        Comparator<Row> order =
+            Comparator.comparingLong(Row::timeMillis)
+                .thenComparing(row -> Objects.requireNonNull(row.amount()));
+        yield rows.stream()
+            .filter(row -> row.amount() != null)
+            .min(aggregate == Aggregate.FIRST_AMOUNT ? order : order.reversed())
+            .map(Row::amount)
+            .map(amount -> BigDecimal.valueOf(amount, amountScale))
+            .orElse(null);
+      }
+      case LOWER_MEDIAN -> {
+        List<BigDecimal> sorted = amounts.sorted().toList();
+        yield sorted.isEmpty() ? null : sorted.get((sorted.size() - 1) / 2);
+      }
+      case SUM_DOUBLES ->
+          amounts
+              .map(amount -> new BigDecimal(amount.doubleValue() / 7))
+              .reduce(BigDecimal::add)
+              .map(sum -> BigDecimal.valueOf(sum.doubleValue()))
+              .orElse(null);
       case COUNT_ROWS -> BigDecimal.valueOf(rows.size());
       case COUNT_AMOUNTS -> BigDecimal.valueOf(amounts.count());
       case VAR_POP -> computeVariance(amounts.toList(), 0).map(Oracle::roundQuotient).orElse(null);

@@ -179,6 +179,13 @@ public record JobSpec(
               ? Aggregate.SUM
               : Aggregate.values()[random.nextInt(functionCount)]);
     } while (random.nextInt(4) == 0);
+    // This takes no further draw, so that a seed's other choices do not depend on it.
+    int addedIndex =
+        Aggregate.FIRST_AMOUNT.ordinal()
+            + Math.floorMod((window + " " + groupFields + aggregates).hashCode(), 19);
+    if (addedIndex < Aggregate.values().length) {
+      aggregates.add(Aggregate.values()[addedIndex]);
+    }
     return new QuerySpec(
         window,
         random.nextInt(8) == 0,

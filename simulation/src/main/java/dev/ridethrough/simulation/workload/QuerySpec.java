@@ -37,12 +37,20 @@ public record QuerySpec(
      * and is NULL.
      */
     SUM_QUOTIENTS(
-        "SUM(IF(MOD(row_id, 37) = 0, row_id + 9223372036854775807 + 1, 100 / MOD(row_id, 41)))");
+        "SUM(IF(MOD(row_id, 37) = 0, row_id + 9223372036854775807 + 1, 100 / MOD(row_id, 41)))"),
+    FIRST_AMOUNT("FIRST_VALUE(amount)"),
+    LAST_AMOUNT("LAST_VALUE(amount)"),
+    LOWER_MEDIAN("PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY amount)"),
+    SUM_DOUBLES("SUM(CAST(amount AS DOUBLE) / 7)");
 
     private final String sql;
 
     Aggregate(String sql) {
       this.sql = sql;
+    }
+
+    String getSql() {
+      return sql;
     }
   }
 
@@ -65,22 +73,35 @@ public record QuerySpec(
     String partitionList = String.join(", ", partitionColumns);
     String groupList =
         ranking == null ? partitionList : partitionList + ", " + formatField(ranking.member());
+    List<String> keys = List.of(groupList.split(", "));
+    // The variant is a function of the query, so that an update repeats its text.
+    String form =
+        new QueryForms(this, keys.subList(2, keys.size())).formatVariant(toString().hashCode());
     StringBuilder sql =
         new StringBuilder(TableJoins.formatView(join, groupFields.contains(Field.EXTRA)))
             .append("SELECT ")
             .append(groupList);
     for (int index = 0; index < aggregates.size(); index++) {
-      sql.append(", %s AS value_%d".formatted(aggregates.get(index).sql, index));
+      sql.append(
+          form == null
+              ? ", %s AS value_%d".formatted(aggregates.get(index).sql, index)
+              : ", value_" + index);
     }
-    sql.append(" FROM TABLE(").append(window.formatSql()).append(')');
-    sql.append(positiveOnly ? " WHERE amount > 0" : "").append(" GROUP BY ").append(groupList);
-    sql.append(minRowCount > 1 ? " HAVING COUNT(*) >= " + minRowCount : "");
+    if (form == null) {
+      sql.append(" FROM TABLE(").append(window.formatSql()).append(')');
+      sql.append(positiveOnly ? " WHERE amount > 0" : "").append(" GROUP BY ").append(groupList);
+      sql.append(minRowCount > 1 ? " HAVING COUNT(*) >= " + minRowCount : "");
+    } else {
+      sql.append(" FROM (")
+          .append(form)
+          .append(minRowCount > 1 ? ") WHERE row_count >= " + minRowCount : ")");
+    }
     if (ranking != null) {
       sql.append(
           " QUALIFY ROW_NUMBER() OVER (PARTITION BY %s ORDER BY %s %s) <= %d"
               .formatted(
                   partitionList,
-                  aggregates.getFirst().sql,
+                  form == null ? aggregates.getFirst().sql : "value_0",
                   ranking.descending() ? "DESC" : "ASC",
                   ranking.limit()));
     }
