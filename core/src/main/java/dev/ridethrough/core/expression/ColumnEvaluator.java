@@ -93,6 +93,14 @@ public record ColumnEvaluator(
               evaluateExpression(first),
               evaluateExpression(call.operands().getLast()),
               rowCount);
+      case ROUND ->
+          call.operands().size() == 1
+              ? evaluateRows(call)
+              : NumberKernels.combineDoubles(
+                  Operator.ROUND,
+                  evaluateExpression(first),
+                  evaluateExpression(call.operands().getLast()),
+                  rowCount);
       case ABS -> NumberKernels.mapDoubles(evaluateExpression(first), Math::abs, rowCount);
       case FLOOR -> NumberKernels.mapDoubles(evaluateExpression(first), Math::floor, rowCount);
       case CEIL -> NumberKernels.mapDoubles(evaluateExpression(first), Math::ceil, rowCount);

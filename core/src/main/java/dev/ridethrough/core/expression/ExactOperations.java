@@ -92,10 +92,23 @@ final class ExactOperations {
       case POWER -> StrictMath.pow(left, right);
       case GREATEST -> Math.max(left, right);
       case LEAST -> Math.min(left, right);
-      case ROUND ->
-          BigDecimal.valueOf(left).setScale((int) right, RoundingMode.HALF_UP).doubleValue();
+      case ROUND -> roundDouble(left, (int) right);
       default -> throw new IllegalArgumentException("operator=" + operator + " takes no DOUBLE");
     };
+  }
+
+  /** Rounds the shortest decimal of {@code value}, which only near a tie needs its digits. */
+  private static double roundDouble(double value, int digitCount) {
+    if (NumberKernels.supportsScale(digitCount)) {
+      double factor = (double) NumberKernels.getPowerOfTen(digitCount);
+      double scaled = value * factor;
+      if (Math.abs(scaled) < 0x1p40 && Math.abs(scaled - Math.rint(scaled)) < 0.499) {
+        return Math.rint(scaled) / factor;
+      }
+    }
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).setScale(digitCount, RoundingMode.HALF_UP).doubleValue()
+        : value;
   }
 
   private static boolean isDouble(Call call) {

@@ -25,6 +25,10 @@ final class NumberKernels {
     return scale < POWERS_OF_TEN.length;
   }
 
+  static long getPowerOfTen(int exponent) {
+    return POWERS_OF_TEN[exponent];
+  }
+
   /** {@code function} must accept any long. */
   static LongColumn mapValues(LongColumn input, LongUnaryOperator function, int rowCount) {
     long[] values = new long[rowCount];

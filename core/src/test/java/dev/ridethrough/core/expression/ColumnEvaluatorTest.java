@@ -8,6 +8,7 @@ import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Operator;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -74,6 +75,21 @@ class ColumnEvaluatorTest {
 
       assertThat(DoubleBins.computeValue(unitCount, (int) DoubleBins.computeBin(stored)))
           .isEqualByComparingTo(new BigDecimal(value));
+    }
+  }
+
+  @Test
+  void roundsDoubleLikeItsShortestDecimal() {
+    for (int trial = 0; trial < 200_000; trial++) {
+      double value =
+          random.nextBoolean()
+              ? random.nextInt(-99_999, 99_999) / 1e3
+              : Math.scalb(random.nextDouble(-1, 1), random.nextInt(-30, 60));
+      int digitCount = random.nextInt(random.nextBoolean() ? 4 : 21);
+
+      assertThat(ExactOperations.applyToDoubles(Operator.ROUND, value, digitCount) + 0.0)
+          .isEqualTo(
+              BigDecimal.valueOf(value).setScale(digitCount, RoundingMode.HALF_UP).doubleValue());
     }
   }
 
