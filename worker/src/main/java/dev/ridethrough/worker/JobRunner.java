@@ -30,6 +30,7 @@ final class JobRunner {
   private static final long QUIET_MAINTENANCE_INTERVAL_MILLIS = 400;
 
   private static final long HEDGE_INTERVAL_MILLIS = 100;
+  private static final long DORMANT_INTERVAL_MILLIS = 2_000;
 
   /** The decoding of standby copies waits for events, or for the end of a close. */
   private static final long DECODING_INTERVAL_MILLIS = 1_000;
@@ -49,6 +50,7 @@ final class JobRunner {
   private int runningOperatorCount;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextTimerMillis = Long.MIN_VALUE;
+  private long workedAtMillis;
   private boolean isIdle;
   private boolean wasClosing;
 
@@ -85,7 +87,7 @@ final class JobRunner {
     Supplier<WorkScheduler.Priority> background = () -> WorkScheduler.Priority.BACKGROUND;
     timerTask =
         scheduler.addTask(
-            background, () -> latch.computeValue(this::runTimers, 0), () -> nextTimerMillis);
+            background, () -> latch.computeValue(this::runTimers, 0), () -> deferIfDormant(nextTimerMillis, QUIET_MAINTENANCE_INTERVAL_MILLIS));
     addTask(
         live::getPriority,
         live::runStep,
@@ -262,13 +264,22 @@ final class JobRunner {
         scheduler.addTask(
             priority,
             () -> latch.computeValue(() -> runStep(step), 0),
-            () -> latch.computeValue(deadline::getAsLong, Long.MAX_VALUE)));
+            () -> deferIfDormant(latch.computeValue(deadline::getAsLong, Long.MAX_VALUE), DORMANT_INTERVAL_MILLIS)));
+  }
+
+  /** Among many jobs, one that has had no work for a while plans and measures less often. */
+  private long deferIfDormant(long deadlineMillis, long intervalMillis) {
+    long nowMillis = clock.getMonotonicMillis();
+    return scheduler.hasManyTasks() && isIdle && deadlineMillis > nowMillis && nowMillis - workedAtMillis >= DORMANT_INTERVAL_MILLIS
+        ? Math.max(deadlineMillis, WorkScheduler.alignDeadline(nowMillis, intervalMillis))
+        : deadlineMillis;
   }
 
   private int runStep(IntSupplier step) {
     long startNanos = clock.getNanos();
     int workCount = step.getAsInt();
     if (workCount > 0) {
+      workedAtMillis = clock.getMonotonicMillis();
       wakeUp();
     }
     if (measurements.recordWork(workCount == 0 ? 0 : clock.getNanos() - startNanos)) {

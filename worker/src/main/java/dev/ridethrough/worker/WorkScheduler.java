@@ -38,6 +38,7 @@ final class WorkScheduler {
     private final Supplier<Priority> priority;
     private final IntSupplier step;
     private final LongSupplier deadline;
+    private final long number = createdTaskCount++;
 
     /** The virtual time at which its last step ended. */
     private long virtualEndNanos;
@@ -71,6 +72,14 @@ final class WorkScheduler {
     private long getVirtualStartNanos() {
       return Math.max(virtualEndNanos, virtualNanos);
     }
+
+    /**
+     * Among many tasks, those in one quantum run in the order of their creation. The first jobs thus
+     * finish a close before the last start theirs, instead of all finishing at the end.
+     */
+    private long getRank() {
+      return hasManyTasks() ? getVirtualStartNanos() / QUANTUM_NANOS : getVirtualStartNanos();
+    }
   }
 
   /** The least charge for a step, so that tasks alternate even if the clock does not advance. */
@@ -90,12 +99,14 @@ final class WorkScheduler {
   /** Covers the cost of the sockets and the log client in each cycle of the event loop. */
   private static final long MIN_BATCH_NANOS = 2_000_000;
 
+  private static final long QUANTUM_NANOS = 2_000_000;
   private static final int MANY_TASKS_COUNT = 100;
   private static final long MANY_TASKS_POLL_INTERVAL_MILLIS = 100;
 
   private static final Comparator<Task> ORDER =
-      Comparator.comparingLong(Task::getVirtualStartNanos)
-          .thenComparing(task -> task.priority.get());
+      Comparator.comparingLong(Task::getRank)
+          .thenComparing(task -> task.priority.get())
+.thenComparingLong(task -> task.number);
 
   private final Clock clock;
   private final List<Task> tasks = new ArrayList<>();
@@ -107,6 +118,7 @@ final class WorkScheduler {
   /** No sleeping task has an earlier deadline. */
   private long nextDeadlineMillis = Long.MAX_VALUE;
 
+  private long createdTaskCount;
   private long cycle;
   private long cycleEndNanos;
 
@@ -138,10 +150,14 @@ final class WorkScheduler {
   long findNextPollMillis() {
     return alignDeadline(
         clock.getMonotonicMillis(),
-        tasks.size() < MANY_TASKS_COUNT
+        !hasManyTasks()
             ? Agent.IDLE_INTERVAL_MILLIS
             : MANY_TASKS_POLL_INTERVAL_MILLIS);
   }
+
+  boolean hasManyTasks() {
+ return tasks.size() >= MANY_TASKS_COUNT;
+}
 
   /** Returns a monotonic time before which no sleeping task is due. */
   long getNextDeadlineMillis() {
@@ -207,9 +223,11 @@ final class WorkScheduler {
       long startNanos = clock.getNanos();
       int workCount = task.step.getAsInt();
       long stepNanos = clock.getNanos() - startNanos;
-      virtualNanos = task.getVirtualStartNanos();
+      long virtualStartNanos = task.getVirtualStartNanos();
+      virtualNanos =
+          hasManyTasks() ? Math.max(virtualNanos, task.getRank() * QUANTUM_NANOS) : virtualStartNanos;
       task.virtualEndNanos =
-          virtualNanos + Math.max(MIN_STEP_NANOS, stepNanos) / task.priority.get().weight;
+          virtualStartNanos + Math.max(MIN_STEP_NANOS, stepNanos) / task.priority.get().weight;
       if (workCount > 0) {
         return workCount;
       }

@@ -14,6 +14,9 @@ import dev.ridethrough.core.merge.MergeRelay;
 import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -82,7 +85,7 @@ final class MergeHedger {
                 + job.getPlan().source().watermarkDelayMillis()
             : Long.MAX_VALUE;
     Set<NodeIdentity> previousWorkers = Set.copyOf(downstreamWorkers.keySet());
-    updateDownstreamWorkers(job);
+    updateDownstreamWorkers(job, finished);
     isMassRecovery = MassRecovery.isInProgress(job);
     if (!updateSuspension(job) && !previousWorkers.containsAll(downstreamWorkers.keySet())) {
       nextKeepAliveMillis = Long.MIN_VALUE;
@@ -166,7 +169,7 @@ final class MergeHedger {
         new MergeMessage.KeepAlive(job.getId(), false));
   }
 
-  private void updateDownstreamWorkers(JobState job) {
+  private void updateDownstreamWorkers(JobState job, FinishedWindows finished) {
     if (placementVersion != job.getPlacement().getVersion()) {
       placementVersion = job.getPlacement().getVersion();
       updateLeafMergers(job);
@@ -175,7 +178,14 @@ final class MergeHedger {
     leafMergers.forEach((merger, rate) -> addDownstreamWorker(job, merger, rate));
     NodeIdentity self = environment.identity();
     MergeTree tree = job.getMergeTree();
-    for (MergerId merger : tree.listMergers()) {
+    List<MergerId> mergers = new ArrayList<>(tree.listMergers());
+    if (finished.operators().stream().anyMatch(operator -> operator.isSharded(tree))) {
+      mergers.addAll(tree.listShards());
+      for (ProbeRate rate : new TreeSet<>(leafMergers.values())) {
+        tree.listShards().forEach(shard -> addDownstreamWorker(job, shard, rate));
+      }
+    }
+    for (MergerId merger : mergers) {
       NodeIdentity primary = job.getMergerAssignment(merger).primary();
       MergerId parent = tree.getParent(merger);
       if (parent != null

@@ -16,6 +16,7 @@ import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.worker.memory.BufferLimit;
 import dev.ridethrough.worker.memory.JobMemory;
+import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.approximation.ScaleHints;
 import dev.ridethrough.worker.table.CopiedTables;
 import java.util.ArrayDeque;
@@ -97,9 +98,15 @@ public final class MergeService {
     return earlyTree;
   }
 
-  /** Delivers a partition's batch to its leaf merger, wherever that is or moves. */
+  /** Delivers a partition's batch to its leaf merger or the shards, wherever they are or move. */
   public void sendBatch(PartialBatch batch) {
-    outbox.addBatch(tree.getLeafMerger(batch.getFirstInput()), batch);
+    OperatorPlan operator = operators.get(batch.operatorIndex());
+    if (!operator.isSharded(tree)) {
+      outbox.addBatch(null, tree.getLeafMerger(batch.getFirstInput()), batch);
+      return;
+    }
+    List<PartialBatch> parts = BatchSplitter.splitBatch(plan, operator, batch, tree.listShards().size());
+    tree.listShards().forEach(shard -> outbox.addBatch(null, shard, parts.get(shard.index())));
   }
 
   /** Returns the size of the partials that wait for their window's exact result. */
@@ -435,13 +442,13 @@ public final class MergeService {
       return;
     }
     outbox.addBatch(
-        Objects.requireNonNull(tree.getParent(id)),
+        id, Objects.requireNonNull(tree.getParent(id)),
         new PartialBatch(
             operator.index(),
             List.of(id.index()),
             batch.ends(),
             batch.exact(),
-            batch.encodePartials(),
+            batch.encodePartials(id.isShard() ? PartialMerger::encodeCompletedPartial : PartialMerger::encodePartial),
             merger.round));
   }
 

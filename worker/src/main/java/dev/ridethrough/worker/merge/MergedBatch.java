@@ -6,6 +6,7 @@ import dev.ridethrough.worker.state.partial.PartialMerger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.Function;
 
 /**
  * Windows of one operator that every input of a merger has answered.
@@ -23,6 +24,10 @@ record MergedBatch(TimeRanges ends, boolean exact, NavigableMap<Long, Window> wi
   }
 
   List<WindowPartial> encodePartials() {
+    return encodePartials(PartialMerger::encodePartial);
+  }
+
+  List<WindowPartial> encodePartials(Function<PartialMerger, byte[]> encoder) {
     List<WindowPartial> partials = new ArrayList<>();
     windows.forEach(
         (endMillis, window) ->
@@ -30,7 +35,7 @@ record MergedBatch(TimeRanges ends, boolean exact, NavigableMap<Long, Window> wi
                 new WindowPartial(
                     endMillis,
                     window.closedAtMillis(),
-                    window.reductions().stream().map(PartialMerger::encodePartial).toList())));
+                    window.reductions().stream().map(encoder).toList())));
     return partials;
   }
 

@@ -1,6 +1,7 @@
 package dev.ridethrough.worker.merge;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
@@ -86,6 +87,16 @@ public record OperatorPlan(
         reductions,
         List.copyOf(queryIndexes),
         budget.allowsError() ? budget : ErrorBudget.ZERO);
+  }
+
+  /** Returns whether its partials go to the shards of {@code tree}. */
+  boolean isSharded(MergeTree tree) {
+    return !tree.listShards().isEmpty()
+        && reductions.stream()
+            .allMatch(
+                reduction ->
+                    reduction instanceof Reduction.MergedTopMembers
+                        || (reduction instanceof Reduction.DistinctCount count && !count.partitionLocal()));
   }
 
   /** Returns the window ends that {@code round} still needs for any of this operator's queries. */

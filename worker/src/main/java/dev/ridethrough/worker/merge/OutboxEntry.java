@@ -23,6 +23,10 @@ final class OutboxEntry {
   private record Combination(List<OutboxEntry> members, PartialBatch batch) {}
 
   final long sequence;
+
+  /** Null for the batch of a partition. */
+  final @Nullable MergerId source;
+
   final MergerId target;
   final PartialBatch batch;
 
@@ -64,7 +68,8 @@ final class OutboxEntry {
   /** When the copy is sent again; Long.MAX_VALUE once the alternate has responded. */
   private long hedgeRetryAtMillis;
 
-  OutboxEntry(long sequence, MergerId target, PartialBatch batch) {
+  OutboxEntry(long sequence, @Nullable MergerId source, MergerId target, PartialBatch batch) {
+ this.source = source;
     this.sequence = sequence;
     this.target = target;
     this.batch = batch;

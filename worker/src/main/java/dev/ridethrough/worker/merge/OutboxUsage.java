@@ -46,10 +46,10 @@ final class OutboxUsage {
   private void addBytes(OutboxEntry entry, long byteCount) {
     retainedBytes += byteCount;
     revisionBytes += entry.batch.round() == 0 ? 0 : byteCount;
-    if (entry.target.level() > 0) {
+    if (entry.source != null) {
       mergedBytes += byteCount;
       bytesByMerger.merge(
-          new MergerId(entry.target.level() - 1, entry.batch.getFirstInput()),
+entry.source,
           byteCount,
           Long::sum);
     }

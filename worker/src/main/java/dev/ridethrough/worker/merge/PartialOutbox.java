@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers batches to mergers, and keeps each until its windows are finished. A merger has no
@@ -78,11 +79,12 @@ final class PartialOutbox {
     return usage;
   }
 
-  void addBatch(MergerId target, PartialBatch batch) {
-    OutboxEntry entry = new OutboxEntry(nextSequence++, target, batch);
+  /** {@code source} is null for the batch of a partition. */
+  void addBatch(@Nullable MergerId source, MergerId target, PartialBatch batch) {
+    OutboxEntry entry = new OutboxEntry(nextSequence++, source, target, batch);
     entry.exceedsRevisionLimit =
         batch.round() > 0
-            && target.level() == 0
+            && source == null
             && usage.getRevisionBytes() > memory.getRevisionLimitBytes();
     hedger.recordBatch(batch);
     entries.put(entry.sequence, entry);
@@ -175,7 +177,7 @@ final class PartialOutbox {
       }
       boolean isCombinable =
           !entry.isSent()
-              && entry.target.level() == 0
+              && entry.source == null
               && entry.batch.exact()
               && combinedBytes + entry.byteCount <= MAX_COMBINED_BYTES;
       combinedBytes += isCombinable ? entry.byteCount : 0;

@@ -44,7 +44,9 @@ final class TreeMerger {
   void applyPlan(JobPlan plan, List<OperatorPlan> operators, MergeTree tree) {
     for (OperatorPlan operator : operators.subList(operatorMergers.size(), operators.size())) {
       operatorMergers.add(
-          new OperatorMerger(plan, operator, tree.getFirstInput(id), tree.getInputCount(id)));
+          id.equals(tree.getRoot()) && operator.isSharded(tree)
+              ? new OperatorMerger(plan, operator, 0, tree.listShards().size())
+              : new OperatorMerger(plan, operator, tree.getFirstInput(id), tree.getInputCount(id)));
     }
     if (publisher != null) {
       publisher.applyPlan(plan, operators);

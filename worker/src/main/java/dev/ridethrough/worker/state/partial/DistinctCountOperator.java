@@ -3,18 +3,18 @@ package dev.ridethrough.worker.state.partial;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.worker.execution.IntervalColumn;
+import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.measure.Accumulator;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.measure.MeasureColumn;
 import dev.ridethrough.worker.state.measure.MemberTable;
 import dev.ridethrough.worker.state.segment.Snapshot;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * The group value is the number of members to add to the listed ones. The members are listed unless
- * the count is {@code partitionLocal}.
+ * the count is {@code partitionLocal}, or the partial is completed.
  */
 record DistinctCountOperator(boolean partitionLocal) implements ReductionOperator {
   private static final int UNLISTED_COUNT = 0;
@@ -41,7 +41,7 @@ record DistinctCountOperator(boolean partitionLocal) implements ReductionOperato
 
   @Override
   public boolean allowsEarlyCompletion() {
-    return true;
+    return partitionLocal;
   }
 
   @Override
@@ -64,13 +64,9 @@ record DistinctCountOperator(boolean partitionLocal) implements ReductionOperato
 
   @Override
   public IntervalColumn createValueColumn(Partial completed, Expression.ColumnReference value) {
-    int[] listedCounts = new int[completed.groups().getRowCount()];
-    for (int row = 0; row < completed.members().getRowCount(); row++) {
-      listedCounts[completed.members().getGroupIds()[row]]++;
-    }
     // Every backup lists every key, so the count is exact.
-    Accumulator unlistedCounts = completed.groupValues()[UNLISTED_COUNT].getLower();
-    return row -> unlistedCounts.getDecimal(row, 0).add(BigDecimal.valueOf(listedCounts[row]));
+    Accumulator counts = completed.groupValues()[UNLISTED_COUNT].getLower();
+    return row -> counts.getDecimal(row, 0);
   }
 
   @Override
@@ -80,7 +76,19 @@ record DistinctCountOperator(boolean partitionLocal) implements ReductionOperato
 
   @Override
   public Partial completePartial(Partial merged) {
-    return merged;
+    if (partitionLocal) {
+      return merged;
+    }
+    int[] listedCounts = new int[merged.groups().getRowCount()];
+    for (int row = 0; row < merged.members().getRowCount(); row++) {
+      listedCounts[merged.members().getGroupIds()[row]]++;
+    }
+    MeasureColumn[] counts =
+        MeasureColumn.selectSlots(merged.groupValues(), IntMapping.createIdentity(listedCounts.length));
+    for (int group = 0; group < listedCounts.length; group++) {
+      counts[UNLISTED_COUNT].getLower().addValue(group, listedCounts[group]);
+    }
+    return new Partial(merged.scales(), merged.groups(), counts, merged.members().selectRows(new int[0]), merged.memberValues());
   }
 
   @Override

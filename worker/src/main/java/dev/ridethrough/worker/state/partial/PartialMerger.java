@@ -88,6 +88,11 @@ public final class PartialMerger {
     return (operator.allowsEarlyCompletion() ? getMergedPartial() : listAllRows()).encodePartial();
   }
 
+  /** Returns the completed partial of a shard, whose members no other shard has. */
+  public byte[] encodeCompletedPartial() {
+    return getMergedPartial().encodePartial();
+  }
+
   /**
    * Returns the output of {@code exchange} as a view, which is valid until the next partial is
    * added. The rows of a ranking are in order of group, then rank.

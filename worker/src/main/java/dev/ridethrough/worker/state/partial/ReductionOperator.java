@@ -47,7 +47,7 @@ public interface ReductionOperator {
   /** Reduces merged partials to the rows of the table, as if no further partial followed. */
   Partial completePartial(Partial merged);
 
-  /** Returns whether a completed partial can still be merged with others. */
+  /** Returns whether a completed partial can still be merged with others that share its members. */
   boolean allowsEarlyCompletion();
 
   /** Returns a view of one value of a completed partial, for each row of the table. */

@@ -10,6 +10,7 @@ import dev.ridethrough.worker.state.array.Capacity;
 import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.array.IntegerCodec;
 import dev.ridethrough.worker.state.array.Prefetcher;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -117,6 +118,19 @@ public final class RowSet {
         hashes[index] += groups[index] * 0x9E3779B9;
       }
     }
+  }
+
+  /** Returns each row's shard, which depends only on its columns, and so is the same everywhere. */
+  public int[] assignShards(int shardCount) {
+    int[] shards = new int[rowCount];
+    for (ValueVector column : columns) {
+      column.mixHashes(0, rowCount, shards);
+    }
+    // A further mix keeps the rows of one shard from sharing the bits that a hash index uses.
+    for (int row = 0; row < rowCount; row++) {
+      shards[row] = (int) (Integer.toUnsignedLong(HashCommon.murmurHash3(shards[row])) * shardCount >>> 32);
+    }
+    return shards;
   }
 
   /** Sets {@code ids[row]} to {@link KeyTable#ABSENT} unless that row has the probe's columns. */
