@@ -87,7 +87,9 @@ final class JobRunner {
     Supplier<WorkScheduler.Priority> background = () -> WorkScheduler.Priority.BACKGROUND;
     timerTask =
         scheduler.addTask(
-            background, () -> latch.computeValue(this::runTimers, 0), () -> deferIfDormant(nextTimerMillis, QUIET_MAINTENANCE_INTERVAL_MILLIS));
+            background,
+            () -> latch.computeValue(this::runTimers, 0),
+            () -> deferIfDormant(nextTimerMillis, QUIET_MAINTENANCE_INTERVAL_MILLIS));
     addTask(
         live::getPriority,
         live::runStep,
@@ -264,13 +266,19 @@ final class JobRunner {
         scheduler.addTask(
             priority,
             () -> latch.computeValue(() -> runStep(step), 0),
-            () -> deferIfDormant(latch.computeValue(deadline::getAsLong, Long.MAX_VALUE), DORMANT_INTERVAL_MILLIS)));
+            () ->
+                deferIfDormant(
+                    latch.computeValue(deadline::getAsLong, Long.MAX_VALUE),
+                    DORMANT_INTERVAL_MILLIS)));
   }
 
   /** Among many jobs, one that has had no work for a while plans and measures less often. */
   private long deferIfDormant(long deadlineMillis, long intervalMillis) {
     long nowMillis = clock.getMonotonicMillis();
-    return scheduler.hasManyTasks() && isIdle && deadlineMillis > nowMillis && nowMillis - workedAtMillis >= DORMANT_INTERVAL_MILLIS
+    return scheduler.hasManyTasks()
+            && isIdle
+            && deadlineMillis > nowMillis
+            && nowMillis - workedAtMillis >= DORMANT_INTERVAL_MILLIS
         ? Math.max(deadlineMillis, WorkScheduler.alignDeadline(nowMillis, intervalMillis))
         : deadlineMillis;
   }

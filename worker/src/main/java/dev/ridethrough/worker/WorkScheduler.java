@@ -74,8 +74,8 @@ final class WorkScheduler {
     }
 
     /**
-     * Among many tasks, those in one quantum run in the order of their creation. The first jobs thus
-     * finish a close before the last start theirs, instead of all finishing at the end.
+     * Among many tasks, those in one quantum run in the order of their creation. The first jobs
+     * thus finish a close before the last start theirs, instead of all finishing at the end.
      */
     private long getRank() {
       return hasManyTasks() ? getVirtualStartNanos() / QUANTUM_NANOS : getVirtualStartNanos();
@@ -106,7 +106,7 @@ final class WorkScheduler {
   private static final Comparator<Task> ORDER =
       Comparator.comparingLong(Task::getRank)
           .thenComparing(task -> task.priority.get())
-.thenComparingLong(task -> task.number);
+          .thenComparingLong(task -> task.number);
 
   private final Clock clock;
   private final List<Task> tasks = new ArrayList<>();
@@ -150,14 +150,12 @@ final class WorkScheduler {
   long findNextPollMillis() {
     return alignDeadline(
         clock.getMonotonicMillis(),
-        !hasManyTasks()
-            ? Agent.IDLE_INTERVAL_MILLIS
-            : MANY_TASKS_POLL_INTERVAL_MILLIS);
+        !hasManyTasks() ? Agent.IDLE_INTERVAL_MILLIS : MANY_TASKS_POLL_INTERVAL_MILLIS);
   }
 
   boolean hasManyTasks() {
- return tasks.size() >= MANY_TASKS_COUNT;
-}
+    return tasks.size() >= MANY_TASKS_COUNT;
+  }
 
   /** Returns a monotonic time before which no sleeping task is due. */
   long getNextDeadlineMillis() {
@@ -225,7 +223,9 @@ final class WorkScheduler {
       long stepNanos = clock.getNanos() - startNanos;
       long virtualStartNanos = task.getVirtualStartNanos();
       virtualNanos =
-          hasManyTasks() ? Math.max(virtualNanos, task.getRank() * QUANTUM_NANOS) : virtualStartNanos;
+          hasManyTasks()
+              ? Math.max(virtualNanos, task.getRank() * QUANTUM_NANOS)
+              : virtualStartNanos;
       task.virtualEndNanos =
           virtualStartNanos + Math.max(MIN_STEP_NANOS, stepNanos) / task.priority.get().weight;
       if (workCount > 0) {

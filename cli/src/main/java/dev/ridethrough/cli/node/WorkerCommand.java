@@ -27,11 +27,25 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "Lower limit on the silence after which this worker counts as failed.")
   private Duration minFailureTimeout;
 
+  /**
+   * More threads save compilation and memory. The default is 1, because a collection pauses all
+   * threads, and a crash takes all their partitions. See journal/worker-threads.md.
+   */
+  @Option(
+      names = "--threads",
+      paramLabel = "COUNT",
+      defaultValue = "1",
+      description =
+          "Cores to compute on. Each thread joins as a worker, with an equal share of the heap and"
+              + " the next transport port.")
+  private int threadCount;
+
   @Override
   public Integer call() throws InterruptedException {
     CompilerPriority.lowerPriority(Integer.getInteger("ridethrough.compiler-nice", 0));
-    WorkerServer.startWorker(
+    WorkerServer.startWorkers(
         options.createClientConfig(),
+        threadCount,
         minFailureTimeout,
         CompletableFuture.runAsync(WorkerWarmUp::runWarmUp));
     return Foreground.waitForSignal();

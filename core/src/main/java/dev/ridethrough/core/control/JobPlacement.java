@@ -44,7 +44,9 @@ public final class JobPlacement {
   }
 
   Assignment getMergerAssignment(MergerId merger) {
-    return merger.isShard() ? getAssignment(mergeTree.getHostPartition(merger)) : mergerAssignments[mergeTree.getOrdinal(merger)];
+    return merger.isShard()
+        ? getAssignment(mergeTree.getHostPartition(merger))
+        : mergerAssignments[mergeTree.getOrdinal(merger)];
   }
 
   /** Returns a positive number that grows whenever the assignment of a partition changes. */

@@ -41,7 +41,10 @@ public final class MergeTree {
     } while (widths.getLast() > 1);
     mergers = List.copyOf(allMergers);
     int shardCount = Math.min(MAX_SHARD_COUNT, layout.partitionCount() / PARTITIONS_PER_SHARD);
-    shards = IntStream.range(0, shardCount > 1 ? shardCount : 0).mapToObj(MergerId::createShard).toList();
+    shards =
+        IntStream.range(0, shardCount > 1 ? shardCount : 0)
+            .mapToObj(MergerId::createShard)
+            .toList();
   }
 
   /** Returns the mergers by ascending level and index, so the root is last. */
@@ -87,7 +90,8 @@ public final class MergeTree {
 
   /** Returns the partition whose primary runs {@code shard}. */
   int getHostPartition(MergerId shard) {
-    // The offset spreads the shards both if neighboring partitions share a worker and if they alternate.
+    // The offset spreads the shards both if neighboring partitions share a worker and if they
+    // alternate.
     int stride = widths.getFirst() / shards.size();
     return shard.index() * stride + shard.index() % stride;
   }

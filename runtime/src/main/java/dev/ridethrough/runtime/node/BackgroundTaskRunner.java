@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 /** One thread, started by the first task. A failure halts the process, as on the event loop. */
 final class BackgroundTaskRunner implements TaskRunner {
   private final Executor eventLoop;
+  private final long heapBytes;
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform()
@@ -18,7 +19,8 @@ final class BackgroundTaskRunner implements TaskRunner {
               .uncaughtExceptionHandler((_, failure) -> ProcessExit.haltAfterFailure(failure))
               .factory());
 
-  BackgroundTaskRunner(Executor eventLoop) {
+  BackgroundTaskRunner(Executor eventLoop, long heapBytes) {
+    this.heapBytes = heapBytes;
     this.eventLoop = eventLoop;
   }
 
@@ -33,6 +35,6 @@ final class BackgroundTaskRunner implements TaskRunner {
 
   @Override
   public long getHeapBytes() {
-    return Runtime.getRuntime().maxMemory();
+    return heapBytes;
   }
 }

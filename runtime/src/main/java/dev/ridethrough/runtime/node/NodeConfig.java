@@ -46,6 +46,18 @@ public record NodeConfig(
     return (credentials == null ? "http://" : "https://") + endpoint;
   }
 
+  /** Returns the settings of one of a process's nodes, which share its HTTP endpoint. */
+  public NodeConfig selectThread(int threadIndex) {
+    return new NodeConfig(
+        threadIndex == 0 ? id : id + "." + threadIndex,
+        rack,
+        listen,
+        advertise,
+        transportPort == 0 ? 0 : transportPort + threadIndex,
+        bootstrapServers,
+        credentials);
+  }
+
   public NodeConfig withTransportPort(int port) {
     return new NodeConfig(id, rack, listen, advertise, port, bootstrapServers, credentials);
   }

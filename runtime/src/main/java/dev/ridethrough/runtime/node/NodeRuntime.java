@@ -27,13 +27,20 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Other nodes reach the transport at {@code advertisedPort}, or for 0 at the bound port. */
   public NodeRuntime(NodeConfig config, NodeIdentity.Role role, int advertisedPort) {
+    this(config, role, advertisedPort, Runtime.getRuntime().maxMemory());
+  }
+
+  /** {@code heapBytes} is this node's share of the process's heap. */
+  public NodeRuntime(
+      NodeConfig config, NodeIdentity.Role role, int advertisedPort, long heapBytes) {
     transport =
         new NettyTransport(
             config.listen().withPort(config.transportPort()),
             config.advertise().withPort(advertisedPort),
             config.credentials(),
             eventLoop,
-            eventLoop.getIoLoop());
+            eventLoop.getIoLoop(),
+            heapBytes);
     SecureRandom seeds = new SecureRandom();
     NodeIdentity identity =
         new NodeIdentity(
@@ -43,8 +50,7 @@ public final class NodeRuntime implements AutoCloseable {
             config.rack(),
             transport.getAddress(),
             config.getUrl());
-    MemoryPool memory =
-        new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory()));
+    MemoryPool memory = new MemoryPool(MemoryPool.computeCapacityBytes(heapBytes));
     log = new MeteredBrokerLog(config, new SplittableRandom(seeds.nextLong()), transport, memory);
     environment =
         new NodeEnvironment(
@@ -53,7 +59,7 @@ public final class NodeRuntime implements AutoCloseable {
             new SplittableRandom(seeds.nextLong()),
             log,
             transport,
-            new BackgroundTaskRunner(eventLoop),
+            new BackgroundTaskRunner(eventLoop, heapBytes),
             memory);
   }
 

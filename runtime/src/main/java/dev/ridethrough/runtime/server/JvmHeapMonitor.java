@@ -5,10 +5,16 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 
-/** Reads the heap of this JVM. */
+/** Reads the heap of this JVM, of which each of {@code workerCount} workers sees an equal share. */
 final class JvmHeapMonitor implements HeapMonitor {
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getGarbageCollectorMXBeans();
+
+  private final int workerCount;
+
+  JvmHeapMonitor(int workerCount) {
+    this.workerCount = workerCount;
+  }
 
   @Override
   public long getCollectionCount() {
@@ -21,12 +27,12 @@ final class JvmHeapMonitor implements HeapMonitor {
 
   @Override
   public long getUsedBytes() {
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / workerCount;
   }
 
   @Override
   public long getMaxBytes() {
-    return Runtime.getRuntime().maxMemory();
+    return Runtime.getRuntime().maxMemory() / workerCount;
   }
 
   @Override

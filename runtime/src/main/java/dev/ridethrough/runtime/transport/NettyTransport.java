@@ -70,13 +70,24 @@ public final class NettyTransport implements Transport, AutoCloseable {
       @Nullable Credentials credentials,
       Executor agentExecutor,
       IoLoop ioLoop) {
+    this(listen, advertise, credentials, agentExecutor, ioLoop, Runtime.getRuntime().maxMemory());
+  }
+
+  /** The queues are sized for {@code heapBytes}, which is less than the heap if nodes share it. */
+  public NettyTransport(
+      Endpoint listen,
+      Endpoint advertise,
+      @Nullable Credentials credentials,
+      Executor agentExecutor,
+      IoLoop ioLoop,
+      long heapBytes) {
     this(
         listen,
         advertise,
         credentials,
         agentExecutor,
         ioLoop,
-        TransportLimits.fromHeapSize(),
+        TransportLimits.fromHeapSize(heapBytes),
         InetAddress::getAllByName);
   }
 

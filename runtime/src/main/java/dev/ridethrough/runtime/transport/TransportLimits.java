@@ -14,8 +14,7 @@ import java.time.Duration;
 record TransportLimits(
     Duration stallTimeout, Duration idleTimeout, long connectionQueueBytes, long totalQueueBytes) {
 
-  static TransportLimits fromHeapSize() {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+  static TransportLimits fromHeapSize(long heapBytes) {
     return new TransportLimits(
         Duration.ofSeconds(5), Duration.ofMinutes(1), heapBytes / 8, heapBytes / 4);
   }

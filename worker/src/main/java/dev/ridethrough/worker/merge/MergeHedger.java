@@ -15,11 +15,11 @@ import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**

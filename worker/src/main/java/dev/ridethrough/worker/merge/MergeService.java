@@ -16,8 +16,8 @@ import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.worker.memory.BufferLimit;
 import dev.ridethrough.worker.memory.JobMemory;
-import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.approximation.ScaleHints;
+import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.table.CopiedTables;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -105,7 +105,8 @@ public final class MergeService {
       outbox.addBatch(null, tree.getLeafMerger(batch.getFirstInput()), batch);
       return;
     }
-    List<PartialBatch> parts = BatchSplitter.splitBatch(plan, operator, batch, tree.listShards().size());
+    List<PartialBatch> parts =
+        BatchSplitter.splitBatch(plan, operator, batch, tree.listShards().size());
     tree.listShards().forEach(shard -> outbox.addBatch(null, shard, parts.get(shard.index())));
   }
 
@@ -442,13 +443,17 @@ public final class MergeService {
       return;
     }
     outbox.addBatch(
-        id, Objects.requireNonNull(tree.getParent(id)),
+        id,
+        Objects.requireNonNull(tree.getParent(id)),
         new PartialBatch(
             operator.index(),
             List.of(id.index()),
             batch.ends(),
             batch.exact(),
-            batch.encodePartials(id.isShard() ? PartialMerger::encodeCompletedPartial : PartialMerger::encodePartial),
+            batch.encodePartials(
+                id.isShard()
+                    ? PartialMerger::encodeCompletedPartial
+                    : PartialMerger::encodePartial),
             merger.round));
   }
 

@@ -96,7 +96,8 @@ public record OperatorPlan(
             .allMatch(
                 reduction ->
                     reduction instanceof Reduction.MergedTopMembers
-                        || (reduction instanceof Reduction.DistinctCount count && !count.partitionLocal()));
+                        || (reduction instanceof Reduction.DistinctCount count
+                            && !count.partitionLocal()));
   }
 
   /** Returns the window ends that {@code round} still needs for any of this operator's queries. */

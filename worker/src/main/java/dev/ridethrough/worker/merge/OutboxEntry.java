@@ -69,7 +69,7 @@ final class OutboxEntry {
   private long hedgeRetryAtMillis;
 
   OutboxEntry(long sequence, @Nullable MergerId source, MergerId target, PartialBatch batch) {
- this.source = source;
+    this.source = source;
     this.sequence = sequence;
     this.target = target;
     this.batch = batch;

@@ -48,10 +48,7 @@ final class OutboxUsage {
     revisionBytes += entry.batch.round() == 0 ? 0 : byteCount;
     if (entry.source != null) {
       mergedBytes += byteCount;
-      bytesByMerger.merge(
-entry.source,
-          byteCount,
-          Long::sum);
+      bytesByMerger.merge(entry.source, byteCount, Long::sum);
     }
     if (entry.exceedsRevisionLimit) {
       excessBytesByPartition.merge(entry.batch.getFirstInput(), byteCount, Long::sum);

@@ -33,7 +33,8 @@ class ShardedMergeTest extends WorkerFixture {
                 "",
                 formatQuery("", "COUNT(DISTINCT amount) AS n", "'1' SECOND"),
                 formatQuery(", amount", "SUM(id) AS total", "'1' SECOND")
-                    + " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY SUM(id) DESC) <= 2"));
+                    + " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY"
+                    + " SUM(id) DESC) <= 2"));
     ingestRows(job, 3 * AMOUNT_COUNT, id -> List.of(id, id % AMOUNT_COUNT * AMOUNT_STEP, 5_000L));
     scheduler.runFor(3_000);
   }
@@ -47,14 +48,17 @@ class ShardedMergeTest extends WorkerFixture {
 
     assertExactResults();
     LongSummaryStatistics bytes =
-        workers.stream().mapToLong(worker -> worker.takeByteCounts().get("MERGE")).summaryStatistics();
+        workers.stream()
+            .mapToLong(worker -> worker.takeByteCounts().get("MERGE"))
+            .summaryStatistics();
     assertThat(bytes.getMax()).isLessThan(bytes.getSum() / 3);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {0, 10, 20, 40})
   void becomesExactAfterAShardFailsDuringTheClose(long delayMillis) {
-    SimulatedProcess<WorkerNode> victim = getWorker(job.getMergerAssignment(MergerId.createShard(1)).primary());
+    SimulatedProcess<WorkerNode> victim =
+        getWorker(job.getMergerAssignment(MergerId.createShard(1)).primary());
 
     closeWindows(job, 6_000);
     scheduler.runFor(delayMillis);

@@ -175,7 +175,8 @@ class PartialOutboxTest {
             return 1;
           }
         };
-    outbox.addBatch(null,
+    outbox.addBatch(
+        null,
         job.getMergeTree().getLeafMerger(0),
         new PartialBatch(0, 0, new TimeRanges(ranges), true, List.of()));
   }

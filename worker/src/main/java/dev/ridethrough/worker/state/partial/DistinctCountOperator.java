@@ -84,11 +84,17 @@ record DistinctCountOperator(boolean partitionLocal) implements ReductionOperato
       listedCounts[merged.members().getGroupIds()[row]]++;
     }
     MeasureColumn[] counts =
-        MeasureColumn.selectSlots(merged.groupValues(), IntMapping.createIdentity(listedCounts.length));
+        MeasureColumn.selectSlots(
+            merged.groupValues(), IntMapping.createIdentity(listedCounts.length));
     for (int group = 0; group < listedCounts.length; group++) {
       counts[UNLISTED_COUNT].getLower().addValue(group, listedCounts[group]);
     }
-    return new Partial(merged.scales(), merged.groups(), counts, merged.members().selectRows(new int[0]), merged.memberValues());
+    return new Partial(
+        merged.scales(),
+        merged.groups(),
+        counts,
+        merged.members().selectRows(new int[0]),
+        merged.memberValues());
   }
 
   @Override

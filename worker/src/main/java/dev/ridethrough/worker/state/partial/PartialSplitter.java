@@ -15,10 +15,11 @@ public final class PartialSplitter {
   private PartialSplitter() {}
 
   /**
-   * Returns a partial for each shard. The first has every group, also one without members. The group
-   * values and scales of such a partial are neutral, so each part may repeat them.
+   * Returns a partial for each shard. The first has every group, also one without members. The
+   * group values and scales of such a partial are neutral, so each part may repeat them.
    */
-  public static List<byte[]> splitPartial(JobPlan plan, Reduction reduction, byte[] bytes, int shardCount) {
+  public static List<byte[]> splitPartial(
+      JobPlan plan, Reduction reduction, byte[] bytes, int shardCount) {
     Partial partial =
         Partial.decodePartial(
             AggregationSchema.fromPlan(plan, reduction.aggregationIndex()),

@@ -21,7 +21,8 @@ import java.util.List;
  * members, or NULL if exact values exclude them all.
  *
  * @param partitionLocal whether one partition has a member's whole value, so that a partial lists
- *     only each group's first members. Otherwise it lists all, and only a shard or the root selects.
+ *     only each group's first members. Otherwise it lists all, and only a shard or the root
+ *     selects.
  */
 record TopMembersOperator(Reduction.TopMembers ranking, boolean partitionLocal)
     implements ReductionOperator {
@@ -99,7 +100,8 @@ record TopMembersOperator(Reduction.TopMembers ranking, boolean partitionLocal)
     MeasureColumn[] bounds =
         partitionLocal
             ? merged.groupValues()
-            : MeasureColumn.selectSlots(merged.groupValues(), IntMapping.createIdentity(groupCount));
+            : MeasureColumn.selectSlots(
+                merged.groupValues(), IntMapping.createIdentity(groupCount));
     addUnlistedBounds(table, slots, bounds[UNLISTED_BOUND].getLower());
     return new Partial(
         merged.scales(),

@@ -128,7 +128,8 @@ public final class RowSet {
     }
     // A further mix keeps the rows of one shard from sharing the bits that a hash index uses.
     for (int row = 0; row < rowCount; row++) {
-      shards[row] = (int) (Integer.toUnsignedLong(HashCommon.murmurHash3(shards[row])) * shardCount >>> 32);
+      shards[row] =
+          (int) (Integer.toUnsignedLong(HashCommon.murmurHash3(shards[row])) * shardCount >>> 32);
     }
     return shards;
   }
