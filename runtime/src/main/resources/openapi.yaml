@@ -434,6 +434,7 @@ paths:
                 properties:
                   windows: {type: array, items: {$ref: "#/components/schemas/LateWindow", type: object}}
                   next_from: {$ref: "#/components/schemas/OptionalTime", description: The `from` of the next page.}
+                  next_end_from: {$ref: "#/components/schemas/OptionalTime", description: The `end_from` of the next page.}
                   retained_from:
                     $ref: "#/components/schemas/OptionalTime"
                     description: The counts of windows that start earlier are unknown. Null if all are known.

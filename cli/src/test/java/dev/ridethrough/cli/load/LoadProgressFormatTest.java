@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LoadProgressFormatTest {
   @Test
@@ -31,6 +32,19 @@ class LoadProgressFormatTest {
                 null,
                 null,
                 null));
+  }
+
+  @Test
+  void writesVersion3AsItsSample(@TempDir Path directory) {
+    Path sample = Path.of("src/test/resources/stored-formats/v3/load-progress.json");
+    Path file = directory.resolve("progress.json");
+
+    JsonFiles.writeFile(
+        file,
+        LoadProgress.FORMAT_VERSION,
+        JsonFiles.readFile(sample, LoadProgress.FORMAT_VERSION, LoadProgress.class).orElseThrow());
+
+    assertThat(file).hasSameTextualContentAs(sample);
   }
 
   @Test
