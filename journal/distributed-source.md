@@ -73,3 +73,14 @@ An upgrade was checked once by a script: release 0.1.0 read a topic for six jobs
 
 `KafkaSourceIT` no longer expects a notice when compaction changes a batch before its commit: no range is fixed before the commit, so no reader can tell. It
 still checks the count. It now also covers a partition that is truncated and grows past the old offset while all gateways are down.
+
+## The protocol in the ledger
+
+- A source batch's commit also replaces its partitions' committed offsets, and applies only if they have not changed since the read. So any gateway may read
+  any partition, and a second reader only wastes work.
+- The commit also counts the batch's rejections. They are appended to the rejected topic before it, with a label, and a reader of the list omits labels that are not committed.
+  A page ends before an attempt that may still commit, because an offset that it replaces is unchanged (`CommitPrecondition`).
+  A gateway starts a new *series* of labels when it starts, and after a failed attempt. The ledger keeps 4,096 series (`RejectionCommitTable`); for the time before those, the list shows failed attempts too.
+- Readers *report* each partition's event time and its earliest uncommitted row, every second and whenever a window could close. The watermark is the
+  lowest of these, so a close does not wait for the commit of later rows.
+- Each partition has a fixed order of the gateways. The first that answers probes reads it, and the next joins in after 2.5 s without a report.

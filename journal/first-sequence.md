@@ -29,3 +29,10 @@ a restart either, which would have held the windows for another timeout.
 
 The second at first ran from the first answer. [The audit](interface-audit.md) sent sequences 3, 2, 1 and 0 about 0.3 s apart on
 a busy machine, and one batch was late. Each answer below all earlier ones now starts the second again.
+
+## The rule in full
+
+A producer's first run starts when sequence 0 is answered. Without it, the run starts 1 s after the lowest answer (in a backfill, 10 s if its records are over a minute behind the clock), at
+the lowest sequence whose headers have reached any gateway by then, even if that request is still uploading, was
+refused or has failed. A new live job waits 9 s longer, unless its first result is due by then. A gateway failure or an outage in that time extends it to `producer_timeout`. If your first
+request may take longer to reach a gateway, wait for its answer before you send the second, or send `Producer-Watermark`.

@@ -50,3 +50,15 @@ Only the chosen ones were built.
 - An added expression that overflows rejects the record for all queries; [a division by zero does not](bugs/added-expression-rejects-records.md).
 
 [Results](../docs/results.md#updating-a-job) has the timings.
+
+## Changes in place
+
+**New SQL under a name.** The update removes the query and appends a successor with the same name, so workers, mergers and the results topic see nothing new.
+Only readers join them (`QueryVersions`). The windows and result columns must be equal: then the two lifetimes are adjacent, either plan decodes every version, and `Query-Id` can stay.
+One index for both was rejected, because finished and final windows are tracked by query index everywhere.
+The results topic can name the successor before a gateway has its plan. A stream then waits, where it would move its position past those versions.
+
+**`rounded_columns`.** A row's validity must follow its event time, or two attempts at one batch store different blocks. So the input epoch lists the rounded columns.
+The event time may follow the value in a record, so the parser rounds, notes the row, and rejects it afterwards (`RoundedRows`). A column that only some epochs round is converted twice for each rounded value.
+
+**`watermark_delay`, `producer_timeout`.** They apply at the update's ledger entry. The logged watermark never decreases, so a longer delay pauses it.

@@ -45,3 +45,13 @@ A cluster on an 8-core VM then rejected about 3M a second, and its producers wer
 - Replay for a revision fetches all input of the lateness after its window, since late blocks have no index.
 - A revision is a whole result, so a large one costs its size again in the results topic and in every stream.
 - A late row's rejection is still larger than the row: the 422 answer has about 60 bytes for each. Ranges of indexes would change the API.
+
+## The steps of a revision
+
+1. Its label has a *position*: the closing time, plus 1 ms for each revision interval that has ended since. In the pane's last millisecond, a *step* counts on. A position is sealed like a close.
+   A batch with late rows is stored only once all earlier positions are sealed, so its answer follows the close of every window that omits them.
+2. Gateways report the sealed positions and their event times to the control topic, which starts a *round* for the outdated windows whose last exact result is durable.
+3. Gateways append a *revision manifest* of the late blocks since the previous one, or of the whole pane while a round is overdue. Workers add the late rows before the round's position to their cached copy of each window, or replay it. Mergers take partials of one round only.
+   A worker runs the eight oldest rounds. One whose windows are all oversized or *blocked* does not count, and only the eight oldest blocked rounds run.
+   A window is blocked if one of its panes is lost, or a later one that may hold its late rows.
+4. The results index takes a higher round as the next revision, and marks a window final once the control topic shows that no round follows.

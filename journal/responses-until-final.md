@@ -44,3 +44,9 @@ Checkpoints inside a window must keep the block IDs of an open pane. Otherwise `
 
 **Changed tests.** The expected failure for a forgotten batch in a final window now asserts `unconfirmed`, by [this proof](proof-repeated-requests.md#a-repeat-whose-response-has-been-removed).
 The one for a repeat across an update faked the second parse; `JobUpdateTest` now makes a real update. A repeat that was parsed before a discard now gets its response instead of 429.
+
+## What the ledger keeps
+
+A commit names its batch's accepted times, plan version, row count and a hash of its invalid rows. A gateway keeps these (`ResponseTable`), and parses a [repeat](../docs/ingest.md#repeats) with that version.
+The state machine keeps the first commits of the last 20 s, up to 32,768 (`FirstCommitTable`). It ignores a commit that differs from its batch's first, or whose gateway had not seen a
+batch that has left this table. So concurrent attempts cannot add rows to a response.

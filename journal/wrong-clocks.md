@@ -59,3 +59,22 @@ saw their windows close a second late. A first time now waits only if it matches
 The wait also broke a test of a leader whose clock jumps ahead, and the test was first changed from two records to four. That hid a
 real fault: confirmed under the wrong clock, the job stayed a backfill, and no entry followed once the clock was right, so its window
 stayed open until the next record. A gateway now writes entries while its own clock says that the job is live. The test runs with both counts.
+
+## The rules in full
+
+Event time is *reached* when two records agree on it, in one batch, or in a one-record batch and the batch before.
+Records far ahead of the rest of their batch are left out, unless the batch ends with two of them. So
+one record with a wrong clock is stored in its own window, and closes nothing. A lone record counts
+only where something else supports it:
+
+- it is within the job's longest window plus 1 minute of the time reached, and no record has followed it for `producer_timeout`;
+- it and the record before it match the clock;
+- it matches the clock, and is still the job's only record when its window is due and 1 s has passed, or after
+  `producer_timeout` if that window had already ended.
+
+An advance of more than 1 minute counts at once only if four records of one batch support it (in a large batch, four of
+64 evenly spaced ones). If over half of it is a gap without records, a second batch must do so too. Otherwise it counts after 1 s, and is discarded if by then a later batch of the same producer is
+more than 1 minute behind it. Anonymous requests are one producer here. A job's first time is such an advance only if
+it matches the clock or follows a gap.
+
+A backfill's jump to the current time waits 10 s instead. It waits so again only after the backfill has gained a minute on the clock, so stragglers cannot keep a job from turning live.
