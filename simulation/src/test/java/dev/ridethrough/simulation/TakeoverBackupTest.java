@@ -1,5 +1,7 @@
 package dev.ridethrough.simulation;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.JobState;
@@ -32,7 +34,7 @@ class TakeoverBackupTest {
                         "worker-" + index, Role.WORKER, "rack-" + index, WorkerNode::new))
             .toList();
     JobState job =
-        CountingJob.submitJob(scheduler, gateway, 12, "backup: {mode: full, interval: 1s}\n");
+        CountingJob.submitJob(scheduler, gateway, 12, "backup: {mode: full, interval: 100ms}\n");
     for (int index = 0; index < 20; index++) {
       CountingJob.postRows(gateway, job, scheduler.getEpochMillis());
       scheduler.runFor(500);
@@ -46,7 +48,8 @@ class TakeoverBackupTest {
                         .allMatch(worker -> worker.getAgent().getMetrics().partitionCount() > 4),
                 2_000))
         .isTrue();
-    scheduler.runFor(500);
+    // The backups that were sent before the takeover arrive.
+    scheduler.runFor(20);
 
     // Each full backup starts a session. A position report continues the current one.
     Set<List<Object>> sessions = new HashSet<>();
@@ -58,9 +61,11 @@ class TakeoverBackupTest {
             sessions.add(List.of(message.partition(), message.session()));
           });
     }
-    scheduler.runFor(2_200);
-    assertThat(sessions).hasSize(12);
-    scheduler.runFor(1_000);
-    assertThat(sessions).hasSize(24);
+    scheduler.runFor(430);
+    assertThat(sessions.stream().map(List::getFirst)).doesNotHaveDuplicates();
+    scheduler.runFor(2_000);
+    assertThat(sessions.stream().collect(groupingBy(List::getFirst, counting())))
+        .hasSize(12)
+        .allSatisfy((_, sessionCount) -> assertThat(sessionCount).isGreaterThan(2));
   }
 }

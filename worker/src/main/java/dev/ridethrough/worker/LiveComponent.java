@@ -108,7 +108,9 @@ final class LiveComponent implements JobComponent {
     return Math.min(
         backups.findDeadlineMillis(),
         isQuiet()
-            ? WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS)
+            ? Math.min(
+                backups.findDeadlineMillis(),
+                WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS))
             : pollMillis);
   }
 
@@ -124,7 +126,7 @@ final class LiveComponent implements JobComponent {
     if (workCount == 0 && dueTimeMillis < pauseTimeMillis) {
       workCount = measureAggregation(() -> live.readRecords(pauseTimeMillis));
     }
-    if (!live.isSealing()) {
+    if (backups.hasWork() && !live.isSealing()) {
       workCount += measureAggregation(backups::prepareBackup);
       long startNanos = clock.getNanos();
       workCount += backups.doWork(job, live.getCounters()::getTotals);

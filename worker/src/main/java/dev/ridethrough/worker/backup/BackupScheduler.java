@@ -233,11 +233,12 @@ public final class BackupScheduler {
     return byteCount;
   }
 
+  public boolean hasWork() {
+    return !tasks.isEmpty() || environment.clock().getMonotonicMillis() >= nextPlanningMillis;
+  }
+
   /** Returns the monotonic time before which only an event can give this scheduler work. */
   public long findDeadlineMillis() {
-    if (preparedTask != null) {
-      return Long.MIN_VALUE;
-    }
     return tasks.isEmpty()
         ? nextPlanningMillis
         : Math.min(
