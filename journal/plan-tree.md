@@ -23,14 +23,10 @@ and backups would have omitted values for a new reduction by default.
 With intervals, `TopN` may list other members than the exact ranking has. That is a valid result, but not a valid input of an aggregate.
 So `PlanValidator` allows only the root projection above it, and only a `TopN` above a ranking reduction.
 
-## Stored, but not executable yet
+## Later additions
 
-Tables, `LOOKUP`, `CumulativeWindow`, `Aggregate`, `Join`, `Union`, `RANK`, `FIRST_VALUE`, `LAST_VALUE`, `DOUBLE`, further scalar functions,
-a layout version above 0, and `SinkFormat.ROWS`. The planner produces none of them, and a worker suspends a job that has one, with its name.
-To add one, remove it from `PlanValidator`. These shapes are untried, and the format has no fields yet for an epoch's earlier partition count or `rounded_columns`.
-
-`CumulativeWindow` needs a step that divides every clock change, so that steps are evenly spaced. Backups identify a slice by `getLastEnd`,
-which all slices of a period share, and `getSliceCount() > 1` is read as "hopping". Both must change before it runs.
+The format was made with room for more SQL. [Composite queries](composite-queries.md) and [cumulative windows](cumulative-windows.md) now use it.
+A ranking below another operator has bounds of each row's rank instead (`RankOperator`).
 
 ## Evidence
 

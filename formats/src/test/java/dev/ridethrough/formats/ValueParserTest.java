@@ -36,6 +36,11 @@ class ValueParserTest {
           DECIMAL | -.5                  | -50
           DECIMAL | 1.2500               | 125
           DECIMAL | 99999999.99          | 9999999999
+          DOUBLE  | 0.1                  | 4591870180066957722
+          DOUBLE  | -1e-1                | -4591870180066957722
+          DOUBLE  | 0.10000000000000001  | 4591870180066957722
+          DOUBLE  | 1                    | 4607182418800017408
+          DOUBLE  | -0.0                 | 0
           BOOLEAN | TRUE                 | 1
           TIMESTAMP | 1800000000000                    | 1800000000000
           TIMESTAMP | 0001-01-01T00:00:00Z             | -62135596800000
@@ -69,6 +74,8 @@ class ValueParserTest {
           BIGINT  | 1.5                  | DECIMAL(p,1)
           BIGINT  | 1,234                | without grouping
           BIGINT  | Null                 | empty field
+          DOUBLE  | NaN                  | is not a valid DOUBLE
+          DOUBLE  | 1e999                | outside the range of DOUBLE
           INT     | 2147483648           | outside the range of INT
           DECIMAL | 1.005                | DECIMAL(p,3)
           DECIMAL | 1.2500001            | more fractional digits

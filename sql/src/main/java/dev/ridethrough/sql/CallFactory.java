@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
 
 /** Creates the calls that implement one SQL construct, checking operand types and limits. */
 record CallFactory(SqlCall node) {
@@ -66,12 +67,12 @@ record CallFactory(SqlCall node) {
     Call call = new Call(operator, List.copyOf(operands), type);
     if (Expressions.countNodes(call) > Limits.MAX_EXPRESSION_NODE_COUNT
         || Expressions.measureDepth(call) > Limits.MAX_NESTING_DEPTH) {
-      throw createSizeError();
+      throw createSizeError(node);
     }
     return call;
   }
 
-  QueryException createSizeError() {
+  static QueryException createSizeError(SqlNode node) {
     return new QueryException(
         SqlErrorCode.LIMIT_EXCEEDED,
         node,

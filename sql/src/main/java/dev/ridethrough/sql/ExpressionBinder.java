@@ -50,6 +50,9 @@ final class ExpressionBinder {
 
   Expression bindExpression(SqlNode node, Scope scope) {
     Expression expression = bindNode(node, scope);
+    if (state.readsStages()) {
+      state.checkSize(node, expression);
+    }
     return groupsRows && scope.allowsAggregates
         ? state.substituteGroupKeys(node, expression)
         : expression;
@@ -70,7 +73,7 @@ final class ExpressionBinder {
       case SqlIdentifier identifier -> bindIdentifier(identifier, scope);
       case SqlCall call when !call.isA(SqlKind.QUERY) && call.getKind() != SqlKind.SCALAR_QUERY -> {
         if (++depth > Limits.MAX_NESTING_DEPTH) {
-          throw new CallFactory(call).createSizeError();
+          throw CallFactory.createSizeError(call);
         }
         Expression expression = bindCall(call, scope);
         depth--;

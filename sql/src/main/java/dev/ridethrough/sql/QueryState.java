@@ -285,7 +285,7 @@ final class QueryState {
         ? variables.get(column.index())
         : null) {
       case Variable.SourceColumn(String name) -> name;
-      case Variable.InputColumn(_, String name, _) -> name;
+      case Variable.InputColumn(_, String name, _, _) -> name;
       case Variable.Presence _ -> "window_end of an outer join";
       case null, default -> null;
     };
@@ -342,6 +342,19 @@ final class QueryState {
   boolean isComputedAtClose(Expression expression) {
     return dependsOnAggregate(expression)
         || usesVariable(expression, Variable.Builtin.ROW_NUMBER::equals);
+  }
+
+  /** Returns the expanded size of an expression that a later stage reads, or that reads one. */
+  int checkSize(SqlNode node, Expression expression) {
+    long nodeCount = Variable.countExpandedNodes(expression, variables);
+    if (nodeCount > Limits.MAX_EXPRESSION_NODE_COUNT) {
+      throw CallFactory.createSizeError(node);
+    }
+    return (int) nodeCount;
+  }
+
+  boolean readsStages() {
+    return !inputColumns.isEmpty();
   }
 
   /** Ends the stage as the input of another one. */

@@ -160,9 +160,12 @@ final class StageCombiner {
               .toList();
       Set<Integer> boundIndexes = new HashSet<>();
       boolean isAggregated = false;
+      int nodeCount = 0;
       for (int index = 0; index < stages.size(); index++) {
         boundIndexes.add(stages.get(index).state().getWindowColumns().findIndex(values.get(index)));
         isAggregated |= stages.get(index).state().isComputedAtClose(values.get(index));
+        nodeCount =
+            Math.max(nodeCount, stages.get(index).state().checkSize(union, values.get(index)));
       }
       if (boundIndexes.size() == 1 && !boundIndexes.contains(-1)) {
         columns.add(
@@ -180,7 +183,8 @@ final class StageCombiner {
           new NamedExpression(
               column.name(),
               state.referTo(
-                  new Variable.InputColumn(outputs.getFirst().size(), column.name(), isAggregated),
+                  new Variable.InputColumn(
+                      outputs.getFirst().size(), column.name(), isAggregated, nodeCount),
                   type)));
       for (int index = 0; index < stages.size(); index++) {
         outputs.get(index).add(factory.widenValue(values.get(index), type));
@@ -213,7 +217,10 @@ final class StageCombiner {
         reference =
             successor.referTo(
                 new Variable.InputColumn(
-                    firstIndex + outputs.size(), column.name(), state.isComputedAtClose(value)),
+                    firstIndex + outputs.size(),
+                    column.name(),
+                    state.isComputedAtClose(value),
+                    state.checkSize(node, value)),
                 value.type());
         outputs.add(value);
       } else {

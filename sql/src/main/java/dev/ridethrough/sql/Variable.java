@@ -4,6 +4,7 @@ import dev.ridethrough.core.plan.AggregateCall;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Measure;
 import java.math.BigDecimal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,13 @@ sealed interface Variable {
   record SourceColumn(String name) implements Variable {}
 
   /**
-   * A column of a {@link QueryInput}. It {@code isAggregated} if it is computed from an aggregate.
+   * A column of a {@link QueryInput}.
+   *
+   * @param isAggregated whether it is computed from an aggregate
+   * @param nodeCount the size of its expression, with those of all earlier stages expanded
    */
-  record InputColumn(int index, String name, boolean isAggregated) implements Variable {}
+  record InputColumn(int index, String name, boolean isAggregated, int nodeCount)
+      implements Variable {}
 
   /**
    * A column of a {@link QueryInput} that is TRUE, or NULL where an outer join has found no row.
@@ -47,4 +52,29 @@ sealed interface Variable {
 
   /** COUNT(DISTINCT argument). */
   record DistinctCount(Expression argument) implements Variable {}
+
+  /**
+   * Returns the size of {@code expression} with every variable expanded. It bounds the digits and
+   * the text that an expression can compute, which each stage could otherwise multiply.
+   */
+  static long countExpandedNodes(Expression expression, List<Variable> variables) {
+    if (expression instanceof Expression.Call call) {
+      return 1
+          + call.operands().stream()
+              .mapToLong(operand -> countExpandedNodes(operand, variables))
+              .sum();
+    }
+    return switch (expression instanceof Expression.ColumnReference column
+        ? variables.get(column.index())
+        : null) {
+      case InputColumn column -> column.nodeCount;
+      case GroupKey key -> countExpandedNodes(key.expression, variables);
+      case Aggregate(Measure.Kind kind, Expression argument) when argument != null ->
+          (kind.isSquareSum() ? 2 : 1) * countExpandedNodes(argument, variables);
+      case ExactSum sum -> countExpandedNodes(sum.argument, variables);
+      case Percentile percentile -> countExpandedNodes(percentile.argument, variables);
+      case DistinctCount count -> countExpandedNodes(count.argument, variables);
+      case null, default -> 1;
+    };
+  }
 }

@@ -206,6 +206,11 @@ class RefusedSqlTest {
       doubling = "(SELECT id + id AS id FROM " + doubling + ")";
     }
     assertRefused("SELECT id FROM " + doubling, "more than 4000 nodes");
+    String squaring = "(SELECT window_end, SUM(id) AS n FROM $WINDOW GROUP BY window_end)";
+    for (int level = 0; level < 30; level++) {
+      squaring = "(SELECT window_end, MAX(n * n) AS n FROM " + squaring + " GROUP BY window_end)";
+    }
+    assertRefused("SELECT n FROM " + squaring, "more than 4000 nodes");
   }
 
   @Test

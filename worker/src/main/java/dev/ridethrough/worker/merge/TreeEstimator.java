@@ -1,12 +1,16 @@
 package dev.ridethrough.worker.merge;
 
+import dev.ridethrough.core.plan.ColumnLineage;
 import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.worker.execution.JoinOperator;
 import dev.ridethrough.worker.state.partial.PartialMerger;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,13 +70,24 @@ final class TreeEstimator {
     return outputRowCount;
   }
 
-  /** Each text column counts as all the text of one row of every exchange. */
   long estimateOutputTextBytes(QueryPlan query) {
-    long textColumnCount =
-        query.root().listColumnTypes().stream()
-            .filter(type -> type.kind() == ColumnType.Kind.VARCHAR)
-            .count();
-    return TEXT_FACTOR * textColumnCount * textBytesPerRow * outputRowCount;
+    return TEXT_FACTOR
+        * outputRowCount
+        * new TextBytes().describeColumns(query.root()).stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** An operator may hold each text that it reads, as a key or as an argument. */
+  private long estimateHeldTextBytes(PlanNode node) {
+    if (node instanceof PlanNode.Project || node.listExpressions().isEmpty()) {
+      return 0;
+    }
+    TextBytes text = new TextBytes();
+    List<Long> inputs =
+        node.listInputs().stream().flatMap(input -> text.describeColumns(input).stream()).toList();
+    return 2
+        * node.listExpressions().stream()
+            .mapToLong(each -> text.describeExpression(each, inputs))
+            .sum();
   }
 
   /** Returns a limit on the node's row count. */
@@ -101,18 +116,74 @@ final class TreeEstimator {
                   + Math.min(inputCounts[0] * inputCounts[1], JoinOperator.MAX_ADDED_ROW_COUNT);
           default -> inputCount;
         };
+    rowCount = Math.min(rowCount, Integer.MAX_VALUE);
     long expressionCount = node.listExpressions().size();
     workBytes +=
         Math.max(inputCount, rowCount)
             * switch (node) {
               case PlanNode.WindowBounds _, PlanNode.Union _ -> 0;
               case PlanNode.Project _ -> EXPRESSION_BYTES * expressionCount;
-              case PlanNode.TopN _ -> WORK_ROW_BYTES + BOXED_VALUE_BYTES * expressionCount;
+              case PlanNode.TopN _ ->
+                  estimateHeldTextBytes(node)
+                      + WORK_ROW_BYTES
+                      + BOXED_VALUE_BYTES * expressionCount;
               default ->
-                  WORK_ROW_BYTES
+                  estimateHeldTextBytes(node)
+                      + WORK_ROW_BYTES
                       + EXPRESSION_BYTES * expressionCount
                       + (isExact ? 0 : BOXED_VALUE_BYTES);
             };
     return rowCount;
+  }
+
+  /** The UTF-8 length of a column in one row. A key counts as all the text of an exchange's row. */
+  private final class TextBytes implements ColumnLineage<Long> {
+    private static final long FORMATTED_VALUE_BYTES = 48;
+
+    @Override
+    public Long describeKey(PlanNode.Exchange exchange, int keyIndex) {
+      return textBytesPerRow;
+    }
+
+    @Override
+    public Long describeValue(PlanNode.Exchange exchange, int valueIndex) {
+      return 0L;
+    }
+
+    @Override
+    public Long describeGeneratedColumn(String name) {
+      return 0L;
+    }
+
+    @Override
+    public Long describeRankedValue(Long firstSortKey) {
+      return firstSortKey;
+    }
+
+    @Override
+    public Long describeUnion(List<Long> alternatives) {
+      return Collections.max(alternatives);
+    }
+
+    /** A call counts as the concatenation of its operands. */
+    @Override
+    public Long describeExpression(Expression expression, List<Long> inputColumns) {
+      if (expression.type().kind() != ColumnType.Kind.VARCHAR) {
+        return 0L;
+      }
+      return switch (expression) {
+        case Expression.Literal literal ->
+            (long) String.valueOf(literal.text()).getBytes(StandardCharsets.UTF_8).length;
+        case Expression.Call call ->
+            call.operands().stream()
+                .mapToLong(
+                    operand ->
+                        operand.type().kind() == ColumnType.Kind.VARCHAR
+                            ? describeExpression(operand, inputColumns)
+                            : FORMATTED_VALUE_BYTES)
+                .sum();
+        case Expression.ColumnReference column -> inputColumns.get(column.index());
+      };
+    }
   }
 }

@@ -42,6 +42,25 @@ class OversizedWindowTest extends WorkerFixture {
   }
 
   @Test
+  void namesLimitOfJoinAndServesOtherQueries() {
+    addWorkers(2, 1 << 30);
+    String join =
+        "WITH a AS (%s) SELECT a.id, b.n FROM a JOIN a AS b ON a.window_end = b.window_end"
+            .formatted(formatQuery(", id", "COUNT(*) AS n", "'5' SECOND"));
+    JobState job =
+        submitJob(formatJob("job", 2, "", join, formatQuery("", "COUNT(*) AS n", "'5' SECOND")));
+    ingestRows(job, 200, id -> List.of(id, 1L, scheduler.getEpochMillis()));
+
+    scheduler.runFor(20_000);
+
+    assertThat(listResults(job, 0))
+        .singleElement()
+        .matches(
+            result -> String.valueOf(result.reason()).contains("add an equality of keys to ON"));
+    assertThat(getFirstValue(listResults(job, 1).getFirst())).isEqualTo(200);
+  }
+
+  @Test
   void buildsWindowWhoseTextKeysAreDroppedByHaving() {
     WindowResult result = computeResultWithHaving(1);
 

@@ -63,7 +63,10 @@ class BuildEstimatorTest {
         "id; id, STDDEV(a) + STDDEV(b) + STDDEV(a + b) + MIN(a) + MAX(b) AS n; 1; true",
         "id; id, COUNT(DISTINCT a) + COUNT(DISTINCT b) + COUNT(DISTINCT url) AS n; 1; true",
         "url; url, COUNT(*); 500; true",
-        "url; url, UPPER(url) || url AS label, COUNT(DISTINCT a), SUM(b); 200; true"
+        "url; url, UPPER(url) || url AS label, COUNT(DISTINCT a), SUM(b); 200; true",
+        "id; id, MEDIAN(a), SUM(CAST(b AS DOUBLE)); 1; false",
+        "url; url, url || url || url AS label, MEDIAN(a); 200; true",
+        "id HAVING SUM(a) > 0; id, SUM(a); 1; true"
       })
   void coversLiveHeapOfBuild(String key, String columns, int textLength, boolean isExact) {
     JobPlan plan = JobPlanner.planJob(JOB_FILE.formatted(key, columns), new ClusterSize(1, 1));
@@ -89,8 +92,10 @@ class BuildEstimatorTest {
                       .toList());
             });
 
+    // The working memory of further operators is freed before this measurement.
+    int maxFactor = TreeEstimator.isNeeded(query) ? 5 : 3;
     assertThat(BuildEstimator.estimateBytes(query, mergers, isExact))
-        .isBetween(build.byteCount(), 3 * build.byteCount());
+        .isBetween(build.byteCount(), maxFactor * build.byteCount());
   }
 
   @ParameterizedTest
