@@ -48,4 +48,5 @@ CPU time of one thread on a shared machine, best of 4. One partition has 190,000
 - `CompositeQueryGenerator` composes all constructs at random against H2, exactly and after a lossy restore. The simulation writes about half of its queries in an equivalent nested, joined or united form.
 - The first mismatch was H2's: its `PERCENTILE_DISC` takes the nearest rank. The reference now indexes a sorted array.
 - 22 scalar cases gave the same values in Flink 2.2.1, in one run outside the tests. Most are in `QuerySemanticsTest`.
+- PostgreSQL 15 gave the same 189 rows for percentiles, `CUBE`, `GROUPING SETS`, `FULL JOIN` and `DENSE_RANK`, also outside the tests.
 - The limit of 4,000 nodes first applied to each stage, so 30 stages could square a number 30 times. It now counts the earlier stages.

@@ -349,6 +349,8 @@ paths:
       parameters:
         - {name: from, in: query, description: The smallest window start., schema: {type: string}}
         - {name: to, in: query, description: Windows start before this time., schema: {type: string}}
+        - {name: end_from, in: query, description: The smallest window end., schema: {type: string}}
+        - {name: end_to, in: query, description: An exclusive limit on window ends., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {$ref: "#/components/parameters/Cursor"}
         - {name: format, in: query, description: Overrides Accept., schema: {type: string, enum: [json, csv]}}
@@ -388,6 +390,7 @@ paths:
       operationId: streamResults
       summary: Follow the results as Server-Sent Events
       parameters:
+        - {name: end_from, in: query, description: The same as `from` for the window end., schema: {type: string}}
         - name: from
           in: query
           description: Begin with the current versions from this window start on, and omit earlier windows.
@@ -422,6 +425,8 @@ paths:
       parameters:
         - {name: from, in: query, description: The smallest window start., schema: {type: string}}
         - {name: to, in: query, description: Windows start before this time., schema: {type: string}}
+        - {name: end_from, in: query, description: The smallest window end., schema: {type: string}}
+        - {name: end_to, in: query, description: An exclusive limit on window ends., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
       responses:
         "200":
