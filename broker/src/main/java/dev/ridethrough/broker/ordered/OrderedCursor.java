@@ -70,6 +70,11 @@ final class OrderedCursor implements LogCursor {
   }
 
   @Override
+  public boolean mayHaveRecord() {
+    return !records.isEmpty();
+  }
+
+  @Override
   public @Nullable LogRecord pollRecord() {
     LogRecord record = records.poll();
     if (record != null) {

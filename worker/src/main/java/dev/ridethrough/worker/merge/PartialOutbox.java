@@ -39,6 +39,9 @@ final class PartialOutbox {
   /** Bounds the step that combines batches to about 10 ms. */
   private static final long MAX_COMBINED_BYTES = 1 << 20;
 
+  /** The partitions of one worker share few of a larger batch's members. */
+  private static final long MAX_COMBINED_SHARD_BYTES = 8 << 10;
+
   /** Exact batches with equal keys can be combined. */
   private record CombinationKey(MergerId target, int operatorIndex, TimeRanges ends, long round) {}
 
@@ -179,6 +182,7 @@ final class PartialOutbox {
           !entry.isSent()
               && entry.source == null
               && entry.batch.exact()
+              && (!entry.target.isShard() || entry.byteCount <= MAX_COMBINED_SHARD_BYTES)
               && combinedBytes + entry.byteCount <= MAX_COMBINED_BYTES;
       combinedBytes += isCombinable ? entry.byteCount : 0;
       if (isCombinable && lingers) {

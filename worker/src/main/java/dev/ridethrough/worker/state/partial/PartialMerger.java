@@ -28,6 +28,7 @@ public final class PartialMerger {
   private final AggregationSchema schema;
   private final Reduction reduction;
   private final ReductionOperator operator;
+  private final boolean hasDisjointGroups;
   private final double[] scales;
   private final KeyTable groups;
   private final MeasureColumn[] groupValues;
@@ -48,6 +49,7 @@ public final class PartialMerger {
         reduction instanceof Reduction.LocalTable local ? new LocalTableMerger(local) : null;
     operator = ReductionOperator.createOperator(reduction);
     schema = AggregationSchema.fromPlan(plan, reduction.aggregationIndex());
+    hasDisjointGroups = schema.plan().groupColumnIndexes().contains(plan.source().partitionKeyIndex());
     scales = new double[schema.getMeasureCount()];
     groups = new KeyTable(schema.createGroupRows());
     groupValues = MeasureColumn.createColumns(operator.listGroupKinds(schema), 0);
@@ -65,19 +67,21 @@ public final class PartialMerger {
     merged = null;
     textBytesByKey = null;
     Arrays.setAll(scales, index -> scales[index] + partial.scales()[index]);
-    int[] groupIds = groups.resolveKeys(partial.groups());
+    int[] groupIds = addKeys(groups, partial.groups(), hasDisjointGroups);
     addValues(groupValues, groups.getKeys().getRowCount(), groupIds, partial.groupValues());
     partial.members().translateGroupIds(groupIds);
-    RowSet memberKeys = members.getKeys();
-    if (operator.hasDisjointMembers()) {
-      int firstRow = memberKeys.getRowCount();
-      memberKeys.appendRows(partial.members());
-      int[] rows = IntMapping.createRange(firstRow, memberKeys.getRowCount());
-      addValues(memberValues, memberKeys.getRowCount(), rows, partial.memberValues());
-    } else {
-      int[] rows = members.resolveKeys(partial.members());
-      addValues(memberValues, memberKeys.getRowCount(), rows, partial.memberValues());
+    int[] rows = addKeys(members, partial.members(), operator.hasDisjointMembers());
+    addValues(memberValues, members.getKeys().getRowCount(), rows, partial.memberValues());
+  }
+
+  /** Returns the ID of each key. Keys that no other partial has need no lookup. */
+  private static int[] addKeys(KeyTable table, RowSet keys, boolean areNew) {
+    if (!areNew) {
+      return table.resolveKeys(keys);
     }
+    int firstId = table.getKeys().getRowCount();
+    table.getKeys().appendRows(keys);
+    return IntMapping.createRange(firstId, firstId + keys.getRowCount());
   }
 
   /** Returns the merged partial, for the next merger. */
