@@ -20,6 +20,7 @@ final class HedgeComponent implements JobComponent {
   private final PartitionHost host;
   private final ReplayComponent replay;
   private final HedgePolicy hedges;
+  private final WorkScheduler scheduler;
   private final BackupScheduler backups;
   private final PeerMonitor peers;
   private long nextHedgeMillis = Long.MIN_VALUE;
@@ -27,7 +28,9 @@ final class HedgeComponent implements JobComponent {
   private long overdueMillis;
   private long sealMillis;
 
-  HedgeComponent(JobContext context, ReplayComponent replay, PeerMonitor peers) {
+  HedgeComponent(
+      JobContext context, ReplayComponent replay, PeerMonitor peers, WorkScheduler scheduler) {
+    this.scheduler = scheduler;
     clock = context.environment().clock();
     applied = context.applied();
     counters = context.counters();
@@ -69,12 +72,14 @@ final class HedgeComponent implements JobComponent {
     onTimeAtMillis = isOverdue ? onTimeAtMillis : nowMillis;
     overdueMillis = nowMillis - onTimeAtMillis;
     sealMillis = isOverdue ? overdueMillis : applied.isNearClose() ? sealMillis : 0;
+    // Many jobs close one after another, so a primary that is late for one is often just busy with
+    // others, and hedging them all would take this worker longer than waiting.
+    boolean isEager = applied.isNearClose() && !scheduler.hasManyTasks();
     replay.recordHedges();
     counters.addHedges(
         host.setHedgedPartitions(
             applied.getJob(),
-            hedges.selectPartitions(
-                applied.getJob(), applied.isNearClose(), isOverdue, sealMillis)));
+            hedges.selectPartitions(applied.getJob(), isEager, isOverdue, sealMillis)));
   }
 
   private boolean dropHedges() {

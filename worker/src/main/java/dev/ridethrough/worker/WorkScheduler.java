@@ -100,7 +100,10 @@ final class WorkScheduler {
   private static final long MIN_BATCH_NANOS = 2_000_000;
 
   private static final long QUANTUM_NANOS = 2_000_000;
-  private static final int MANY_TASKS_COUNT = 100;
+
+  /** Those of about 30 jobs. */
+  private static final int MANY_TASKS_COUNT = 180;
+
   private static final long MANY_TASKS_POLL_INTERVAL_MILLIS = 100;
 
   private static final Comparator<Task> ORDER =

@@ -49,7 +49,8 @@ public final class PartialMerger {
         reduction instanceof Reduction.LocalTable local ? new LocalTableMerger(local) : null;
     operator = ReductionOperator.createOperator(reduction);
     schema = AggregationSchema.fromPlan(plan, reduction.aggregationIndex());
-    hasDisjointGroups = schema.plan().groupColumnIndexes().contains(plan.source().partitionKeyIndex());
+    hasDisjointGroups =
+        schema.plan().groupColumnIndexes().contains(plan.source().partitionKeyIndex());
     scales = new double[schema.getMeasureCount()];
     groups = new KeyTable(schema.createGroupRows());
     groupValues = MeasureColumn.createColumns(operator.listGroupKinds(schema), 0);
