@@ -85,6 +85,11 @@ final class OrderedCursor implements LogCursor {
   }
 
   @Override
+  public boolean mayHaveRecord() {
+    return !records.isEmpty();
+  }
+
+  @Override
   public void close() {
     isClosed = true;
     records.clear();
