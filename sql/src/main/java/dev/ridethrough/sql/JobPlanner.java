@@ -12,7 +12,6 @@ import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
-import dev.ridethrough.core.plan.RecoveryPlan.ControllerInput;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.time.ZoneSnapshot;
@@ -111,7 +110,7 @@ public final class JobPlanner {
             PaneLayout.computePaneMillis(queries),
             catalog.listAggregations(),
             queries,
-            readRecovery(root, source),
+            readRecovery(root, source, running != null),
             findSetting(results, "retention")
                 .map(value -> Settings.readMillis(value, 1000, 3650 * DAY_MILLIS))
                 .orElse(DAY_MILLIS),
@@ -283,9 +282,13 @@ public final class JobPlanner {
     return Math.max(2 * size.brokerCount(), countForWorkers);
   }
 
-  private static RecoveryPlan readRecovery(DefinitionValue root, SourcePlan source) {
+  private static RecoveryPlan readRecovery(
+      DefinitionValue root, SourcePlan source, boolean isUpdate) {
+    // The stored file of a running job may have a key of an earlier release, which has no effect.
     Optional<DefinitionValue> backup =
-        findSection(root, "backup", "mode", "interval", "ignored_inputs");
+        isUpdate
+            ? findSection(root, "backup", "mode", "interval", "ignored_inputs")
+            : findSection(root, "backup", "mode", "interval");
     return new RecoveryPlan(
         findSetting(backup, "mode")
             .map(value -> Settings.readChoice(value, BackupMode.values()))
@@ -296,12 +299,6 @@ public final class JobPlanner {
         findSetting(findSection(root, "replay", "max_records_per_second"), "max_records_per_second")
             .map(value -> Settings.readInteger(value, 1, Integer.MAX_VALUE))
             .orElse(null),
-        findSetting(backup, "ignored_inputs")
-            .map(DefinitionValue::readElements)
-            .orElse(List.of())
-            .stream()
-            .map(value -> Settings.readChoice(value, ControllerInput.values()))
-            .toList(),
         findSetting(findSection(root, "recovery", "delay_target"), "delay_target")
             .map(value -> readDelayTarget(value, source))
             .orElse(null));

@@ -12,7 +12,6 @@ import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
-import dev.ridethrough.core.plan.RecoveryPlan.ControllerInput;
 import dev.ridethrough.core.plan.TextFormat;
 import dev.ridethrough.sqloracle.JobFileTemplate;
 import java.math.BigDecimal;
@@ -80,8 +79,7 @@ class JobFileTest {
 
     assertThat(plan.layout()).isEqualTo(new PartitionLayout(1200, 120, 64));
     assertThat(plan.queries().getFirst().errorBudget()).isEqualTo(ErrorBudget.ZERO);
-    assertThat(plan.recovery())
-        .isEqualTo(new RecoveryPlan(BackupMode.ADAPTIVE, 3000, null, List.of(), null));
+    assertThat(plan.recovery()).isEqualTo(new RecoveryPlan(BackupMode.ADAPTIVE, 3000, null, null));
     assertThat(plan.source().maxLogBytes()).isEqualTo(64L << 30);
     assertThat(plan.resultRetentionMillis()).isEqualTo(86_400_000);
   }
@@ -105,7 +103,7 @@ class JobFileTest {
                 + """
                     error_budget: {relative: 0.5%, absolute: 100}
                 error_budget: 2%
-                backup: {mode: fixed_interval, interval: 250ms, ignored_inputs: [fan_in]}
+                backup: {mode: fixed_interval, interval: 250ms}
                 recovery: {delay_target: 4s}
                 replay: {max_records_per_second: 7}
                 merge: {fan_in: 4}
@@ -123,9 +121,7 @@ class JobFileTest {
     assertThat(plan.queries().getFirst().errorBudget())
         .isEqualTo(new ErrorBudget(new BigDecimal("0.005"), new BigDecimal("100")));
     assertThat(plan.recovery())
-        .isEqualTo(
-            new RecoveryPlan(
-                BackupMode.FIXED_INTERVAL, 250, 7L, List.of(ControllerInput.FAN_IN), 4_000L));
+        .isEqualTo(new RecoveryPlan(BackupMode.FIXED_INTERVAL, 250, 7L, 4_000L));
     assertThat(plan.resultRetentionMillis()).isEqualTo(7_200_000);
     assertThat(plan.resultSink()).isEqualTo(new KafkaEndpoint("output", null));
   }

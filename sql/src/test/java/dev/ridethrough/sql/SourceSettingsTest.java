@@ -207,4 +207,15 @@ class SourceSettingsTest {
     assertThat(applyUpdate(file, submitted, file + "error_budget: 1%").source())
         .isEqualTo(submitted.source());
   }
+
+  @Test
+  void updatesJobWhoseStoredFileHasARemovedKey() {
+    String storedFile = FILE + "backup: {ignored_inputs: [fan_in]}\n";
+
+    assertThatThrownBy(() -> JobFiles.planFile(storedFile)).hasMessageContaining("unknown key");
+    assertThat(
+            applyUpdate(storedFile, JobFiles.planFile(FILE), FILE + "error_budget: 1%")
+                .getVersion())
+        .isOne();
+  }
 }

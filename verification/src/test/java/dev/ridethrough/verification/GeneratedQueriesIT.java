@@ -33,10 +33,9 @@ class GeneratedQueriesIT {
   private static final long FAILURE_MILLIS = START_MILLIS + 6000;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  /** The controller assumes a slow replay, so it backs up every pane, and the replay is slow. */
+  /** The replay is slow, so the controller backs up every pane. */
   private static final String SLOW_REPLAY_SETTINGS =
       """
-      backup: {ignored_inputs: [replay_speed, rate_ratio]}
       replay: {max_records_per_second: 100}
       """;
 

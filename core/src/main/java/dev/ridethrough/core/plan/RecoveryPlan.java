@@ -1,6 +1,5 @@
 package dev.ridethrough.core.plan;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +7,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backupIntervalMillis the interval of the modes FULL and FIXED_INTERVAL
  * @param maxReplayRowsPerSecond the replay limit of each worker, or null for none
- * @param ignoredInputs controller inputs that are replaced by constants, to measure their gain
  * @param delayTargetMillis the delay from a window's end to a usable result that backups aim at if
  *     a rack fails, or null for the default
  */
@@ -16,7 +14,6 @@ public record RecoveryPlan(
     BackupMode backupMode,
     long backupIntervalMillis,
     @Nullable Long maxReplayRowsPerSecond,
-    List<ControllerInput> ignoredInputs,
     @Nullable Long delayTargetMillis) {
   private static final long DEFAULT_DELAY_TARGET_MILLIS = 800;
 
@@ -24,8 +21,7 @@ public record RecoveryPlan(
   private static final long MIN_DEFAULT_MARGIN_MILLIS = 300;
 
   public RecoveryPlan withDelayTarget(@Nullable Long targetMillis) {
-    return new RecoveryPlan(
-        backupMode, backupIntervalMillis, maxReplayRowsPerSecond, ignoredInputs, targetMillis);
+    return new RecoveryPlan(backupMode, backupIntervalMillis, maxReplayRowsPerSecond, targetMillis);
   }
 
   /** Returns the delay target, which includes {@code watermarkDelayMillis}. */
@@ -44,15 +40,5 @@ public record RecoveryPlan(
     FIXED_DIVERGENCE,
     /** No backups; the standby runs a second live copy of the partition. */
     DUPLICATE
-  }
-
-  /** An input of the backup controller. */
-  public enum ControllerInput {
-    RATE_RATIO,
-    POSITION,
-    FAN_IN,
-    ERROR_BUDGET,
-    WINDOW_PHASE,
-    REPLAY_SPEED
   }
 }

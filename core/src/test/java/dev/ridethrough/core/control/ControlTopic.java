@@ -67,7 +67,7 @@ final class ControlTopic {
             1_000,
             List.of(),
             List.of(),
-            new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, List.of(), null),
+            new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, null),
             0,
             null,
             lifetime);

@@ -49,7 +49,7 @@ public record JobSpec(
         partitions: %d
         log_partitions: %d
       error_budget: {relative: %s%%, absolute: %d}
-      backup: {mode: %s, interval: %dms, ignored_inputs: [%s]}
+      backup: {mode: %s, interval: %dms}
       merge: {fan_in: %d}
       """;
 
@@ -75,7 +75,6 @@ public record JobSpec(
     int backupIntervalMillis =
         favorsApproximation ? 250 : Draws.drawElement(random, 200, 1_000, 3_000);
     String backupMode = drawBackupMode(favorsApproximation, random);
-    String ignoredInputs = favorsApproximation ? drawIgnoredInputs(random) : "";
     int fanIn = workerCount > 100 ? 64 : Draws.drawElement(random, 2, 3, 64, 64);
     StringBuilder yaml =
         new StringBuilder(
@@ -91,7 +90,6 @@ public record JobSpec(
                 absoluteBudget,
                 backupMode,
                 backupIntervalMillis,
-                ignoredInputs,
                 fanIn));
     boolean throttlesReplay =
         random.nextInt(3) == 0 || (favorsApproximation && backupMode.equals("adaptive"));
@@ -153,11 +151,6 @@ public record JobSpec(
     return random.nextBoolean()
         ? "adaptive"
         : Draws.drawElement(random, "full", "none", "fixed_interval", "fixed_divergence");
-  }
-
-  /** Without these inputs the controller backs up a small job as often as a large one. */
-  private static String drawIgnoredInputs(RandomGenerator random) {
-    return Draws.drawElement(random, "", "replay_speed", "replay_speed, rate_ratio");
   }
 
   static QuerySpec drawQuery(WindowShape window, boolean hasTables, RandomGenerator random) {

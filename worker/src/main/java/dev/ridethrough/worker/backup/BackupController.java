@@ -1,7 +1,6 @@
 package dev.ridethrough.worker.backup;
 
 import dev.ridethrough.core.plan.RecoveryPlan;
-import dev.ridethrough.core.plan.RecoveryPlan.ControllerInput;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.approximation.Completeness;
 import dev.ridethrough.worker.state.approximation.ScaleHints;
@@ -220,7 +219,7 @@ final class BackupController {
         Math.max(
             load.conditions().measuredDelayMillis() - watermarkDelayMillis,
             MERGE_LEVEL_MILLIS * (1L + load.conditions().mergeLevels()));
-    return watermarkDelayMillis + (uses(ControllerInput.POSITION) ? downstreamMillis : 0);
+    return watermarkDelayMillis + downstreamMillis;
   }
 
   /**
@@ -235,29 +234,23 @@ final class BackupController {
       int lossCount,
       @Nullable OmittedKeyStatistics gains,
       @Nullable ScaleHints hints) {
-    if (!uses(ControllerInput.ERROR_BUDGET)
-        || !operator.errorBudget().allowsError()
-        || getRateRatio(load) >= EXACT_RATE_RATIO) {
+    if (!operator.errorBudget().allowsError() || getRateRatio(load) >= EXACT_RATE_RATIO) {
       return Completeness.EXACT;
     }
     double share = Math.scalb(1.0, -1 - lossCount);
-    boolean knowsPhase =
-        uses(ControllerInput.WINDOW_PHASE) && !load.conditions().isLimitedBackfill();
     return new Completeness(
         operator.reductions(),
         share * operator.errorBudget().relative().doubleValue(),
         share * operator.errorBudget().absolute().doubleValue(),
-        uses(ControllerInput.FAN_IN) ? load.conditions().fanIn() : 1,
+        load.conditions().fanIn(),
         coveredMillis,
         operator.window().sizeMillis(),
-        knowsPhase ? gains : null,
+        load.conditions().isLimitedBackfill() ? null : gains,
         hints);
   }
 
   double getRateRatio(Load load) {
-    return uses(ControllerInput.RATE_RATIO)
-        ? load.rowsPerMilli() * paneMillis / Math.max(1, load.keyCount())
-        : 1;
+    return load.rowsPerMilli() * paneMillis / Math.max(1, load.keyCount());
   }
 
   private double computePaneRisk(Load load) {
@@ -270,20 +263,19 @@ final class BackupController {
         load,
         load.rowsPerMilli() * (unbackedMillis + load.trend() * paneMillis),
         getLeadMillis(load, remainingMillis - paneMillis - watermarkDelayMillis),
-        uses(ControllerInput.REPLAY_SPEED) ? load.conditions().replayLimitRowsPerSecond() : 1);
+        load.conditions().replayLimitRowsPerSecond());
   }
 
   /** {@code leadMillis} is the real time from the failure to the window's close. */
   private double computeRisk(
       Load load, double rowCount, double leadMillis, double maxRowsPerSecond) {
-    double usedLeadMillis = uses(ControllerInput.WINDOW_PHASE) ? leadMillis : 0;
     double slackMillis =
         recovery.computeDelayTargetMillis(watermarkDelayMillis)
             - getUsualDelayMillis(load)
-            - Math.max(0, DETECTION_MILLIS - usedLeadMillis)
+            - Math.max(0, DETECTION_MILLIS - leadMillis)
             - countRestoreRows(load) / getPeakRowsPerMilli(load, Double.POSITIVE_INFINITY);
     double allowedRows =
-        countRowsBeforeClose(load, usedLeadMillis, maxRowsPerSecond)
+        countRowsBeforeClose(load, leadMillis, maxRowsPerSecond)
             + getPeakRowsPerMilli(load, maxRowsPerSecond) * Math.max(MIN_SAVED_MILLIS, slackMillis);
     return SAFETY_FACTOR * rowCount / allowedRows;
   }
@@ -313,7 +305,7 @@ final class BackupController {
 
   /** A window of several panes restores its sealed panes besides the open one. */
   private double countRestoreRows(Load load) {
-    double rateRatio = load.rowsPerMilli() * paneMillis / Math.max(1, load.keyCount());
+    double rateRatio = getRateRatio(load);
     return RESTORE_ROWS_PER_KEY
         * rateRatio
         / (rateRatio + EVEN_COST_RATE_RATIO)
@@ -326,9 +318,5 @@ final class BackupController {
     return load.conditions().isLimitedBackfill()
         ? 0
         : Math.max(0, remainingMillis + watermarkDelayMillis) / load.conditions().eventSpeed();
-  }
-
-  private boolean uses(ControllerInput input) {
-    return !recovery.ignoredInputs().contains(input);
   }
 }

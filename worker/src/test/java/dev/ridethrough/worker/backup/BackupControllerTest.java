@@ -272,7 +272,7 @@ class BackupControllerTest {
             List.of(0),
             budget);
     RecoveryPlan recovery =
-        new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, List.of(), targetMillis);
+        new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, targetMillis);
     return new BackupController(operator, recovery, paneMillis, 500);
   }
 }

@@ -64,7 +64,7 @@ public final class OperatorFixtures {
         1000,
         List.of(aggregation),
         List.of(),
-        new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, List.of(), null),
+        new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, null),
         0,
         null,
         null);
