@@ -153,7 +153,8 @@ final class FetchService {
             && first.payload().map(this::ensureLocal).orElse(true);
     return records.isEmpty() && !isOffer
         ? null
-        : new Message.Records(fetch.cursorId(), fetch.offset(), offset, readerCount, records);
+        : new Message.Records(
+            fetch.cursorId(), fetch.offset(), offset, topic.getEndOffset(), readerCount, records);
   }
 
   private List<StoredRecord> listStoredRecords(OrderedTopic topic, long offset) {

@@ -69,12 +69,14 @@ sealed interface Message
   /**
    * Consecutive records with inline values. None means that the first exceeds the fetch's limit.
    *
+   * @param endOffset that of the topic at the sender
    * @param readerCount how many cursors were waiting for the topic
    */
   record Records(
       long cursorId,
       long fetchOffset,
       long firstOffset,
+      long endOffset,
       int readerCount,
       List<StoredRecord> records)
       implements Response {}

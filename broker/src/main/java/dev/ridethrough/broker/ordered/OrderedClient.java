@@ -66,7 +66,7 @@ public final class OrderedClient implements Agent {
     uploader = new PayloadUploader(clientId, clock, link, view);
     historyChecker = new HistoryChecker(link, view);
     window = new AppendWindow(clock, view);
-    link.setHandler(Transport.Channel.ORDERED_REPLY, this::handleMessage, sender::handleDisconnect);
+    link.setHandler(Transport.Channel.ORDERED_REPLY, this::handleMessage, this::handleDisconnect);
     link.setHandler(Transport.Channel.ORDERED_BULK_REPLY, this::handleMessage, _ -> {});
   }
 
@@ -87,6 +87,11 @@ public final class OrderedClient implements Agent {
     cursors.values().removeIf(OrderedCursor::isClosed);
     cursors.values().forEach(cursor -> cursor.retryFetch(nowMillis));
     return 0;
+  }
+
+  private void handleDisconnect(String address) {
+    sender.handleDisconnect(address);
+    cursors.values().forEach(cursor -> cursor.handleDisconnect(address));
   }
 
   private boolean isDelayTolerant() {

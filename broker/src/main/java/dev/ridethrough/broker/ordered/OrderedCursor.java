@@ -45,6 +45,7 @@ final class OrderedCursor implements LogCursor {
   private final Queue<String> offerAddresses = new ArrayDeque<>();
   private String sourceAddress = "";
   private long nextOffset;
+  private long knownEndOffset;
   private long bufferedBytes;
   private long hedgeDelayMillis = HEDGE_DELAY_MILLIS;
   private long offerDelayMillis = MIN_OFFER_DELAY_MILLIS;
@@ -55,6 +56,7 @@ final class OrderedCursor implements LogCursor {
   private long fetchStartMillis;
   private long localProbeMillis = Long.MIN_VALUE;
   private boolean isDelayTolerant;
+  private boolean hasSourceAnswered;
   private boolean isFetching;
   private boolean isClosed;
 
@@ -67,11 +69,6 @@ final class OrderedCursor implements LogCursor {
     this.view = view;
     nextOffset = offset;
     startFetch();
-  }
-
-  @Override
-  public boolean mayHaveRecord() {
-    return !records.isEmpty();
   }
 
   @Override
@@ -146,7 +143,9 @@ final class OrderedCursor implements LogCursor {
   }
 
   void retryFetch(long nowMillis) {
-    if (!isFetching || (isDelayTolerant && nowMillis < fetchStartMillis + TOLERANT_DELAY_MILLIS)) {
+    // With a backlog, silence shows a failure, and the wait would add to the time of the catch-up.
+    boolean expectsSilence = isDelayTolerant && nextOffset >= knownEndOffset;
+    if (!isFetching || (expectsSilence && nowMillis < fetchStartMillis + TOLERANT_DELAY_MILLIS)) {
       return;
     }
     if (!offerAddresses.isEmpty() && nowMillis >= switchMillis) {
@@ -166,10 +165,25 @@ final class OrderedCursor implements LogCursor {
     }
   }
 
+  /** Continues at another voter if the source has lost the fetch. */
+  void handleDisconnect(String address) {
+    List<String> others =
+        view.listVoters().stream().filter(voter -> !voter.equals(address)).toList();
+    if (address.equals(sourceAddress) && !others.isEmpty()) {
+      sourceAddress = others.get(Math.floorMod(cursorId, others.size()));
+      // While no voter accepts connections, the timers pace the attempts.
+      if (isFetching && hasSourceAnswered) {
+        fetchFromSource(clock.getMonotonicMillis());
+      }
+      hasSourceAnswered = false;
+    }
+  }
+
   void handleRecords(String address, Message.Records reply) {
     if (isClosed) {
       return;
     }
+    knownEndOffset = Math.max(knownEndOffset, reply.endOffset());
     if (reply.records().isEmpty()) {
       if (reply.fetchOffset() == nextOffset && !offerAddresses.contains(address)) {
         switchMillis =
@@ -189,6 +203,7 @@ final class OrderedCursor implements LogCursor {
         localProbeMillis = Long.MIN_VALUE;
       }
       sourceAddress = address;
+      hasSourceAnswered = true;
       hedgeDelayMillis = HEDGE_DELAY_MILLIS + reply.readerCount() / READERS_PER_HEDGE_MILLI;
       offerAddresses.clear();
       isFetching = false;
