@@ -39,6 +39,8 @@ The price is that we supply storage and timers, and call public methods of its `
 | --- | --- |
 | Expects `flush` to block | `RaftJournal` writes on another thread. Votes and acknowledgements wait for the sync, and the leader's own copy counts once it is synced. So a slow disk delays no heartbeat. |
 | Times elections as above | `ElectionTimer` decides when to suspect and to campaign. Of two equal rivals only one campaigns. A process's own pauses do not count as its peers' silence. |
+| Has one append in flight to a follower, which learns of a commit only from the leader | `AppendPipeline` and `FollowerCommit`, for [distant racks](distant-racks.md). |
+| Lets two of four or more voters win a pre-vote, and counts a grant for an earlier term | `PreVoteGrants` holds the grants until a better rival could have answered; see [two racks](two-racks.md#split-votes). |
 | Never lowers a follower's match index | A rejection carries the follower's commit index, and the leader continues there. |
 | Commits on two of four voters. By our reading, a leader with an uncommitted change to three voters can then be elected without such an entry. | `MajorityCommit` commits on three. |
 | Elects the only voter at its start, and commits that term's entry before the sync | The entry is withheld, the node steps down, and `ElectionTimer` elects it. |

@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks records, so the log may not survive the loss of another broker"
 
+      - alert: RidethroughFaultToleranceReduced
+        expr: max(ridethrough_broker_tolerated_rack_losses) < max(ridethrough_broker_fault_tolerance)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log survives the loss of fewer racks than its fault tolerance"
+
       - alert: RidethroughBrokerDiskCorrupt
         expr: increase(ridethrough_broker_corrupt_input_entries_total[1h]) > 0
         labels: {severity: warning}
