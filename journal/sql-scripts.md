@@ -18,5 +18,5 @@ None of five Flink scripts ran, because a job had to be YAML. A script must have
 
 ## Open
 
-A job has one sink topic, so a script with a Kafka table can have no second query. The sink's position, retention and takeover are all per topic.
+A Kafka table is refused as a target. It needs `results.kafka.format: rows`, and a topic for each query. The sink's position, retention and takeover are all per topic.
 `GROUP BY TUMBLE(ts, ...)`, which Flink has deprecated, is not translated.

@@ -23,7 +23,7 @@ record ScriptConnector(ScriptTable table, List<String> warnings) {
   private static final Pattern IGNORED_KEY =
       Pattern.compile(
           "properties\\.(group\\.id|auto\\.offset\\.reset|enable\\.auto\\.commit|client\\.id"
-              + "|transaction\\.timeout\\.ms)|json\\..*|key\\.(format|fields|json\\..*)|sink\\..*"
+              + "|transaction\\.timeout\\.ms)|json\\..*|key\\.(format|fields|json\\..*)"
               + "|scan\\.(topic-partition-discovery\\.interval|parallelism|watermark\\..*)");
 
   /** Returns whether the table is a Kafka topic, and refuses a connector that has no equivalent. */
@@ -35,15 +35,15 @@ record ScriptConnector(ScriptTable table, List<String> warnings) {
     if (!KAFKA_CONNECTORS.contains(connector.value())) {
       throw connector.createError(
           isSink
-              ? "use 'kafka', or omit the connector and read the results over HTTP or PostgreSQL"
+              ? "omit the connector, and read the results over HTTP or PostgreSQL"
               : "use 'kafka', or omit the connector and send the rows over HTTP or with the CLI");
     }
     return true;
   }
 
-  /** {@code section} is the source, a table, or the results. */
-  void putOptions(ScriptValue section, boolean isSink) {
-    boolean isKafka = isKafka(isSink);
+  /** {@code section} is the source or a table. */
+  void putOptions(ScriptValue section) {
+    boolean isKafka = isKafka(false);
     for (ScriptOption option : table.getOptions()) {
       String key = option.key().replaceFirst("^value\\.", "");
       if (key.equals("connector") || key.endsWith(".timestamp-millis")) {
@@ -54,7 +54,7 @@ record ScriptConnector(ScriptTable table, List<String> warnings) {
       } else if (isKafka && key.matches("scan\\.(startup|bounded)\\.mode")) {
         putPosition(section, option);
       } else if (key.equals("format")) {
-        checkFormat(option, isSink);
+        checkFormat(option);
       } else if (IGNORED_KEY.matcher(key).matches()
           || (key.equals("fields-include") && option.value().equalsIgnoreCase("ALL"))) {
         warnings.add(option.formatIgnoredWarning());
@@ -71,9 +71,9 @@ record ScriptConnector(ScriptTable table, List<String> warnings) {
     }
   }
 
-  private static void checkFormat(ScriptOption option, boolean isSink) {
-    if (!option.value().equals("json") && (isSink || !option.value().equals("avro-confluent"))) {
-      throw option.createError(isSink ? "use 'json'" : "use 'json' or 'avro-confluent'");
+  private static void checkFormat(ScriptOption option) {
+    if (!option.value().equals("json") && !option.value().equals("avro-confluent")) {
+      throw option.createError("use 'json' or 'avro-confluent'");
     }
   }
 

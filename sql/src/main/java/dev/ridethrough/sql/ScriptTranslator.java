@@ -58,7 +58,7 @@ final class ScriptTranslator {
         .filter(table -> !table.equals(sourceTable) && isUsed(table, "JOIN|,|FROM"))
         .forEach(this::putTable);
     List<ScriptValue> queries = script.queries().stream().map(this::putQuery).toList();
-    putSink();
+    checkSinks();
     ScriptOption zone = null;
     for (ScriptOption setting : script.settings()) {
       if (!setting.key().equals(TIME_ZONE_KEY)) {
@@ -151,7 +151,7 @@ final class ScriptTranslator {
       }
     }
     putColumns(source, table, conversion == null ? "" : storedName);
-    new ScriptConnector(table, warnings).putOptions(source, false);
+    new ScriptConnector(table, warnings).putOptions(source);
     return conversion == null ? timeColumn.isInstant() : conversion.isInstant();
   }
 
@@ -184,7 +184,7 @@ final class ScriptTranslator {
         .ifPresent(
             watermark ->
                 section.putText("valid_from", watermark.columnName(), watermark.lineNumber()));
-    new ScriptConnector(table, warnings).putOptions(section, false);
+    new ScriptConnector(table, warnings).putOptions(section);
   }
 
   private ScriptValue putQuery(ScriptQuery query) {
@@ -194,21 +194,15 @@ final class ScriptTranslator {
     return section;
   }
 
-  /** A job has one topic for the results of all its queries. */
-  private void putSink() {
+  /** The sink writes one message for each window, where a Kafka table has one for each row. */
+  private void checkSinks() {
     for (ScriptQuery query : script.queries()) {
       ScriptTable table = script.tables().get(ScriptTokens.normalizeName(query.name()));
-      if (table == null || !new ScriptConnector(table, warnings).isKafka(true)) {
-        continue;
-      }
-      if (script.queries().size() > 1) {
+      if (table != null && new ScriptConnector(table, warnings).isKafka(true)) {
         throw table.createError(
-            "a job that inserts into a Kafka table can have no other query; submit it as a job of"
-                + " its own, or set 'results.kafka.topic' to write all queries to one topic");
+            "writing rows to a Kafka table is not supported; omit its WITH clause, and set"
+                + " 'results.kafka.topic' to write each window's result as one message");
       }
-      ScriptValue results = root.openSection("results", table.getLineNumber());
-      new ScriptConnector(table, warnings).putOptions(results, true);
-      results.putPath("kafka.format", "rows", table.getLineNumber());
     }
   }
 

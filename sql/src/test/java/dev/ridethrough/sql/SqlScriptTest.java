@@ -132,6 +132,33 @@ class SqlScriptTest {
   }
 
   @Test
+  void joinsAVersionedTableAndPartitionsByItsKey() {
+    JobPlan plan =
+        planJob(
+            HEADER
+                + """
+                CREATE TABLE customers (id BIGINT PRIMARY KEY NOT ENFORCED, tier INT, since TIMESTAMP(3),
+                  WATERMARK FOR since AS since)
+                WITH ('connector' = 'upsert-kafka', 'topic' = 'customers', 'key.format' = 'json', 'value.format' = 'json');
+                CREATE VIEW joined AS SELECT o.amount, o.ts, c.tier
+                FROM orders o JOIN customers FOR SYSTEM_TIME AS OF o.ts AS c ON o.id = c.id;
+                INSERT INTO tiers SELECT window_start, window_end, tier, SUM(amount) AS total
+                FROM TUMBLE(TABLE joined, DESCRIPTOR(ts), INTERVAL '10' MINUTES)
+                GROUP BY window_start, window_end, tier;
+                """);
+
+    assertThat(plan.source().partitionKeyIndex()).isEqualTo(1);
+    assertThat(plan.tables())
+        .singleElement()
+        .satisfies(
+            table -> {
+              assertThat(table.partitioned()).isTrue();
+              assertThat(table.validFromIndex()).isEqualTo(2);
+              assertThat(table.kafka().topic()).isEqualTo("customers");
+            });
+  }
+
+  @Test
   void choosesTheRankedColumnAsPartitionKeyAndKeepsItInAnUpdate() {
     String sums = "INSERT INTO sums " + SUMS + ";";
     String customers =
@@ -175,6 +202,7 @@ class SqlScriptTest {
           'kafka', | 'datagen', | line 18: 'connector' = 'datagen' is not supported
           'kafka', | 'upsert-kafka', | every message of a source is a new record
           'print' | 'jdbc' | line 27: 'connector' = 'jdbc' is not supported
+          'print' | 'upsert-kafka' | writing rows to a Kafka table is not supported
           'timestamp', | 'group-offsets', | a job keeps its own offsets
           'topic' | 'topic-pattern' | line 19: source.topic-pattern: unknown key
           source.optional_columns | source.event_time | line 6: source.event_time: it is already set at line 16
