@@ -19,7 +19,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Checks generated queries against H2 on real processes. {@code -Dsql.seed=N} picks the job. */
@@ -42,9 +43,10 @@ class GeneratedQueriesIT {
   private final Map<WindowId, ExpectedWindow> expectedWindows = new HashMap<>();
   private final Set<WindowId> approximateWindows = new HashSet<>();
 
-  @Test
-  void servesExactResultsOfReferenceEngine() throws SQLException {
-    GeneratedJob job = generateJob(SEED);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesExactResultsOfReferenceEngine(boolean isComposite) throws SQLException {
+    GeneratedJob job = generateJob(SEED, isComposite);
     ApiClient gateway = SharedCluster.getCluster().getGateway(0);
     String name = SharedCluster.createJobName("generated");
     gateway.submitJob(job.formatJobFile(name, PARTITION_COUNT, "")).requireStatus(201);
@@ -55,9 +57,10 @@ class GeneratedQueriesIT {
     gateway.deleteJob(name);
   }
 
-  @Test
-  void servesBoundedAndThenExactResultsAfterWorkerFailure() throws SQLException {
-    GeneratedJob job = generateJob(SEED + 1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesBoundedAndThenExactResultsAfterWorkerFailure(boolean isComposite) throws SQLException {
+    GeneratedJob job = generateJob(SEED + 1, isComposite);
     String name = "generated";
     try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(3, 3, 1, 1))) {
       ApiClient gateway = cluster.getGateway(0);
@@ -77,8 +80,8 @@ class GeneratedQueriesIT {
     }
   }
 
-  private GeneratedJob generateJob(long seed) throws SQLException {
-    GeneratedJob job = GeneratedJob.generateJob(seed, QUERY_COUNT, RECORD_COUNT);
+  private GeneratedJob generateJob(long seed, boolean isComposite) throws SQLException {
+    GeneratedJob job = GeneratedJob.generateJob(seed, QUERY_COUNT, RECORD_COUNT, isComposite);
     try (ReferenceEngine reference = new ReferenceEngine(job)) {
       for (GeneratedQuery query : job.queries()) {
         for (long startMillis : GeneratedJob.listWindowStarts(query)) {
