@@ -12,7 +12,8 @@ final class ObjectChunkTest {
   private static final byte[] CONTENT = {1, 2, 3};
   private static final StoredObject OBJECT =
       new StoredObject(0, CONTENT.length, ObjectChunk.computeChecksum(CONTENT, 0, CONTENT.length));
-  private static final String VERSION_1_SAMPLE = "013b73ae32769bceeb0000000000000000010203044b07d90b996d16";
+  private static final String VERSION_1_SAMPLE =
+      "013b73ae32769bceeb0000000000000000010203044b07d90b996d16";
 
   @Test
   void decodesChunkOfVersion1() {
@@ -29,7 +30,8 @@ final class ObjectChunkTest {
     for (int bitIndex = 0; bitIndex < Byte.SIZE * chunk.length; bitIndex++) {
       byte[] damaged = chunk.clone();
       damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << bitIndex % Byte.SIZE);
-      assertThat(ObjectChunk.copyChunk(new LogRecord(0, 0, damaged), OBJECT, new byte[3])).isEmpty();
+      assertThat(ObjectChunk.copyChunk(new LogRecord(0, 0, damaged), OBJECT, new byte[3]))
+          .isEmpty();
     }
   }
 

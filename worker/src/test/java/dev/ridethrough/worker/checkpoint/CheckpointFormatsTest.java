@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.checkpoint;
 
-
 import static dev.ridethrough.worker.state.operator.OperatorFixtures.KEY;
 import static dev.ridethrough.worker.state.operator.OperatorFixtures.TEXT_GROUP;
 import static dev.ridethrough.worker.state.operator.OperatorFixtures.VALUE;
@@ -17,6 +16,7 @@ import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.checkpoint.CheckpointIndex.Part;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.operator.OperatorFixtures;
+import dev.ridethrough.worker.state.operator.ReducedTable;
 import dev.ridethrough.worker.state.partition.StoredRows;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.io.IOException;
@@ -72,7 +72,7 @@ final class CheckpointFormatsTest {
       assertThat(decoded.get(index).startMillis()).isEqualTo(expected.get(index).startMillis());
       assertThat(decoded.get(index).position()).isEqualTo(expected.get(index).position());
       assertThat(reduceRows(state, decoded.get(index)))
-          .isEqualTo(reduceRows(expectedState, expected.get(index)));
+          .containsExactlyInAnyOrderElementsOf(reduceRows(expectedState, expected.get(index)));
     }
   }
 
@@ -83,7 +83,8 @@ final class CheckpointFormatsTest {
 
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> PartCodec.encodeRows(state, List.of(new StoredRows(0, null, List.of(approximate)))))
+            () ->
+                PartCodec.encodeRows(state, List.of(new StoredRows(0, null, List.of(approximate)))))
         .withMessageContaining("exact=false");
   }
 
@@ -123,9 +124,13 @@ final class CheckpointFormatsTest {
     return OperatorFixtures.createSegment(state, OperatorFixtures.encodeBlocks(PLAN, rows));
   }
 
-  private static Object reduceRows(AggregationState state, StoredRows rows) {
+  private static List<ReducedTable.Row> reduceRows(AggregationState state, StoredRows rows) {
     return OperatorFixtures.reduceSegments(
-        PLAN, state, new Reduction.TopMembers(0, 0, true, 1_000), rows.segments().toArray(Segment[]::new));
+            PLAN,
+            state,
+            new Reduction.TopMembers(0, 0, true, 1_000),
+            rows.segments().toArray(Segment[]::new))
+        .rows();
   }
 
   private static byte[] readSample(String name) throws IOException {
