@@ -1,5 +1,9 @@
 package dev.ridethrough.simulation.stored;
 
+import java.util.ArrayList;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.block.ColumnVector;
+import dev.ridethrough.core.table.TableChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.RowBatch;
@@ -184,4 +188,25 @@ final class SampleCluster {
         .map(group -> group.key() + " " + group.rows().getFirst().values())
         .toList();
   }
+
+  /** Upserts rows of a table, and returns their effective time. */
+  long changeRows(long sequence, int tableIndex, List<List<Object>> rows) {
+    JobState job = findJob();
+    List<ColumnVector> columns = new ArrayList<>();
+    for (Column column : job.getPlan().tables().get(tableIndex).columns()) {
+      ColumnVector values = new ColumnVector(column.type(), 0);
+      rows.forEach(row -> values.appendValue(row.get(columns.size())));
+      columns.add(values);
+    }
+    TableChange change = TableChange.encodeChange(job.getPlan(), tableIndex, columns, _ -> false);
+    BatchRequest request = new BatchRequest(new ProducerHeaders("tables", sequence, null), 0);
+    return this.<Long>callGateway(
+        (node, callback) ->
+            node.getIngestService()
+                .callTables(
+                    job.getId(),
+                    callback,
+                    tables -> tables.commitChange(request, change, callback)));
+  }
+
 }

@@ -35,7 +35,7 @@ class TableFormatsTest {
   private static final long START_MILLIS = SampleCluster.START_MILLIS;
   private static final int ITEMS = 0;
   private static final int SHOPS = 1;
-  private static final String JOB_FILE =
+  static final String JOB_FILE =
       SampleCluster.JOB_FILE.substring(0, SampleCluster.JOB_FILE.indexOf("queries:"))
           + """
           tables:
@@ -64,7 +64,7 @@ class TableFormatsTest {
     sample.startWorker();
     sample.cluster.getScheduler().runFor(15_000);
 
-    assertThat(changeRows(2, SHOPS, List.of(List.of("Oslo", "Norge"))))
+    assertThat(sample.changeRows(2, SHOPS, List.of(List.of("Oslo", "Norge"))))
         .as("the stored response")
         .isEqualTo(START_MILLIS + 4);
     sample.postWindow(1);
@@ -86,21 +86,21 @@ class TableFormatsTest {
     sample.cluster.getScheduler().runFor(2_000);
     JobPlan plan = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
     UUID jobId = sample.callGateway((node, callback) -> node.submitJob(JOB_FILE, plan, callback));
-    changeRows(
+    sample.changeRows(
         0,
         ITEMS,
         List.of(List.of(1L, 2L, 0L), List.of(4L, 3L, 0L), List.of(1L, 5L, START_MILLIS + 10_000)));
-    changeRows(1, SHOPS, List.of(List.of("Oslo", "NO"), List.of("Zürich", "CH")));
+    sample.changeRows(1, SHOPS, List.of(List.of("Oslo", "NO"), List.of("Zürich", "CH")));
     sample.postWindow(0);
-    changeRows(2, SHOPS, List.of(List.of("Oslo", "Norge")));
+    sample.changeRows(2, SHOPS, List.of(List.of("Oslo", "Norge")));
     if (name.equals("snapshots")) {
-      changeRows(
+      sample.changeRows(
           3,
           ITEMS,
           LongStream.range(0, 6_000)
               .mapToObj(row -> List.<Object>of(100 + row % 20, 1L, 0L))
               .toList());
-      changeRows(4, SHOPS, Collections.nCopies(2_000, List.of("Bern", "CH")));
+      sample.changeRows(4, SHOPS, Collections.nCopies(2_000, List.of("Bern", "CH")));
       sample.replaceRecordsBySnapshots(jobId);
       assertThat(
               sample.cluster.getBroker().listPartitions().stream()
@@ -121,23 +121,4 @@ class TableFormatsTest {
         DIRECTORY.resolve(System.getProperty("samples.version"), name + ".txt"));
   }
 
-  /** Returns the effective time. */
-  private long changeRows(long sequence, int tableIndex, List<List<Object>> rows) {
-    JobState job = sample.findJob();
-    List<ColumnVector> columns = new ArrayList<>();
-    for (Column column : job.getPlan().tables().get(tableIndex).columns()) {
-      ColumnVector values = new ColumnVector(column.type(), 0);
-      rows.forEach(row -> values.appendValue(row.get(columns.size())));
-      columns.add(values);
-    }
-    TableChange change = TableChange.encodeChange(job.getPlan(), tableIndex, columns, _ -> false);
-    BatchRequest request = new BatchRequest(new ProducerHeaders("tables", sequence, null), 0);
-    return sample.<Long>callGateway(
-        (node, callback) ->
-            node.getIngestService()
-                .callTables(
-                    job.getId(),
-                    callback,
-                    tables -> tables.commitChange(request, change, callback)));
-  }
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.table;
 
+import java.util.function.IntFunction;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
@@ -40,16 +41,18 @@ final class HostedShard {
   private final Log log;
   private final LogPartition topic;
   private final Supplier<JobPlan> planSupplier;
-  private final ShardCompactor compactor;
+  private final IntFunction<TablePartition> partitionFactory;
+private final ShardCompactor compactor;
   private final List<Reader> readers = new ArrayList<>();
 
-  HostedShard(NodeEnvironment environment, JobState job, int shard) {
+  HostedShard(NodeEnvironment environment, JobState job, int shard, IntPredicate isTableNeeded) {
     log = environment.log();
     topic = Topics.getTableShard(job.getId(), shard);
     planSupplier = job::getPlan;
+ partitionFactory = partition -> new TablePartition(planSupplier, partition, isTableNeeded);
     List<Integer> partitions =
         new TableShards(job.getPlan().layout()).streamPartitions(shard).boxed().toList();
-    compactor = new ShardCompactor(environment, topic, partitions, planSupplier);
+    compactor = new ShardCompactor(environment, topic, partitions, planSupplier, partitionFactory);
   }
 
   /** Starts to read the missing ones of {@code partitions}, and drops all others. */
@@ -71,8 +74,7 @@ final class HostedShard {
                   topic,
                   Log.ReadClass.LIVE,
                   planSupplier,
-                  added,
-                  partition -> new TablePartition(planSupplier, partition)));
+                  added, partitionFactory));
       readers.add(reader);
       requestEndOffset(reader);
     }

@@ -61,12 +61,12 @@ final class ShardCompactor {
       NodeEnvironment environment,
       LogPartition topic,
       List<Integer> shardPartitions,
-      Supplier<JobPlan> planSupplier) {
+      Supplier<JobPlan> planSupplier, IntFunction<TablePartition> partitionFactory) {
     this.environment = environment;
     this.topic = topic;
     this.shardPartitions = shardPartitions;
     this.planSupplier = planSupplier;
-    partitionFactory = partition -> new TablePartition(planSupplier, partition);
+    this.partitionFactory = partitionFactory;
   }
 
   /** Runs one step of a snapshot's encoding, or returns false. */

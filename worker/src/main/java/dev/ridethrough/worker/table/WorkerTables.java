@@ -34,6 +34,7 @@ public final class WorkerTables implements CopiedTables {
   private @Nullable BlockJoiner joiner;
   private int joinerPlanVersion;
   private long removedBeforeMillis;
+ private int removalPlanVersion;
 
   public WorkerTables(NodeEnvironment environment, JobState job) {
     this.environment = environment;
@@ -57,7 +58,7 @@ public final class WorkerTables implements CopiedTables {
               .collect(Collectors.toSet());
       if (!selected.isEmpty() || hostedShards.containsKey(shard)) {
         hostedShards
-            .computeIfAbsent(shard, index -> new HostedShard(environment, job, index))
+            .computeIfAbsent(shard, index -> new HostedShard(environment, job, index, this::isTableNeeded))
             .setPartitions(selected);
       }
     }
@@ -126,10 +127,10 @@ public final class WorkerTables implements CopiedTables {
   /** Frees what no window needs. {@code hasRoom} tells whether that many bytes may be allocated. */
   public void compactIfDue(LongPredicate hasRoom) {
     long floorMillis = job.findNonFinalStartMillis();
-    if (floorMillis > removedBeforeMillis) {
+    if (floorMillis > removedBeforeMillis || removalPlanVersion != job.getPlan().getVersion()) {
       removedBeforeMillis = floorMillis;
-      BitSet neededTables = findNeededTables(floorMillis);
-      streamPartitions().forEach(tables -> tables.removeDeadRows(floorMillis, neededTables::get));
+      removalPlanVersion = job.getPlan().getVersion();
+      streamPartitions().forEach(tables -> tables.removeDeadRows(floorMillis));
     }
     hostedShards
         .values()
@@ -156,19 +157,15 @@ public final class WorkerTables implements CopiedTables {
   }
 
   /** A removed table is needed until the last windows of the queries that join it are final. */
-  private BitSet findNeededTables(long floorMillis) {
+  private boolean isTableNeeded(int tableIndex) {
     JobPlan plan = job.getPlan();
-    BitSet needed = new BitSet();
-    IntStream.range(0, plan.tables().size())
-        .filter(index -> !plan.tables().get(index).removed())
-        .forEach(needed::set);
-    for (int index = 0; index < plan.queries().size(); index++) {
-      if (plan.findComputedTimes(index).containsAny(TimeRanges.of(floorMillis, Long.MAX_VALUE))) {
-        DerivedColumns.streamLookups(plan, plan.queries().get(index))
-            .forEach(lookup -> needed.set(lookup.tableIndex()));
-      }
-    }
-    return needed;
+    if (!plan.tables().get(tableIndex).removed()) { return true; }
+    TimeRanges nonFinalTimes = TimeRanges.of(job.findNonFinalStartMillis(), Long.MAX_VALUE);
+    return IntStream.range(0, plan.queries().size())
+        .filter(index -> plan.findComputedTimes(index).containsAny(nonFinalTimes))
+        .mapToObj(plan.queries()::get)
+        .flatMap(query -> DerivedColumns.streamLookups(plan, query))
+        .anyMatch(lookup -> lookup.tableIndex() == tableIndex);
   }
 
   private VersionedTable findTable(int tableIndex, int partition) {

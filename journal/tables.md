@@ -1,0 +1,36 @@
+# Tables and the lookup join
+
+## Problem
+
+A reading carries only its meter, and a query needs the meter's feeder. The join must give the same result in a replay, on a standby and in a revision,
+must not wait for a quiet table, and must cost little beside the aggregation. Flink's temporal join is deterministic only because it waits for the table's watermark.
+
+## Decisions
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| Which rows does a record see? | The ledger gives each change an effective event time after every committed row, as it does for a job update. The join is then a function of the record's event time. | The table at processing time: a replay differs. Waiting for a table watermark: a quiet table stalls the job. |
+| A margin before a change applies? | None. The effective time is the latest of the previous change's, the end of the committed rows, the closing time and, in a live job, the ledger's clock. A client reads its own writes. | A margin of 1 s, as updates have. No batch in flight is outdated by a change, so it buys nothing. |
+| Where does the join run? | In the worker, on each block before it is aggregated. Blocks have a placeholder for each joined column. | In the gateway: each would hold 100M rows, and an attempt before and after a change would store different blocks. |
+| How does a worker know that it has every change? | Commit notices and manifests name the table version that their rows need. | Reading the ledger, which workers never do. |
+| Where are changes stored? | Ordered topics: a shard for each log partition, and one for the copied tables. Rows are appended, the ledger commits their offsets, and a publication lists them (`TableRecord`). | The input topic, which is unordered and trimmed by event time. The ledger, which every gateway holds. |
+| How are they compacted? | A partition's primary appends a snapshot to the shard, which is trimmed to the lowest base (`ShardCompactor`). So nothing is trimmed that no snapshot holds. | The checkpoints' store. A table's snapshot follows its dead rows, not a window, and a gateway must read it for `GET`. |
+| An expression fails on a joined value | NULL. | Rejecting the record, which is already acknowledged. |
+
+A standby follows the tables, so a takeover loads nothing. A join after an aggregation waits until the publications are complete up to the window's end, and every gateway publishes that at each close.
+A Kafka table has one reading gateway, whose commits compare and set the offsets.
+
+## What went wrong
+
+An expression of source columns is computed in the gateway, guarded by the query's `WHERE`. The first version dropped the whole guard if any part of it read a table, or moved the expression to the worker,
+so an overflow behind a join was handled differently from the reference model. Eight of about 600 simulation seeds showed it. The gateway now evaluates it under the conditions that read no table.
+
+## Figures
+
+FIGURES
+
+## Open
+
+- `GET` scans the key's shard, so its time grows with the table.
+- A key's earlier rows stay until the longest window that may need them is final.
+- Nothing refuses a request for the size of a table. A job whose tables exceed a worker's memory is suspended.
