@@ -67,7 +67,7 @@ public record IngestStatus(
         convertTime(state.getAdmittedFromMillis()),
         watermark.findHolderName(clockMillis),
         state.findEndpointError(EndpointRole.SOURCE),
-        state.getPlan().resultSink() == null ? null : state.findEndpointError(EndpointRole.SINK),
+        state.findEndpointError(EndpointRole.SINK),
         watermark.findSourceStatus(policy.getClosingMillis(), clockMillis),
         capacityProblem,
         TableStatus.listTables(state),

@@ -7,6 +7,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.gateway.deduplication.SupersededPlans;
+import dev.ridethrough.gateway.entry.EndpointRole;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,9 @@ public final class PlanState {
     plan = update.createPlan(previous, position);
     supersededPlans.addUpdate(previous, plan, rowsEndMillis, ledger.getTime().getActiveMillis());
     latestUpdate = new ControlRecord.JobUpdated(command.jobId(), update.sourceText(), plan);
+    if (!Objects.equals(previous.resultSink(), plan.resultSink())) {
+      ledger.setEndpointError(EndpointRole.SINK, null);
+    }
     ledger.handlePlanChange();
   }
 

@@ -152,8 +152,9 @@ final class JobSession {
         case QUERY_REMOVED -> getScope(name).removeQuery(timeMillis);
         case QUERY_DISCARDED -> getScope(name).discardQuery();
         case ERROR_BUDGET -> getScope(name).changeBudget(timeMillis, version.budget());
-        case QUERY_CHANGED -> throw new IllegalStateException("the workload changes no query in place: " + name);
-case COLUMN_ADDED, DELAY_TARGET, RETENTION, SETTING, INPUT_SETTING -> {}
+        case QUERY_CHANGED ->
+            throw new IllegalStateException("the workload changes no query in place: " + name);
+        case COLUMN_ADDED, DELAY_TARGET, RETENTION, SETTING, INPUT_SETTING -> {}
       }
     }
   }

@@ -49,7 +49,8 @@ public record JobVersion(
       }
     }
     Budget newBudget = random.nextBoolean() ? budget : drawBudget(random);
-    StringBuilder text = new StringBuilder(drawTiming(formatSettings(hasExtra, newBudget, random), random));
+    StringBuilder text =
+        new StringBuilder(drawTiming(formatSettings(hasExtra, newBudget, random), random));
     newQueries.forEach((name, query) -> text.append(query.formatYaml(name)));
     text.append("# ").append(random.nextLong()).append('\n');
     return new JobVersion(job, text.toString(), newBudget, newQueries, discarded);
@@ -68,11 +69,19 @@ public record JobVersion(
   }
 
   /** A job without tables takes no draw, so that its seed keeps its other choices. */
-private String drawTiming(String settings, RandomGenerator random) {
- return job.hasTables() ? settings.replaceFirst("watermark_delay: .*", "watermark_delay: %dms".formatted(Draws.drawElement(random, 0, 200, 500, 1_500))).replaceFirst("producer_timeout: .*", "producer_timeout: %ds".formatted(Draws.drawElement(random, 1, 3, 10))) : settings;
-}
+  private String drawTiming(String settings, RandomGenerator random) {
+    return job.hasTables()
+        ? settings
+            .replaceFirst(
+                "watermark_delay: .*",
+                "watermark_delay: %dms".formatted(Draws.drawElement(random, 0, 200, 500, 1_500)))
+            .replaceFirst(
+                "producer_timeout: .*",
+                "producer_timeout: %ds".formatted(Draws.drawElement(random, 1, 3, 10)))
+        : settings;
+  }
 
-private QuerySpec drawQuery(boolean hasExtra, RandomGenerator random) {
+  private QuerySpec drawQuery(boolean hasExtra, RandomGenerator random) {
     WindowShape window =
         job.calendarZone() == null
             ? WindowShape.drawShape(

@@ -1,11 +1,8 @@
 package dev.ridethrough.simulation.stored;
 
-import java.util.ArrayList;
-import dev.ridethrough.core.plan.Column;
-import dev.ridethrough.core.block.ColumnVector;
-import dev.ridethrough.core.table.TableChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
@@ -13,8 +10,10 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.table.TableChange;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
@@ -27,6 +26,7 @@ import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.simulator.StoredPartition;
 import dev.ridethrough.worker.WorkerNode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -208,5 +208,4 @@ final class SampleCluster {
                     callback,
                     tables -> tables.commitChange(request, change, callback)));
   }
-
 }

@@ -2,13 +2,7 @@ package dev.ridethrough.simulation.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.block.ColumnVector;
-import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.table.TableChange;
-import dev.ridethrough.gateway.batch.BatchRequest;
-import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
@@ -16,7 +10,6 @@ import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.worker.WorkerNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -120,5 +113,4 @@ class TableFormatsTest {
         sample.cluster.getBroker(),
         DIRECTORY.resolve(System.getProperty("samples.version"), name + ".txt"));
   }
-
 }

@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.table;
 
-import java.util.function.IntFunction;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -42,14 +42,14 @@ final class HostedShard {
   private final LogPartition topic;
   private final Supplier<JobPlan> planSupplier;
   private final IntFunction<TablePartition> partitionFactory;
-private final ShardCompactor compactor;
+  private final ShardCompactor compactor;
   private final List<Reader> readers = new ArrayList<>();
 
   HostedShard(NodeEnvironment environment, JobState job, int shard, IntPredicate isTableNeeded) {
     log = environment.log();
     topic = Topics.getTableShard(job.getId(), shard);
     planSupplier = job::getPlan;
- partitionFactory = partition -> new TablePartition(planSupplier, partition, isTableNeeded);
+    partitionFactory = partition -> new TablePartition(planSupplier, partition, isTableNeeded);
     List<Integer> partitions =
         new TableShards(job.getPlan().layout()).streamPartitions(shard).boxed().toList();
     compactor = new ShardCompactor(environment, topic, partitions, planSupplier, partitionFactory);
@@ -70,11 +70,7 @@ private final ShardCompactor compactor;
       Reader reader =
           new Reader(
               new ShardReader<>(
-                  log,
-                  topic,
-                  Log.ReadClass.LIVE,
-                  planSupplier,
-                  added, partitionFactory));
+                  log, topic, Log.ReadClass.LIVE, planSupplier, added, partitionFactory));
       readers.add(reader);
       requestEndOffset(reader);
     }

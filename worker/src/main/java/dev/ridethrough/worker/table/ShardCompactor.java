@@ -61,7 +61,8 @@ final class ShardCompactor {
       NodeEnvironment environment,
       LogPartition topic,
       List<Integer> shardPartitions,
-      Supplier<JobPlan> planSupplier, IntFunction<TablePartition> partitionFactory) {
+      Supplier<JobPlan> planSupplier,
+      IntFunction<TablePartition> partitionFactory) {
     this.environment = environment;
     this.topic = topic;
     this.shardPartitions = shardPartitions;

@@ -12,21 +12,23 @@ import java.util.function.Supplier;
 final class TablePartition implements TableSink {
   private final Supplier<JobPlan> planSupplier;
   private final int partition;
- private final IntPredicate isTableNeeded;
+  private final IntPredicate isTableNeeded;
   private final SortedMap<Integer, VersionedTable> tables = new TreeMap<>();
 
   /** The applied rows of the tables that have been dropped or replaced. */
   private long droppedRowCount;
 
   TablePartition(Supplier<JobPlan> planSupplier, int partition, IntPredicate isTableNeeded) {
- this.isTableNeeded = isTableNeeded;
+    this.isTableNeeded = isTableNeeded;
     this.planSupplier = planSupplier;
     this.partition = partition;
   }
 
   @Override
   public void applyRows(int tableIndex, Block block, long effectiveMillis) {
-    if (!isTableNeeded.test(tableIndex)) { droppedRowCount += block.getRowCount(partition); } else if (block.getRowCount(partition) > 0) {
+    if (!isTableNeeded.test(tableIndex)) {
+      droppedRowCount += block.getRowCount(partition);
+    } else if (block.getRowCount(partition) > 0) {
       openTable(tableIndex).applyRows(block, effectiveMillis);
     }
   }

@@ -9,7 +9,6 @@ import dev.ridethrough.core.plan.DerivedColumns;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.table.TableShards;
 import dev.ridethrough.core.time.TimeRanges;
-import java.util.BitSet;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
@@ -34,7 +33,7 @@ public final class WorkerTables implements CopiedTables {
   private @Nullable BlockJoiner joiner;
   private int joinerPlanVersion;
   private long removedBeforeMillis;
- private int removalPlanVersion;
+  private int removalPlanVersion;
 
   public WorkerTables(NodeEnvironment environment, JobState job) {
     this.environment = environment;
@@ -58,7 +57,8 @@ public final class WorkerTables implements CopiedTables {
               .collect(Collectors.toSet());
       if (!selected.isEmpty() || hostedShards.containsKey(shard)) {
         hostedShards
-            .computeIfAbsent(shard, index -> new HostedShard(environment, job, index, this::isTableNeeded))
+            .computeIfAbsent(
+                shard, index -> new HostedShard(environment, job, index, this::isTableNeeded))
             .setPartitions(selected);
       }
     }
@@ -159,7 +159,9 @@ public final class WorkerTables implements CopiedTables {
   /** A removed table is needed until the last windows of the queries that join it are final. */
   private boolean isTableNeeded(int tableIndex) {
     JobPlan plan = job.getPlan();
-    if (!plan.tables().get(tableIndex).removed()) { return true; }
+    if (!plan.tables().get(tableIndex).removed()) {
+      return true;
+    }
     TimeRanges nonFinalTimes = TimeRanges.of(job.findNonFinalStartMillis(), Long.MAX_VALUE);
     return IntStream.range(0, plan.queries().size())
         .filter(index -> plan.findComputedTimes(index).containsAny(nonFinalTimes))
