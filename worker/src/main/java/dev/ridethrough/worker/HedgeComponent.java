@@ -12,6 +12,7 @@ import dev.ridethrough.worker.backup.StandbyStore;
 final class HedgeComponent implements JobComponent {
   private static final long HEDGE_INTERVAL_MILLIS = 5;
   private static final long IDLE_HEDGE_INTERVAL_MILLIS = 90;
+  private static final long EARLY_HEDGE_LEAD_MILLIS = 2_000;
 
   private final Clock clock;
   private final AppliedJob applied;
@@ -74,12 +75,18 @@ final class HedgeComponent implements JobComponent {
     sealMillis = isOverdue ? overdueMillis : applied.isNearClose() ? sealMillis : 0;
     // Many jobs close one after another, so a primary that is late for one is often just busy with
     // others, and hedging them all would take this worker longer than waiting.
-    boolean isEager = applied.isNearClose() && !scheduler.hasManyTasks();
+    boolean isEager = (applied.isNearClose() || needsEarlyHedge()) && !scheduler.hasManyTasks();
     replay.recordHedges();
     counters.addHedges(
         host.setHedgedPartitions(
             applied.getJob(),
             hedges.selectPartitions(applied.getJob(), isEager, isOverdue, sealMillis)));
+  }
+
+  /** A takeover from a self-contained backup reads a whole pane, so it must start sooner. */
+  private boolean needsEarlyHedge() {
+    return clock.getEpochMillis() + EARLY_HEDGE_LEAD_MILLIS >= applied.getFirstUnfinishedEndMillis()
+        && standbyStore.holdsSelfContainedBackup();
   }
 
   private boolean dropHedges() {

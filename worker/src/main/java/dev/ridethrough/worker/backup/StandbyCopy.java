@@ -64,6 +64,10 @@ public final class StandbyCopy {
     return updatedAtMillis;
   }
 
+  boolean holdsSelfContainedBackup() {
+    return windows.stream().anyMatch(window -> window.keyPane() != null);
+  }
+
   boolean holdsValues() {
     return streamBackups().findAny().isPresent();
   }

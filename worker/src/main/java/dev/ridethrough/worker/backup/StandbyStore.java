@@ -136,6 +136,10 @@ public final class StandbyStore {
     return copies.keySet();
   }
 
+  public boolean holdsSelfContainedBackup() {
+    return streamCopies().anyMatch(StandbyCopy::holdsSelfContainedBackup);
+  }
+
   public boolean holdsCopy(int partition) {
     return findCopy(partition) != null;
   }

@@ -46,7 +46,12 @@ class SelfContainedRestoreTest {
       new PartitionState(
           plan,
           List.of(
-              new OperatorPlan(0, 0, new SlidingWindow(3_000, 3_000), List.of(LOCAL_COUNT), List.of(0),
+              new OperatorPlan(
+                  0,
+                  0,
+                  new SlidingWindow(3_000, 3_000),
+                  List.of(LOCAL_COUNT),
+                  List.of(0),
                   new ErrorBudget(new BigDecimal("0.02"), BigDecimal.ZERO))),
           0,
           2_000,
@@ -57,12 +62,15 @@ class SelfContainedRestoreTest {
   void countsEveryKeyOnceAlthoughReplayHasReadAPane(boolean closesEarly) {
     restoreBackup();
     assertThat(state.getBacklog().findMissingPanes()).isEqualTo(TimeRanges.EMPTY);
-    assertThat(state.listOperators().getFirst().findSlice(2_000, 0)).as("a further backup").isEmpty();
+    assertThat(state.listOperators().getFirst().findSlice(2_000, 0))
+        .as("a further backup")
+        .isEmpty();
     sealPane(openPane(state.openAssembler(TimeRanges.of(0, 1_000)), 0, 0, 500));
 
     PaneAssembler live = openPane(state.getLiveAssembler(), 2_000, 100, 1_200);
     if (closesEarly) {
-      assertThat(state.closeEarly(2_000, (batch, _) -> assertThat(batch.exact()).isFalse())).isTrue();
+      assertThat(state.closeEarly(2_000, (batch, _) -> assertThat(batch.exact()).isFalse()))
+          .isTrue();
     }
     sealPane(live);
     sealPane(openPane(state.openAssembler(TimeRanges.of(1_000, 2_000)), 1_000, 500, 1_000));
@@ -97,19 +105,26 @@ class SelfContainedRestoreTest {
                 aggregateKeys(primary, 100, 1_100),
                 100)
             .orElseThrow();
-    state.listOperators().getFirst().restoreSelfContainedSlice(0, BACKED_PANES, backup, 1, new KeyPane(2_000, 1_000));
+    state
+        .listOperators()
+        .getFirst()
+        .restoreSelfContainedSlice(0, BACKED_PANES, backup, 1, new KeyPane(2_000, 1_000));
   }
 
-  private PaneAssembler openPane(PaneAssembler assembler, long startMillis, long fromKey, long toKey) {
+  private PaneAssembler openPane(
+      PaneAssembler assembler, long startMillis, long fromKey, long toKey) {
     Segment segment = aggregateKeys(state.listAggregations().getFirst(), fromKey, toKey);
     assembler.restoreOpenPaneBackup(
-        new BlockSet(), 1, List.of(new Pane(startMillis, List.of(segment), toKey - fromKey, 0, false)));
+        new BlockSet(),
+        1,
+        List.of(new Pane(startMillis, List.of(segment), toKey - fromKey, 0, false)));
     return assembler;
   }
 
   private void sealPane(PaneAssembler assembler) {
     long startMillis = assembler.getSealedTimeMillis();
-    assembler.applyManifest(new Manifest(startMillis, new Seal(startMillis + 1_000, 0), new BlockSet(), 0));
+    assembler.applyManifest(
+        new Manifest(startMillis, new Seal(startMillis + 1_000, 0), new BlockSet(), 0));
     while (state.emitPendingWindows(true, Long.MAX_VALUE)) {}
   }
 
