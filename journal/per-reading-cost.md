@@ -2,6 +2,22 @@
 
 Unless a figure says otherwise, it is one run on 14 cores of a busy Intel VM, with 6 workers, 2 gateways, 3 brokers, the log in memory, and 8M readings/s. The unit is nanoseconds a reading, over all nodes.
 
+## Outcome: both targets are missed, and the total did not fall
+
+`gridwell --long-window 60s` on a quiet 32-core AMD VM, with both rates at the same time and the log in memory. The old commit ran once, while its host took some of the CPU. No run had a violation.
+Commit 7086709 also has the checkpoints, tables and backups of the same period.
+
+| rate | commit | readings per CPU-second | target | gateway cores | broker cores | worker cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2M/s | 63390e8 | 1.60M | | 0.36 | 0.39 | 0.51 |
+| 2M/s | 7086709 | 1.49M, 1.30M, 1.32M | 3M | 0.42, 0.49, 0.49 | 0.36, 0.41, 0.41 | 0.55, 0.64, 0.62 |
+| 8M/s | 63390e8 | 3.18M | | 0.87 | 0.90 | 0.75 |
+| 8M/s | 7086709 | 3.37M, 2.97M, 3.04M | 6M | 0.89, 1.01, 1.03 | 0.72, 0.80, 0.78 | 0.76, 0.88, 0.83 |
+
+A machine of that size already had the low compiler thresholds, so that change gains nothing there. **The gateways probably got slower**, by 0.03 to 0.16 cores at either rate.
+The cause is not known. An excess that does not follow the rate points at compiling Netty's HTTP path, or at its further thread hops. A body also moves between cores twice more, since the socket's thread fills the handler's array.
+These runs measure the first three minutes of the processes, with a takeover. At an age of 110 s without a fault, the Intel VM below reached 4.6M at 8M/s.
+
 ## Compiler thresholds
 
 With fewer than 1.5 cores a node, the launcher chose a threshold of 50,000 calls for the optimizing compiler, and a node that was started by hand had the JVM's 5,000.
@@ -39,7 +55,7 @@ Runs of rows with one cause now share an object (`RejectionRuns`).
 
 ## What remains
 
-From the profile at 110 s, with the smaller changes applied. The floors are products of measured primitives on another machine, so they are estimates.
+Rounded from the profiles at 80 and 110 s. The floors are products of measured primitives on another machine, so they are estimates.
 
 | stage | now | floor | what would close the gap |
 | --- | --- | --- | --- |
