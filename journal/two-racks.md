@@ -15,6 +15,7 @@ With two voters among them it stopped for good, and `brokers remove` hung withou
 
 The two dead stores stay *earlier* stores, since they may hold the only copies of an entry. No other store can rule that out: it sees no gap at the end of a dead writer's sequence.
 So their drain names them, and only `--accept-data-loss` gives one up. `scale/two-racks-lost-permanently` expects a plain `brokers remove` to succeed there, and is outdated on purpose.
+On real processes ingest went on, with acknowledgements of at most 2.1 s on an overloaded machine, and all windows became exact. The job stayed `recovering`, probably because no cursor can confirm its end without a read quorum.
 `scale/two-racks-of-five` needs `--fault-tolerance 2` for its loss of two voters.
 
 ## Tolerance 2
@@ -73,3 +74,6 @@ The test of the skipped terms checks the terms, and does not stage the lost comm
 
 Every seventh seed of the simulation has five racks. `verification/run faults --fault-tolerance 2` killed, paused, cut off and emptied two racks, and rebooted all
 with one broker down and one old disk, once each at 5,000 readings/s, without a violation.
+
+`benchmarks/run two-racks` at 200,000 readings/s on a shared machine, with one loss of each kind: no violation, and a worst delay of 0.93 s. Two racks could be lost again 8.1 to 10.4 s after the restart on empty disks.
+At 8M readings/s, three runs of four losses on a quiet machine were cut off after 240 s, without output. At a tolerance of 1 in the same five racks, the brokers took 0.83 to 0.87 cores and the gateways 1.33 to 1.37.
