@@ -13,7 +13,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
+import org.apache.kafka.common.protocol.ApiKeys;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.Lock;
@@ -23,9 +25,38 @@ import java.util.concurrent.locks.ReentrantLock;
  * A slow link to one broker on loopback. All connections share the bandwidth of the responses, in
  * which the broker's advertised port is replaced by the proxy's.
  */
-final class ThrottledKafkaProxy implements AutoCloseable {
+public final class ThrottledKafkaProxy implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final int CHUNK_BYTES = 16_384;
+
+  /** Holds the requests that end a transaction, once a message has been sent. */
+  public final class CommitHold {
+    private final CountDownLatch release = new CountDownLatch(1);
+    private volatile boolean hasSeenMessage;
+    private volatile boolean holdsCommit;
+
+    public boolean holdsCommit() {
+      return holdsCommit;
+    }
+
+    /** Lets later requests pass, and keeps those that it holds. */
+    public void admitLaterCommits() {
+      commitHold = null;
+    }
+
+    public void releaseCommits() {
+      release.countDown();
+    }
+
+    private void handleRequest(short apiKey) throws InterruptedException {
+      if (apiKey == ApiKeys.PRODUCE.id) {
+ hasSeenMessage = true;
+} else if (hasSeenMessage && apiKey == ApiKeys.END_TXN.id) {
+        holdsCommit = true;
+        release.await();
+      }
+    }
+  }
 
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Lock linkLock = new ReentrantLock(true);
@@ -34,10 +65,11 @@ final class ThrottledKafkaProxy implements AutoCloseable {
   private final int brokerPort;
   private final boolean throttlesRequests;
   private final long bytesPerSecond;
+  private volatile CommitHold commitHold;
   private volatile boolean acceptsConnections = true;
   private volatile Duration responseDelay = Duration.ZERO;
 
-  ThrottledKafkaProxy(int brokerPort, long bytesPerSecond) throws IOException {
+  public ThrottledKafkaProxy(int brokerPort, long bytesPerSecond) throws IOException {
     this(brokerPort, bytesPerSecond, false);
   }
 
@@ -50,13 +82,19 @@ final class ThrottledKafkaProxy implements AutoCloseable {
     Future<?> _ = executor.submit(this::acceptConnections);
   }
 
-  String getAddress() {
+  public String getAddress() {
     return HOST + ":" + listener.getLocalPort();
   }
 
   /** While {@code acceptsConnections} is false, each new connection is closed at once. */
   void setAcceptsConnections(boolean acceptsConnections) {
     this.acceptsConnections = acceptsConnections;
+  }
+
+  public CommitHold holdCommits() {
+    CommitHold hold = new CommitHold();
+    commitHold = hold;
+    return hold;
   }
 
   void setResponseDelay(Duration responseDelay) {
@@ -110,15 +148,23 @@ final class ThrottledKafkaProxy implements AutoCloseable {
     }
   }
 
-  private Void relayRequests(Socket client, Socket broker) throws IOException {
-    byte[] chunk = new byte[CHUNK_BYTES];
-    for (int byteCount; (byteCount = client.getInputStream().read(chunk)) >= 0; ) {
-      if (throttlesRequests) {
-        waitForBandwidth(byteCount);
+  private Void relayRequests(Socket client, Socket broker) throws IOException, InterruptedException {
+    DataInputStream input = new DataInputStream(client.getInputStream());
+    while (true) {
+      int requestBytes = input.readInt();
+      ByteBuffer request = ByteBuffer.allocate(Integer.BYTES + requestBytes).putInt(requestBytes);
+      input.readFully(request.array(), Integer.BYTES, requestBytes);
+      if (commitHold instanceof CommitHold hold) {
+        hold.handleRequest(request.getShort());
       }
-      broker.getOutputStream().write(chunk, 0, byteCount);
+      for (int offset = 0; offset < request.capacity(); offset += CHUNK_BYTES) {
+        int byteCount = Math.min(CHUNK_BYTES, request.capacity() - offset);
+        if (throttlesRequests) {
+          waitForBandwidth(byteCount);
+        }
+        broker.getOutputStream().write(request.array(), offset, byteCount);
+      }
     }
-    return null;
   }
 
   private void waitForBandwidth(int byteCount) {

@@ -13,14 +13,15 @@ import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.ApiResponse;
 import dev.ridethrough.verification.http.EventStream;
 import dev.ridethrough.verification.http.Json;
+import dev.ridethrough.verification.ingest.ThrottledKafkaProxy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -105,25 +106,33 @@ class ServingFaultsIT {
     }
   }
 
+  /** The writer is unknown, so each gateway is paused in turn until a message has been aborted. */
   @Test
-  void writesEveryWindowOnceWhenTheWriterIsPausedInsideATransaction() {
-    String settings = "results: {kafka: {topic: aborted}}";
-    try (SalesJob job = SalesJob.submitJob(cluster.getGateway(0), "aborted", settings)) {
+  void writesEveryWindowOnceWhenTheWriterIsPausedInsideATransaction() throws IOException {
+    int brokerPort = URI.create("kafka://" + cluster.getKafkaServers()).getPort();
+    try (var proxy = new ThrottledKafkaProxy(brokerPort, 1 << 30);
+        SalesJob job =
+            SalesJob.submitJob(
+                cluster.getGateway(0),
+                "aborted",
+                "results: {kafka: {topic: aborted, bootstrap_servers: '%s'}}".formatted(proxy.getAddress()))) {
       waitForMessage("aborted", job.publishWindow(0, 1));
       int windowCount = 1;
-      // An aborted message proves that a pause interrupted a transaction.
       for (int round = 0; countAbortedMessages("aborted") == 0; round++) {
         assertThat(round).as("attempts to interrupt a transaction").isLessThan(20);
         SalesJob survivor = job.selectGateway(cluster.getGateway(1 - round % 2));
+        ThrottledKafkaProxy.CommitHold hold = proxy.holdCommits();
         survivor.postLines(
-            IntStream.range(windowCount, windowCount + 3_000)
+            IntStream.range(windowCount, windowCount + 300)
                 .mapToObj(index -> SalesJob.formatItems(SalesJob.getStartMillis(index), 1))
                 .collect(Collectors.joining()));
-        Waits.waitUntil(
-            "a result of this round", TIMEOUT, createResultCheck(survivor, windowCount));
-        windowCount += 3_000;
+        windowCount += 300;
+        JsonNode lastResult = survivor.finishWindow(windowCount - 1);
+        Waits.waitUntil("the commit of a message", TIMEOUT, hold::holdsCommit);
         cluster.pauseNode("gateway-" + round % 2);
-        waitForMessage("aborted", survivor.finishWindow(windowCount - 1));
+        hold.admitLaterCommits();
+        waitForMessage("aborted", lastResult);
+        hold.releaseCommits();
         cluster.resumeNode("gateway-" + round % 2);
         waitForMessage("aborted", survivor.publishWindow(windowCount++, 1));
       }
@@ -179,15 +188,6 @@ class ServingFaultsIT {
           parts.stream().flatMap(part -> part.get("groups").valueStream()).toList();
       assertThat(groups.equals(result.get("groups").valueStream().toList())).isTrue();
     }
-  }
-
-  private static BooleanSupplier createResultCheck(SalesJob job, int windowIndex) {
-    return () ->
-        !job.gateway()
-            .sendGet(job.getResultsPath("?limit=1&from=" + SalesJob.getStartMillis(windowIndex)))
-            .parseJson()
-            .path("results")
-            .isEmpty();
   }
 
   private static int countAbortedMessages(String topic) {
