@@ -110,8 +110,14 @@ final class QueryAssembler {
     boolean isInline() {
       return countRows() <= MAX_INLINE_ROW_COUNT
           && buildBytes + uncertainBytes <= MAX_INLINE_BUILD_BYTES
-          // A join may test many more pairs than it has rows.
-          && query.root().listNodes(PlanNode.Join.class).isEmpty();
+          && (query.root().listNodes(PlanNode.Join.class).isEmpty() || countCombinations() <= MAX_INLINE_ROW_COUNT);
+    }
+
+    /** Returns a limit on the combinations of rows that joins test. */
+    private double countCombinations() {
+      return mergers.stream()
+          .mapToDouble(merger -> merger == null ? 1 : merger.countTableRows() + 1)
+          .reduce(1, (left, right) -> left * right);
     }
 
     int countRows() {
