@@ -15,11 +15,11 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
-import org.apache.kafka.common.protocol.ApiKeys;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * A slow link to one broker on loopback. All connections share the bandwidth of the responses, in
@@ -50,8 +50,8 @@ public final class ThrottledKafkaProxy implements AutoCloseable {
 
     private void handleRequest(short apiKey) throws InterruptedException {
       if (apiKey == ApiKeys.PRODUCE.id) {
- hasSeenMessage = true;
-} else if (hasSeenMessage && apiKey == ApiKeys.END_TXN.id) {
+        hasSeenMessage = true;
+      } else if (hasSeenMessage && apiKey == ApiKeys.END_TXN.id) {
         holdsCommit = true;
         release.await();
       }
@@ -148,7 +148,8 @@ public final class ThrottledKafkaProxy implements AutoCloseable {
     }
   }
 
-  private Void relayRequests(Socket client, Socket broker) throws IOException, InterruptedException {
+  private Void relayRequests(Socket client, Socket broker)
+      throws IOException, InterruptedException {
     DataInputStream input = new DataInputStream(client.getInputStream());
     while (true) {
       int requestBytes = input.readInt();

@@ -115,7 +115,8 @@ class ServingFaultsIT {
             SalesJob.submitJob(
                 cluster.getGateway(0),
                 "aborted",
-                "results: {kafka: {topic: aborted, bootstrap_servers: '%s'}}".formatted(proxy.getAddress()))) {
+                "results: {kafka: {topic: aborted, bootstrap_servers: '%s'}}"
+                    .formatted(proxy.getAddress()))) {
       waitForMessage("aborted", job.publishWindow(0, 1));
       int windowCount = 1;
       for (int round = 0; countAbortedMessages("aborted") == 0; round++) {

@@ -110,7 +110,8 @@ final class QueryAssembler {
     boolean isInline() {
       return countRows() <= MAX_INLINE_ROW_COUNT
           && buildBytes + uncertainBytes <= MAX_INLINE_BUILD_BYTES
-          && (query.root().listNodes(PlanNode.Join.class).isEmpty() || countCombinations() <= MAX_INLINE_ROW_COUNT);
+          && (query.root().listNodes(PlanNode.Join.class).isEmpty()
+              || countCombinations() <= MAX_INLINE_ROW_COUNT);
     }
 
     /** Returns a limit on the combinations of rows that joins test. */

@@ -28,7 +28,6 @@ public final class PartialMerger {
   private final AggregationSchema schema;
   private final Reduction reduction;
   private final ReductionOperator operator;
-  private final boolean hasDisjointGroups;
   private final double[] scales;
   private final KeyTable groups;
   private final MeasureColumn[] groupValues;
@@ -49,8 +48,6 @@ public final class PartialMerger {
         reduction instanceof Reduction.LocalTable local ? new LocalTableMerger(local) : null;
     operator = ReductionOperator.createOperator(reduction);
     schema = AggregationSchema.fromPlan(plan, reduction.aggregationIndex());
-    hasDisjointGroups =
-        schema.plan().groupColumnIndexes().contains(plan.source().partitionKeyIndex());
     scales = new double[schema.getMeasureCount()];
     groups = new KeyTable(schema.createGroupRows());
     groupValues = MeasureColumn.createColumns(operator.listGroupKinds(schema), 0);
@@ -68,7 +65,7 @@ public final class PartialMerger {
     merged = null;
     textBytesByKey = null;
     Arrays.setAll(scales, index -> scales[index] + partial.scales()[index]);
-    int[] groupIds = addKeys(groups, partial.groups(), hasDisjointGroups);
+    int[] groupIds = groups.resolveKeys(partial.groups());
     addValues(groupValues, groups.getKeys().getRowCount(), groupIds, partial.groupValues());
     partial.members().translateGroupIds(groupIds);
     int[] rows = addKeys(members, partial.members(), operator.hasDisjointMembers());
