@@ -14,6 +14,12 @@ import java.util.random.RandomGenerator;
 
 /** The production workers and gateways of one simulation, dealt round-robin to the racks. */
 public final class Fleet {
+  /**
+   * A larger fleet has the production policy. Every worker reads each checkpoint's control records,
+   * so a checkpoint of every partition in every second would overload the brokers.
+   */
+  private static final int MAX_DRAWN_POLICY_WORKER_COUNT = 100;
+
   private final SimulatedCluster cluster;
   private final int rackCount;
   private final CheckpointPolicy checkpointPolicy;
@@ -24,7 +30,9 @@ public final class Fleet {
   public Fleet(SimulatedCluster cluster, int rackCount, int gatewayCount, int workerCount) {
     this.cluster = cluster;
     this.rackCount = rackCount;
-    checkpointPolicy = drawCheckpointPolicy(cluster.getScheduler().getRandom());
+    CheckpointPolicy drawnPolicy = drawCheckpointPolicy(cluster.getScheduler().getRandom());
+    checkpointPolicy =
+        workerCount <= MAX_DRAWN_POLICY_WORKER_COUNT ? drawnPolicy : CheckpointPolicy.DEFAULT;
     for (int index = 0; index < gatewayCount; index++) {
       gateways.add(
           new Machine<>(
