@@ -196,8 +196,8 @@ public final class UpdatePlanner {
           .getChild(running.name())
           .createError(
               ("the query differs from the running one, whose results are kept under this name, in"
-                   + " %2$s; give it a new name, or delete those results with --discard %1$s"
-                   + " (?discard=%1$s)")
+                      + " %2$s; give it a new name, or delete those results with --discard %1$s"
+                      + " (?discard=%1$s)")
                   .formatted(running.name(), difference));
     }
     queries.add(successor);
