@@ -182,6 +182,7 @@ public final class GatewayNode implements Agent {
                 jobId,
                 update,
                 acceptedBoundaryMillis,
+                resultService.findLastEndMillis(jobId, update.removedQueryIndexes()),
                 continueWith(callback, outcome -> confirmUpdate(jobId, update, outcome, callback)));
     if (update.plan().tables().isEmpty()) {
       proposal.run();

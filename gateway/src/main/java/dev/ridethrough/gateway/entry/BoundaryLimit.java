@@ -12,12 +12,16 @@ import dev.ridethrough.gateway.batch.EventTimeSummary;
  *
  * @param maxGapMillis the longest open interval between rows that may precede the boundary
  * @param acceptedBoundaryMillis a boundary up to this time is accepted despite a longer gap
+ * @param minBoundaryMillis the end of the last published window of a query that the update removes.
+ *     It follows the ledger's own boundary only if a clock has been ahead.
  */
-public record BoundaryLimit(long maxGapMillis, long acceptedBoundaryMillis) {
-  static final BoundaryLimit NONE = new BoundaryLimit(Long.MAX_VALUE, Long.MAX_VALUE);
+public record BoundaryLimit(
+    long maxGapMillis, long acceptedBoundaryMillis, long minBoundaryMillis) {
+  static final BoundaryLimit NONE = new BoundaryLimit(Long.MAX_VALUE, Long.MAX_VALUE, 0);
 
   /** Returns no limit if none of the changes in {@code update} waits for the boundary. */
-  public static BoundaryLimit fromUpdate(JobUpdate update, long acceptedBoundaryMillis) {
+  public static BoundaryLimit fromUpdate(
+      JobUpdate update, long acceptedBoundaryMillis, long minBoundaryMillis) {
     long windowMillis =
         update.plan().queries().stream()
             .mapToLong(query -> query.window().sizeMillis())
@@ -28,7 +32,7 @@ public record BoundaryLimit(long maxGapMillis, long acceptedBoundaryMillis) {
             + update.plan().source().watermarkDelayMillis()
             + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
     return update.changes().stream().anyMatch(BoundaryLimit::waitsForBoundary)
-        ? new BoundaryLimit(maxGapMillis, Math.max(0, acceptedBoundaryMillis))
+        ? new BoundaryLimit(maxGapMillis, Math.max(0, acceptedBoundaryMillis), minBoundaryMillis)
         : NONE;
   }
 
@@ -42,10 +46,13 @@ public record BoundaryLimit(long maxGapMillis, long acceptedBoundaryMillis) {
   }
 
   static BoundaryLimit readFrom(ByteReader reader) {
-    return new BoundaryLimit(reader.readVarLong(), reader.readVarLong());
+    return new BoundaryLimit(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeVarLong(maxGapMillis).writeVarLong(acceptedBoundaryMillis);
+    writer
+        .writeVarLong(maxGapMillis)
+        .writeVarLong(acceptedBoundaryMillis)
+        .writeVarLong(minBoundaryMillis);
   }
 }

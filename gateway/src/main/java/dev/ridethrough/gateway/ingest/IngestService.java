@@ -283,14 +283,18 @@ public final class IngestService implements Agent {
         job -> job.getPipeline().admitBatch(getPlan(jobId), request, extent, admissionCallback));
   }
 
-  /**
-   * Reports the ledger's decision. {@code acceptedBoundaryMillis} is as in {@link BoundaryLimit}.
-   */
+  /** Reports the ledger's decision. The two boundaries are as in {@link BoundaryLimit}. */
   public void updatePlan(
-      UUID jobId, JobUpdate update, long acceptedBoundaryMillis, Callback<UpdateOutcome> callback) {
+      UUID jobId,
+      JobUpdate update,
+      long acceptedBoundaryMillis,
+      long minBoundaryMillis,
+      Callback<UpdateOutcome> callback) {
     var command =
         new LedgerCommand.UpdatePlan(
-            jobId, update, BoundaryLimit.fromUpdate(update, acceptedBoundaryMillis));
+            jobId,
+            update,
+            BoundaryLimit.fromUpdate(update, acceptedBoundaryMillis, minBoundaryMillis));
     callJob(jobId, callback, job -> job.updatePlan(command, callback));
   }
 

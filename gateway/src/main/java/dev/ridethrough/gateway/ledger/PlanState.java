@@ -86,7 +86,8 @@ public final class PlanState {
   /** Of several updates of one version, only the first applies. */
   void applyUpdate(LedgerCommand.UpdatePlan command, LedgerState ledger, long clockMillis) {
     JobUpdate update = command.update();
-    long boundaryMillis = computeBoundaryMillis(ledger, clockMillis);
+    long boundaryMillis =
+        Math.max(computeBoundaryMillis(ledger, clockMillis), command.limit().minBoundaryMillis());
     if (update.plan().getVersion() != plan.getVersion()
         || (boundaryMillis > command.limit().acceptedBoundaryMillis()
             && computeLongestGapMillis(ledger) > command.limit().maxGapMillis())) {

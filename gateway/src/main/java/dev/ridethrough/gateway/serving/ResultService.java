@@ -13,6 +13,7 @@ import dev.ridethrough.gateway.commit.UnreleasedInput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -299,6 +300,19 @@ public final class ResultService implements Agent {
     return job == null || queryIndex >= job.getPlan().queries().size()
         ? TimeRanges.EMPTY
         : job.getQuery(queryIndex).getFinalEnds();
+  }
+
+  /** Returns the end of the newest window of these queries, or 0. It passes no barrier. */
+  public long findLastEndMillis(UUID jobId, List<Integer> queryIndexes) {
+    JobResults job = jobs.get(jobId);
+    return job == null
+        ? 0
+        : queryIndexes.stream()
+            .map(index -> job.getQuery(index).selectWindows(0, Long.MAX_VALUE))
+            .filter(windows -> !windows.isEmpty())
+            .mapToLong(NavigableMap::lastKey)
+            .max()
+            .orElse(0);
   }
 
   public List<QuerySummary> summarizeQueries(UUID jobId) {

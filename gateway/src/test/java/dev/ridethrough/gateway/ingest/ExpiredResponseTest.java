@@ -119,7 +119,7 @@ class ExpiredResponseTest {
         fixture.callGateway(
             0,
             (gateway, callback) ->
-                gateway.service().updatePlan(IngestFixture.JOB_ID, update, 0, callback)));
+                gateway.service().updatePlan(IngestFixture.JOB_ID, update, 0, 0, callback)));
     fixture.awaitResult(fixture.closeWindows(0, OPEN_MILLIS + 20_000));
 
     assertThatThrownBy(() -> fixture.postBatch(0, batch))

@@ -115,7 +115,8 @@ class LogSizeLimitTest {
     JobUpdate update = new JobUpdate("", plan, List.of(), List.of(), List.of(), null);
     fixture.<UpdateOutcome>awaitResult(
         fixture.callGateway(
-            0, (gateway, callback) -> gateway.service().updatePlan(JOB_ID, update, 0, callback)));
+            0,
+            (gateway, callback) -> gateway.service().updatePlan(JOB_ID, update, 0, 0, callback)));
 
     assertThat(isRefused("slow")).isFalse();
     assertThat(fixture.getStatus(0).capacityProblem()).isNull();

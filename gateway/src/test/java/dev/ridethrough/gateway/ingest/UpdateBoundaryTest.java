@@ -46,7 +46,7 @@ class UpdateBoundaryTest {
             fixture.callGateway(
                 0,
                 (gateway, callback) ->
-                    gateway.service().updatePlan(IngestFixture.JOB_ID, update, 0, callback)));
+                    gateway.service().updatePlan(IngestFixture.JOB_ID, update, 0, 0, callback)));
 
     long boundaryMillis = HISTORY_MILLIS + (lastSeconds + 5) * 1_000;
     assertThat(outcome)

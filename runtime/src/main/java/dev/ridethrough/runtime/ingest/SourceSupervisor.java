@@ -129,7 +129,7 @@ final class SourceSupervisor {
         .ifPresent(
             update -> {
               client.<UpdateOutcome>callService(
-                  (service, callback) -> service.updatePlan(job.getId(), update, 0, callback));
+                  (service, callback) -> service.updatePlan(job.getId(), update, 0, 0, callback));
             });
   }
 

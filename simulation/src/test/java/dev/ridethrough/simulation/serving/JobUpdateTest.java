@@ -13,6 +13,8 @@ import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.codec.ResultRecord;
+import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BatchExtent;
@@ -41,6 +43,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JobUpdateTest extends GatewayFixture {
+  @Test
+  void keepsWindowOfRemovedQueryThatClocksAheadHavePublished() {
+    UUID jobId = awaitOutcome(submitJob(first));
+    long endMillis = cluster.getScheduler().getEpochMillis() / 1_000 * 1_000 + 60_000;
+    var range = new ResultRecord.WindowRange(0, endMillis, 0, 1, 0);
+    cluster
+        .getBroker()
+        .appendRecord(
+            Topics.getResults(jobId),
+            0,
+            ResultRecordCodec.encodeUnavailableWindows(
+                new ResultRecord.UnavailableWindows("open", List.of(range))));
+    cluster.getScheduler().runFor(1_000);
+
+    JobState job =
+        awaitOutcome(updateJob(first, SOURCE_TEXT.replace("totals", "renamed"), Set.of()));
+
+    assertThat(job.getPlan().getActiveEnds(0).containsTime(endMillis)).isTrue();
+  }
+
   @Test
   void completesAnUpdateWhoseGatewayFailsAfterTheLedgerHasIt() {
     UUID jobId = awaitOutcome(submitJob(first));
