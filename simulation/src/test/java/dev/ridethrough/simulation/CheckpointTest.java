@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checkpoints replace the input of open windows, and of closed ones that take late rows. */
 final class CheckpointTest {
@@ -159,6 +160,23 @@ final class CheckpointTest {
 
     fixture.assertCounts(14, ITEM_COUNT + 2, 14 * ITEM_COUNT + 2);
     fixture.assertCounts(13, ITEM_COUNT + 1, 13 * ITEM_COUNT + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a checkpoint that waits for its steps to become final is known only to its writer",
+      withExceptions = AssertionError.class)
+  void trimsFinalCumulativeStepsAlthoughWorkersRestartWithinTheLateness() {
+    CheckpointFixture fixture =
+        new CheckpointFixture(
+            EAGER_POLICY, formatWindow("CUMULATE", 1, 60), ONE_PARTITION, "allowed_lateness: 3m");
+    for (int minute = 2; minute <= 12; minute += 2) {
+      fixture.runUntilMinute(minute, ITEM_COUNT);
+      fixture.killWorkers();
+      fixture.startWorkers();
+    }
+
+    assertThat(fixture.findOldestInputMinute()).isPositive();
   }
 
   @Test
