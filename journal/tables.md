@@ -22,15 +22,33 @@ A Kafka table has one reading gateway, whose commits compare and set the offsets
 
 ## What went wrong
 
-An expression of source columns is computed in the gateway, guarded by the query's `WHERE`. The first version dropped the whole guard if any part of it read a table, or moved the expression to the worker,
-so an overflow behind a join was handled differently from the reference model. Eight of about 600 simulation seeds showed it. The gateway now evaluates it under the conditions that read no table.
+An expression of source columns is computed in the gateway, guarded by the query's `WHERE`. Behind a join, the first version handled its overflow differently from the reference model,
+which eight of about 600 simulation seeds showed. The gateway now evaluates it under the conditions that read no table.
+
+A removed table was freed only when a window finished. A table that does not fit suspends its job, so removing it did not help; a cluster with small heaps showed that.
+A worker now drops it with the new plan, and skips its rows when it reads the shard again.
 
 ## Figures
 
-FIGURES
+All are from a shared, heavily loaded machine, with the log in memory. `benchmarks/run gridwell --long-window 30s --warm-up 20s --workers 6` ran alternately with and without `--topology`, on 14 cores,
+at 2M readings a second from 9M meters. A rack is killed 1 s before the long window's end. The oracle found no violation.
+
+| | with `--topology`, 3 runs | without, 2 runs |
+| --- | --- | --- |
+| readings per CPU second of all nodes | 1.48M, 1.25M, 1.45M | 1.31M, 1.37M |
+| longest delay during the recovery, ms | 696, 726, 686 | 713, 679 |
+| time to the exact result, ms | 2,707, 2,539, 2,437 | 1,827, 1,693 |
+| log bytes per reading | 10.7 | 13.5 |
+| acknowledging 9M rows as Arrow, s | 2.1 to 2.6 at first, 1.0 to 1.4 in the second job | |
+
+The target of 1.2 times the CPU holds in every pair; the spread between runs is larger than the difference. The workers' join is offset by smaller readings in the gateways and brokers.
+The 5-minute window and a table of 100M rows are not measured.
+
+On a new cluster of three workers, `table load` took 7.1 s for a CSV file of 9M rows and 224 MB, and 2.3 s for 1M copied rows. With workers of 300 MiB, and the machine busier, it took 11.9 and 8.7 s.
+A `GET` of one key took 40 to 70 ms.
 
 ## Open
 
 - `GET` scans the key's shard, so its time grows with the table.
 - A key's earlier rows stay until the longest window that may need them is final.
-- Nothing refuses a request for the size of a table. A job whose tables exceed a worker's memory is suspended.
+- Nothing refuses a request for the size of a table. A job whose tables exceed a worker's memory is suspended, until an update removes them and discards their queries.
