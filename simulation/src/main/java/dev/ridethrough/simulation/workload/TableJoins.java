@@ -38,8 +38,8 @@ public final class TableJoins {
     return kind == Kind.NONE || kind == Kind.AFTER
         ? ""
         : ("WITH events AS (SELECT row_id, e.item, ts, region AS area, label AS tag, amount * sign"
-               + " AS amount%s FROM events AS e %s JOIN items FOR SYSTEM_TIME AS OF e.ts AS i ON"
-               + " e.item = i.item LEFT JOIN zones AS z ON i.zone = z.zone) ")
+                + " AS amount%s FROM events AS e %s JOIN items FOR SYSTEM_TIME AS OF e.ts AS i ON"
+                + " e.item = i.item LEFT JOIN zones AS z ON i.zone = z.zone) ")
             .formatted(readsExtra ? ", IF(sign IS NULL, extra, extra + 0) AS extra" : "", kind);
   }
 }
