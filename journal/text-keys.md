@@ -1,0 +1,25 @@
+# Text keys of varying length
+
+Keys of 12 to 46 bytes took the library's hash and `Arrays.equals`, whose branches on the length are mispredicted.
+Values of up to 64 bytes now take as many 16-byte chunks as the longest of their batch, with overlapping words instead of branches. Keys of one length are still located without their offsets, now up to 64 bytes.
+
+The aggregation of 6M rows over 1.9M keys in 16 partitions, in ns of thread CPU a row. Each figure is the median of eight passes; old and new ran side by side on a shared, heavily loaded machine.
+
+| key | before | after |
+| --- | --- | --- |
+| integer | 17 | 13 (unchanged code, so this is the noise) |
+| 2 to 8 bytes | 57 | 37 |
+| 17 bytes | 34 | 41 |
+| 36 bytes | 70 | 67 |
+| 12 to 46 bytes | 87 | 68 |
+
+Short and uneven keys gain, and the loss for 17 bytes is near the noise. **A text key still costs three to five times an integer in this stage**, so the target of 1.3 for a whole worker is out of reach this way; that ratio was not measured again.
+For uneven keys, comparing is 37% of the stage and hashing 20%, mostly bounds checks and offsets for a dozen word loads a row.
+
+| tried | result |
+| --- | --- |
+| The chunked comparison for keys of one length too | 44 against 31 ns for 17 bytes |
+| `Arrays.equals` after the passes that locate and touch the candidates | 78 against 70 |
+| No pass that touches the candidates | 74 against 70 |
+
+Not tried: masked loads of the Vector API, which is not final, and shipping the gateway's hash of the partition key, at four bytes a row. Comparing fingerprints instead of keys would make exact results probabilistic.
