@@ -19,7 +19,7 @@ The same ratio orders the work under the [cap](backup-cap.md). Both baselines ar
 
 ## What each input gains
 
-Each row switches one input off with `backup.ignored_inputs`: `benchmarks/run trade --modes adaptive --saturation-span 0s
+Each row switches one input off with `backup.ignored_inputs`, which commit 9f0999b9 was the last release to have: `benchmarks/run trade --modes adaptive --saturation-span 0s
 --long-window 2m --second-window --worker-cores 2 --rate 3000000 --warm-up 120s --set 'backup.ignored_inputs=[NAME]'`, at
 34a6390. Each is one run with one loss, on its own 8-core VM, at about 28% load. The VMs differ in speed, so the delays and
 differences under a tenth mean little.
