@@ -30,6 +30,8 @@ public record JoinOperator(JoinType type, Expression condition) implements Table
 
   private static final int MIN_BATCH_PAIR_COUNT = 65_536;
 
+  private record Equality(List<Expression> operands, boolean isNullSafe) {}
+
   /** Pairs of a left and a right row, in which -1 stands for no row. */
   private static final class Pairs {
     final IntArrayList leftRows = new IntArrayList();
@@ -130,7 +132,8 @@ public record JoinOperator(JoinType type, Expression condition) implements Table
     rightColumns.addAll(right.columns());
     IntervalTable shiftedRight = new IntervalTable(right.rowCount(), rightColumns);
     RowGroups groups = RowGroups.createSingleGroup(rowCount);
-    for (List<Expression> operands : streamEqualities(condition).toList()) {
+    for (Equality equality : streamEqualities(condition).toList()) {
+      List<Expression> operands = equality.operands();
       List<Expression> sides =
           readsOnly(operands.getFirst(), true, leftColumnCount) ? operands : operands.reversed();
       if (!readsOnly(sides.getFirst(), true, leftColumnCount)
@@ -151,7 +154,7 @@ public record JoinOperator(JoinType type, Expression condition) implements Table
       try {
         groups = groups.splitGroups(RowGroups.fromColumn(keys, keyType, rowCount));
         IntStream.range(0, left.rowCount())
-            .filter(row -> keys.getValue(row) == null)
+            .filter(row -> !equality.isNullSafe() && keys.getValue(row) == null)
             .forEach(nullKeyRows::set);
       } catch (UnavailableTableException _) {
         // An equality of intervals is tested on each pair instead.
@@ -166,13 +169,38 @@ public record JoinOperator(JoinType type, Expression condition) implements Table
     return new IntervalTable(table.rowCount(), List.of(table.computeColumn(converted)));
   }
 
-  private static Stream<List<Expression>> streamEqualities(Expression expression) {
+  private static Stream<Equality> streamEqualities(Expression expression) {
     if (expression instanceof Call call && call.operator() == Operator.AND) {
       return call.operands().stream().flatMap(JoinOperator::streamEqualities);
     }
-    return expression instanceof Call call && call.operator() == Operator.EQUAL
-        ? Stream.of(call.operands())
-        : Stream.empty();
+    return Stream.of(
+            new Equality(listOperands(expression, Operator.EQUAL), false),
+            new Equality(listNullSafeOperands(expression), true))
+        .filter(equality -> !equality.operands().isEmpty());
+  }
+
+  /** Matches {@code NOT COALESCE(a <> b, a IS NULL <> b IS NULL)}: a bound IS NOT DISTINCT FROM. */
+  private static List<Expression> listNullSafeOperands(Expression expression) {
+    List<List<Expression>> comparisons =
+        listOperands(expression, Operator.NOT).stream()
+            .flatMap(operand -> listOperands(operand, Operator.COALESCE).stream())
+            .map(operand -> listOperands(operand, Operator.NOT_EQUAL))
+            .toList();
+    if (comparisons.size() != 2) {
+      return List.of();
+    }
+    List<Expression> nullTestedOperands =
+        comparisons.getLast().stream()
+            .flatMap(operand -> listOperands(operand, Operator.IS_NULL).stream())
+            .toList();
+    return nullTestedOperands.equals(comparisons.getFirst()) ? nullTestedOperands : List.of();
+  }
+
+  /** Returns an empty list unless {@code expression} calls {@code operator}. */
+  private static List<Expression> listOperands(Expression expression, Operator operator) {
+    return expression instanceof Call call && call.operator() == operator
+        ? call.operands()
+        : List.of();
   }
 
   private static boolean readsOnly(Expression expression, boolean isLeft, int leftColumnCount) {

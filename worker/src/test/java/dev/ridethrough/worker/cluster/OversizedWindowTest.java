@@ -61,6 +61,25 @@ class OversizedWindowTest extends WorkerFixture {
   }
 
   @Test
+  void usesNullSafeEqualityAsHashKeyOfJoin() {
+    addWorkers(2, 1 << 30);
+    String join =
+        """
+        WITH a AS (%s) SELECT SUM(b.n) AS n FROM a JOIN a AS b ON a.window_end = b.window_end \
+        AND NULLIF(a.id, 7) IS NOT DISTINCT FROM NULLIF(b.id, 7) GROUP BY a.window_end\
+        """
+            .formatted(formatQuery(", id", "COUNT(*) AS n", "'5' SECOND"));
+    JobState job = submitJob(formatJob("job", 2, "", join));
+    ingestRows(job, 5000, id -> List.of(id, 1L, scheduler.getEpochMillis()));
+
+    scheduler.runFor(20_000);
+
+    WindowResult result = listResults(job, 0).getFirst();
+    assertThat(result.reason()).isNull();
+    assertThat(getFirstValue(result)).isEqualTo(5000);
+  }
+
+  @Test
   void buildsWindowWhoseTextKeysAreDroppedByHaving() {
     WindowResult result = computeResultWithHaving(1);
 
