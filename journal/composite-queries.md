@@ -43,6 +43,15 @@ CPU time of one thread on a shared machine, best of 4. One partition has 190,000
 
 `ROUND` of a `DOUBLE` took 246 ns through its decimal. It now does that only near a tie. The merge of percentiles is the largest remaining cost, and exact sums by meter still use `BigDecimal`.
 
+On real processes, one job ran ten such queries, with 20 s of allowed lateness, an update that added an eleventh, and the loss of a rack 1 s before a close. It had 6 workers and a watermark delay of 500 ms. Each size ran once, on a loaded machine.
+
+| meters | readings a second | delay after the window's end, before the loss | after it |
+| --- | --- | --- | --- |
+| 20,000 | 5,000 | 0.57 to 0.69 s | 0.57 to 0.78 s |
+| 1,000,000 | 400,000 offered | 0.93 to 1.23 s | 1.07 to 1.37 s |
+
+The final sums of seven queries agreed with the plain query's. Every version was exact, so these runs did not test bounds.
+
 ## Evidence and wrong guesses
 
 - `CompositeQueryGenerator` composes all constructs at random against H2, exactly and after a lossy restore. The simulation writes about half of its queries in an equivalent nested, joined or united form.
@@ -50,3 +59,4 @@ CPU time of one thread on a shared machine, best of 4. One partition has 190,000
 - 22 scalar cases gave the same values in Flink 2.2.1, in one run outside the tests. Most are in `QuerySemanticsTest`.
 - PostgreSQL 15 gave the same 189 rows for percentiles, `CUBE`, `GROUPING SETS`, `FULL JOIN` and `DENSE_RANK`, also outside the tests.
 - The limit of 4,000 nodes first applied to each stage, so 30 stages could square a number 30 times. It now counts the earlier stages.
+- `IS NOT DISTINCT FROM` was first no hash key of a join, so a simulated window with 8,748 rows exceeded the limit of pairs.
