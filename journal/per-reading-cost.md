@@ -14,9 +14,20 @@ Commit 7086709 also has the checkpoints, tables and backups of the same period.
 | 8M/s | 63390e8 | 3.18M | | 0.87 | 0.90 | 0.75 |
 | 8M/s | 7086709 | 3.37M, 2.97M, 3.04M | 6M | 0.89, 1.01, 1.03 | 0.72, 0.80, 0.78 | 0.76, 0.88, 0.83 |
 
-A machine of that size already had the low compiler thresholds, so that change gains nothing there. **The gateways probably got slower**, by 0.03 to 0.16 cores at either rate.
-The cause is not known. An excess that does not follow the rate points at compiling Netty's HTTP path, or at its further thread hops. A body also moves between cores twice more, since the socket's thread fills the handler's array.
-These runs measure the first three minutes of the processes, with a takeover. At an age of 110 s without a fault, the Intel VM below reached 4.6M at 8M/s.
+A machine of that size already had the low compiler thresholds, so that change gains nothing there. The gateways took 0.03 to 0.16 cores more, and Netty was the first suspect.
+A later run of both commits side by side, at 2M/s without readers or a fault, and at an age of 50 to 80 s, does not support that for ingest:
+
+| threads, ns a reading | 63390e8 | 22b5a84 |
+| --- | --- | --- |
+| gateways: requests and HTTP | 96 | 66 |
+| gateways: event loop; compilers | 64; 22 | 67; 17 |
+| workers: event loop; compilers | 155; 139 | 180; 147 |
+
+The scenario's excess is unexplained. Its readers and its takeover are what this run lacked.
+
+Against Flink 2.2.1, the newest release with a Kafka connector, one pair of runs gave a `worker_cpu_ratio` of 1.17 (19.6M against 16.7M); the target of 2 is missed.
+
+The `gridwell` runs measure the first three minutes of the processes, with a takeover. At an age of 110 s without a fault, the Intel VM below reached 4.6M at 8M/s.
 
 ## Compiler thresholds
 
