@@ -26,6 +26,7 @@ final class SourceCommitter implements AutoCloseable {
   private final UUID jobId;
   private final IngestClient client;
   private final IngestCounters counters;
+  private final Duration timeout;
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("source-committer").daemon().factory());
@@ -35,6 +36,11 @@ final class SourceCommitter implements AutoCloseable {
   private long failureNanos;
 
   SourceCommitter(UUID jobId, IngestClient client, IngestCounters counters) {
+    this(jobId, client, counters, TIMEOUT);
+  }
+
+  SourceCommitter(UUID jobId, IngestClient client, IngestCounters counters, Duration timeout) {
+    this.timeout = timeout;
     this.jobId = jobId;
     this.client = client;
     this.counters = counters;
@@ -86,8 +92,8 @@ final class SourceCommitter implements AutoCloseable {
     if (commit == null && hasElapsed(failureNanos, FAILURE_RETENTION)) {
       failure = null;
     }
-    return failure == null && commit != null && hasElapsed(startNanos, TIMEOUT)
-        ? "a batch has not been stored in %d s".formatted(TIMEOUT.toSeconds())
+    return failure == null && commit != null && hasElapsed(startNanos, timeout)
+        ? "a batch has not been stored in %d s".formatted(timeout.toSeconds())
         : failure;
   }
 

@@ -63,7 +63,11 @@ class SourceSessionTest {
       """;
 
   private final MemoryPool pool = new MemoryPool(1 << 30);
-  private final SourceCommitter committer = new SourceCommitter(new UUID(0, 0), null, null);
+
+  /** No test finishes a commit, and one that timed out would end the reports. */
+  private final SourceCommitter committer =
+      new SourceCommitter(new UUID(0, 0), null, null, Duration.ofHours(1));
+
   @TempDir private Path directory;
   private String jobFile = JOB_FILE;
   private EmbeddedKafka kafka;
@@ -282,6 +286,7 @@ class SourceSessionTest {
   private SourceClient.Response<SourceFetcher.Fetch> fetchResponse() {
     List<SourceClient.Response<SourceFetcher.Fetch>> responses = List.of();
     while (responses.isEmpty()) {
+      assertThat(Thread.currentThread().isInterrupted()).as("the test has timed out").isFalse();
       responses = client.pollResponses(session.startRequests(progress, client.findTopic()));
     }
     return responses.getFirst();
