@@ -17,6 +17,9 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A takeover whose cost follows the kept keys](summaries.md)
 - [Hedged takeover and slow eviction](hedged-takeover.md)
 - [Replaying a five-minute window](replay-speed.md)
+- [Durable checkpoints](checkpoints.md)
+- [No gap in a partition's protection](continuous-protection.md)
+- [A backup that needs no key dictionary](self-contained-backups.md)
 
 ## Merging and results
 
@@ -32,6 +35,10 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [The dashboard](dashboard.md)
 - [The gateway's operations are independent of HTTP](gateway-api.md)
 - [A sink's progress is bounded in the results topic](sink-progress-in-the-log.md)
+- [Merging during the watermark delay](early-merge.md)
+- [Results with millions of groups](large-results.md)
+- [Sharding the merge by member](sharded-merge.md)
+- [The PostgreSQL protocol](postgres-protocol.md)
 
 ## Cluster
 
@@ -49,6 +56,10 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Stalls that only a large fleet has](fleet-stalls.md)
 - [What a lightly loaded worker costs](worker-wake-ups.md)
 - [Modules and packages](modules-and-packages.md)
+- [Dividing the worker's largest classes](worker-components.md)
+- [Several workers in one process](worker-threads.md)
+- [Behind a proxy with its defaults](proxies.md)
+- [Workers ran out of heap while their memory pool had room](heap-regions.md)
 
 ## The log
 
@@ -62,6 +73,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Migrating the Kafka log of 0.1.0](log-migration.md)
 - [Trimming the input gradually](log-trimming.md)
 - [Kafka no longer holds the log, and an import replaces it](log-import.md)
+- [Surviving two racks](two-racks.md)
+- [Acknowledgements across distant racks](distant-racks.md)
 
 ## A user's Kafka as the log
 
@@ -106,6 +119,9 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Schema IDs: contexts, GUIDs, rules and unknown IDs](schema-registry-without-guesses.md)
 - [Input rules that depend on one record](single-record-input-rules.md)
 - [A source pauses at a discontinuity](source-pauses.md)
+- [A Kafka source scans a backlog before it closes windows over it](backlog-scan.md)
+- [An update changes `allowed_lateness`](lateness-update.md)
+- [Tables and the lookup join](tables.md)
 
 ## SQL
 
@@ -115,6 +131,10 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Window offsets and time zones](window-boundaries.md)
 - [Variance and standard deviation](variance.md)
 - [A plan tree, and one plan format for the coming SQL](plan-tree.md)
+- [Nested aggregates, joins, percentiles and DOUBLE](composite-queries.md)
+- [Cumulative windows](cumulative-windows.md)
+- [Jobs as Flink SQL scripts](sql-scripts.md)
+- [Blocks store only the bits in which string IDs differ](text-patterns.md)
 
 ## Verification
 
@@ -145,6 +165,10 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Copies of a reading](copies-of-a-reading.md)
 - [Grouped appends](grouped-appends.md)
 - [A third pass over the aggregation, the close and JSON](kernel-third-pass.md)
+- [HTTP on Netty](http-on-netty.md)
+- [A worker runs only what is due](job-deadlines.md)
+- [The CPU of a reading](per-reading-cost.md)
+- [Text keys of varying length](text-keys.md)
 
 ## Proofs
 
