@@ -77,3 +77,7 @@ with one broker down and one old disk, once each at 5,000 readings/s, without a 
 
 `benchmarks/run two-racks` at 200,000 readings/s on a shared machine, with one loss of each kind: no violation, and a worst delay of 0.93 s. Two racks could be lost again 8.1 to 10.4 s after the restart on empty disks.
 At 8M readings/s, three runs of four losses on a quiet machine were cut off after 240 s, without output. At a tolerance of 1 in the same five racks, the brokers took 0.83 to 0.87 cores and the gateways 1.33 to 1.37.
+
+**The target at 8M readings/s is missed, and the cause is not traced.** In one further run with `--long-window 20s`, the first loss, of two racks at once and silently, had not become exact after 295 s.
+Windows then closed 13 s late and were `unavailable`. That machine's CPUs waited for their host for 3,001 s in all, against 5,456 s of CPU time, so it may have been overloaded.
+The three earlier runs waited at most 23 s, but it is unknown how far they got. No run at this rate reached the checker, so the cost of tolerance 2 is not measured either.
