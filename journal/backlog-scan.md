@@ -36,3 +36,9 @@ The horizon must be finite, or a continuous producer would hold windows forever.
 
 The gap check skipped these formats, because a compressed message set has only its last offset in the header. `BatchRange` decompresses the set, within the size limit of the decoder,
 and derives the first offset from the checksummed distances. All formats now pass the same check.
+
+## A scan that rarely started
+
+A new scan cursor took its own creation time as its earliest fetch. That was after the session's clock reading, so the reader fetched instead, and moved the offset for which the next cursor was created.
+Of 20 runs of `scansABacklogInsteadOfPassingItsUnreadMessages`, 6 never scanned and 12 started late. No window closed early, but the reader stored the backlog that the scan should keep out of the log.
+The test's failures were twice blamed on the test. The cursor now inherits the reader's time, and the test allows 5,000 messages before the scan instead of 30,000.

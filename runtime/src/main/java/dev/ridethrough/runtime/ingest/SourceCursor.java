@@ -74,6 +74,8 @@ final class SourceCursor {
               partitionIndex,
               new SourceProgress.Partition(start, stopOffset, null, 0),
               isCompacted);
+      // Its own creation time is after the caller's clock reading, so it would never be due.
+      scanCursor.retryNanos = retryNanos;
     }
     return scanCursor;
   }

@@ -265,7 +265,7 @@ class SourceSessionTest {
       report = session.takeReports(clockMillis).orElseThrow().stream().findFirst().orElse(null);
     }
 
-    assertThat(report.nextOffset()).isLessThan(30_000);
+    assertThat(report.nextOffset()).isLessThan(5_000);
     assertThat(report.times().reachedMillis()).isEqualTo(startMillis + 39_000);
   }
 
