@@ -83,3 +83,17 @@ The lower target and the corrected model probably add a second open-pane backup 
 
 A standby still fetches whole log partitions. The 2.7 s acknowledgement during a return at 100M meters was not traced; at 50M meters, the longest around a fault was 85 ms.
 `trade` now restarts all nodes before each mode, so that none gains from a warmer compiler, but its comparison has not been run since.
+
+## Against the release
+
+`benchmarks/run rack-loss-all-roles --rate 8000000 --long-window 20s --warm-up 20s --losses 4`, alternately on an idle 32-core machine, with the log on disk. No run had a violation.
+
+| three runs | 9f0999b9 | a69c0f12 |
+| --- | --- | --- |
+| worst delay, ms | 1,198; 708; 714 | 769; 1,880; 729 |
+| unavailable groups | 0; 0; 0 | 0; 1; 0 |
+| backups' share of the busy time between faults, % | 16.7; 15.9; 13.4 | 14.6; 14.6; 12.2 |
+| slowest acknowledgement, ms | 757; 405; 282 | 477; 268; 1,031 |
+| million readings per CPU-second | 2.90; 3.11; 3.03 | 2.69; 2.74; 2.75 |
+
+So a single loss is no faster, and a reading costs about 10% more. The 1,880 ms followed the kill of a follower's rack 1.05 s before a long window's end. Neither is traced, and other changes lie between the two commits.
