@@ -7,7 +7,7 @@ raise `watermark_delay` and delay every result by 2 minutes.
 
 ## Design
 
-[The ledger](../docs/ledger.md#late-records) describes the protocol.
+[The ledger](../docs/log.md#the-ledger) describes the protocol.
 
 | question | options | choice and reason |
 | --- | --- | --- |

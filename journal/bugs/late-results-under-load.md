@@ -36,7 +36,7 @@ The cap stays: it is a documented limit, and the delay is within the promised 15
 - **24M readings/s.** Every window in the streams had a version within 14.4 s, mostly `unavailable` and still open. The runs were stopped after 160 s, so they have no final check.
   The disk is the probable limit, as [the log in memory keeps up](../pipeline-rooflines.md#24m-readings-a-second). It did take 1.4 GB/s for 6 s of one run, and why it then slowed down is unknown.
 - **2M groups.** In thread dumps, a worker's one background thread sorts and encodes the result for several seconds. All three workers were building results, since a window that is unfinished after 1 s
-  [is hedged](../../docs/cluster.md#mergers). That multiplies the work where they share cores.
+  [is hedged](../../docs/cluster.md#hedging). That multiplies the work where they share cores.
 - **A stream can miss 15 s there.** A gateway renders every group of a version even for a subscriber that selects one, and later versions wait behind it.
   On 4 cores, a stream showed the third window first after 32 to 40 s in three of five runs. A GET after 14 s returned it as `unavailable` in all three runs that sent one.
   A later run showed that such a stream [timed out and reconnected](silent-filtered-stream.md), which is fixed.

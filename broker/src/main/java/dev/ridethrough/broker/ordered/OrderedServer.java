@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A broker's part in the ordered topics and the metadata. Every broker runs one, on an event loop
- * of its own; the leader decides which of them vote. See {@code docs/ordered-topics.md}.
+ * of its own; the leader decides which of them vote. See the package comment.
  */
 public final class OrderedServer implements Agent {
   /**
