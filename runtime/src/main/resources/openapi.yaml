@@ -614,7 +614,7 @@ components:
         mode: {type: [string, "null"], enum: [backfill, live, null]}
         watermark: {$ref: "#/components/schemas/OptionalTime"}
         closed_until: {$ref: "#/components/schemas/OptionalTime"}
-        late_until: {$ref: "#/components/schemas/OptionalTime"}
+        late_until: {$ref: "#/components/schemas/OptionalTime", description: Up to which windows take no more records.}
         final_until: {$ref: "#/components/schemas/OptionalTime"}
         holding_producer: {type: [string, "null"]}
         source_error: {type: [string, "null"]}
@@ -659,7 +659,7 @@ components:
               code: {type: string, enum: [missing_input, oversized_window, log_full, source_error, source_paused, sink_error, table_loading, table_error]}
               cause: {type: string}
               remedy: {type: string}
-        suspension_reason: {type: [string, "null"]}
+        suspension_reason: {type: [string, "null"], description: "The worker with its memory or exception, the free disk space, or a window that is too large to build; and the remedy."}
         exact_until: {$ref: "#/components/schemas/OptionalTime"}
         rejections:
           type: [array, "null"]
@@ -669,11 +669,11 @@ components:
             properties:
               reason: {type: string, enum: [late, future, invalid]}
               record_count: {type: integer, format: int64}
-              unconfirmed_count: {type: integer, format: int64}
+              unconfirmed_count: {type: integer, format: int64, description: Rejections of batches that may be old repeats.}
               last_rejected_at: {$ref: "#/components/schemas/OptionalTime"}
         missing_input:
           type: array
-          description: Event time ranges with acknowledged blocks that are on no replica.
+          description: Event time ranges with acknowledged blocks that are on no replica. Beyond 4,096 in a partition, the closest ones are joined.
           items:
             type: object
             properties:
@@ -687,8 +687,8 @@ components:
             message: {type: string}
             refused_at: {$ref: "#/components/schemas/Time"}
         input_rows_per_second: {type: [number, "null"]}
-        lag_millis: {type: [integer, "null"], format: int64}
-        replay_backlog_millis: {type: [integer, "null"], format: int64}
+        lag_millis: {type: [integer, "null"], format: int64, description: How long ago the oldest pane closed that a partition has not processed.}
+        replay_backlog_millis: {type: [integer, "null"], format: int64, description: The most event time that any partition still has to replay.}
         partition_count: {type: integer}
         reporting_partition_count: {type: integer}
         unassigned_partition_count: {type: integer}
@@ -798,7 +798,7 @@ components:
         ranking_limit: {type: [integer, "null"]}
         window_count: {type: integer}
         inexact_window_count: {type: integer}
-        outdated_window_count: {type: integer, format: int64}
+        outdated_window_count: {type: integer, format: int64, description: The windows that await a revision.}
         oldest_inexact_windows:
           type: array
           maxItems: 5
