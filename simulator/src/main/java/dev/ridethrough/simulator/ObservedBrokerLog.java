@@ -1,14 +1,15 @@
 package dev.ridethrough.simulator;
 
+import dev.ridethrough.core.log.ForwardingCursor;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.ForwardingLog;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.Log.AppendMode;
-import dev.ridethrough.core.node.Log.OffsetRange;
 import dev.ridethrough.core.node.Log.ReadClass;
 import java.util.List;
 import java.util.Objects;
@@ -19,13 +20,12 @@ import org.jspecify.annotations.Nullable;
  * SimulatedBroker}, where the checks read them, and obeys the blocks that faults set on the
  * process's {@link SimulatedLog}.
  */
-final class ObservedBrokerLog implements Log {
-  private final Log log;
+final class ObservedBrokerLog extends ForwardingLog {
   private final SimulatedProcess<?> process;
   private final SimulatedBroker model;
 
   ObservedBrokerLog(Log log, SimulatedProcess<?> process, SimulatedBroker model) {
-    this.log = log;
+    super(log);
     this.process = process;
     this.model = model;
   }
@@ -40,49 +40,21 @@ final class ObservedBrokerLog implements Log {
       Callback<Long> callback) {
     if (!process.getLog().failIfBlocked(partition, callback)) {
       model.appendRecord(partition, timestampMillis, value);
-      log.appendRecord(partition, timestampMillis, value, mode, callback);
+      super.appendRecord(partition, timestampMillis, value, mode, callback);
     }
-  }
-
-  @Override
-  public LogCursor openCursor(LogPartition partition, long offset, ReadClass readClass) {
-    return new BlockableCursor(log.openCursor(partition, offset, readClass), partition, readClass);
-  }
-
-  @Override
-  public LogCursor openInputCursor(
-      LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
-    return new BlockableCursor(
-        log.openInputCursor(partition, start, readClass, attempt), partition, readClass);
-  }
-
-  @Override
-  public LogCursor openTimestampCursor(LogPartition partition, long timestampMillis, int attempt) {
-    return new BlockableCursor(
-        log.openTimestampCursor(partition, timestampMillis, attempt), partition, ReadClass.REPLAY);
-  }
-
-  @Override
-  public void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback) {
-    log.getOffsetRange(partition, callback);
   }
 
   @Override
   public void readLastOffset(
       LogPartition partition, long timestampMillis, byte[] marker, Callback<Long> callback) {
     if (!process.getLog().failIfBlocked(partition, callback)) {
-      log.readLastOffset(partition, timestampMillis, marker, callback);
+      super.readLastOffset(partition, timestampMillis, marker, callback);
     }
   }
 
   @Override
-  public void trimBefore(LogPartition partition, long offset, Callback<Long> callback) {
-    log.trimBefore(partition, offset, callback);
-  }
-
-  @Override
   public void trimInput(LogPartition partition, InputPosition end, Callback<Long> callback) {
-    log.trimInput(
+    super.trimInput(
         partition,
         end,
         Callback.of(
@@ -94,66 +66,35 @@ final class ObservedBrokerLog implements Log {
   }
 
   @Override
-  public void getTopicBytes(String topic, Callback<Long> callback) {
-    log.getTopicBytes(topic, callback);
-  }
-
-  @Override
-  public void getUsableBytes(Callback<Long> callback) {
-    log.getUsableBytes(callback);
-  }
-
-  @Override
-  public void getQuorumUsableBytes(Callback<Long> callback) {
-    log.getQuorumUsableBytes(callback);
-  }
-
-  @Override
-  public int getFetchLimitBytes() {
-    return log.getFetchLimitBytes();
-  }
-
-  @Override
-  public void getBrokerCount(Callback<Integer> callback) {
-    log.getBrokerCount(callback);
-  }
-
-  @Override
   public void createTopics(List<TopicSpec> topics, Callback<Integer> callback) {
     topics.forEach(model::createTopic);
-    log.createTopics(topics, callback);
+    super.createTopics(topics, callback);
   }
 
   @Override
-  public void listTopics(Callback<List<String>> callback) {
-    log.listTopics(callback);
+  protected LogCursor wrapCursor(LogPartition partition, ReadClass readClass, LogCursor cursor) {
+    return new BlockableCursor(cursor, partition, readClass);
   }
 
-  @Override
-  public void deleteTopics(List<String> topics, Callback<Integer> callback) {
-    log.deleteTopics(topics, callback);
-  }
-
-  private final class BlockableCursor implements LogCursor {
-    private final LogCursor cursor;
+  private final class BlockableCursor extends ForwardingCursor {
     private final LogPartition partition;
     private final ReadClass readClass;
 
     BlockableCursor(LogCursor cursor, LogPartition partition, ReadClass readClass) {
-      this.cursor = cursor;
+      super(cursor);
       this.partition = partition;
       this.readClass = readClass;
     }
 
     @Override
     public boolean mayHaveRecord() {
-      return !process.getLog().isReadBlocked(partition, readClass) && cursor.mayHaveRecord();
+      return !process.getLog().isReadBlocked(partition, readClass) && super.mayHaveRecord();
     }
 
     @Override
     public @Nullable LogRecord pollRecord() {
       LogRecord record =
-          process.getLog().isReadBlocked(partition, readClass) ? null : cursor.pollRecord();
+          process.getLog().isReadBlocked(partition, readClass) ? null : super.pollRecord();
       if (record != null) {
         process.chargeRecord(partition, record);
       }
@@ -162,22 +103,12 @@ final class ObservedBrokerLog implements Log {
 
     @Override
     public boolean hasReachedEnd() {
-      return !process.getLog().isReadBlocked(partition, readClass) && cursor.hasReachedEnd();
+      return !process.getLog().isReadBlocked(partition, readClass) && super.hasReachedEnd();
     }
 
     @Override
     public boolean isAwaitingQuorum() {
-      return process.getLog().isReadBlocked(partition, readClass) || cursor.isAwaitingQuorum();
-    }
-
-    @Override
-    public void setDelayTolerant(boolean isTolerant) {
-      cursor.setDelayTolerant(isTolerant);
-    }
-
-    @Override
-    public void close() {
-      cursor.close();
+      return process.getLog().isReadBlocked(partition, readClass) || super.isAwaitingQuorum();
     }
   }
 }

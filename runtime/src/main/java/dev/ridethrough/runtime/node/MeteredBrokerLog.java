@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.node;
 
 import dev.ridethrough.broker.BrokerLog;
+import dev.ridethrough.core.log.ForwardingCursor;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
@@ -53,40 +54,21 @@ final class MeteredBrokerLog extends BrokerLog {
         cursor, FETCHED_BYTES.labelValues(readClass.name().toLowerCase(Locale.ROOT)));
   }
 
-  private record MeteredCursor(LogCursor cursor, CounterDataPoint fetchedBytes)
-      implements LogCursor {
-    @Override
-    public boolean mayHaveRecord() {
-      return cursor.mayHaveRecord();
+  private static final class MeteredCursor extends ForwardingCursor {
+    private final CounterDataPoint fetchedBytes;
+
+    MeteredCursor(LogCursor cursor, CounterDataPoint fetchedBytes) {
+      super(cursor);
+      this.fetchedBytes = fetchedBytes;
     }
 
     @Override
     public @Nullable LogRecord pollRecord() {
-      LogRecord record = cursor.pollRecord();
+      LogRecord record = super.pollRecord();
       if (record != null) {
         fetchedBytes.inc(record.byteCount());
       }
       return record;
-    }
-
-    @Override
-    public void setDelayTolerant(boolean isTolerant) {
-      cursor.setDelayTolerant(isTolerant);
-    }
-
-    @Override
-    public boolean hasReachedEnd() {
-      return cursor.hasReachedEnd();
-    }
-
-    @Override
-    public boolean isAwaitingQuorum() {
-      return cursor.isAwaitingQuorum();
-    }
-
-    @Override
-    public void close() {
-      cursor.close();
     }
   }
 }
