@@ -49,7 +49,7 @@ Only the chosen ones were built.
 - After a column has been added, a request with an invalid record is parsed twice.
 - An added expression that overflows rejects the record for all queries; [a division by zero does not](bugs/added-expression-rejects-records.md).
 
-[Results](../docs/results.md#updating-a-job) has the timings.
+[Results](../docs/results.md#new-and-updated-jobs) has the timings.
 
 ## Changes in place
 

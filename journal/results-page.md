@@ -9,7 +9,7 @@ cost of one run beside the delay of another.
 
 Each report in `benchmarks/results` has its command, commit and machine. `benchmarks/write-results` builds docs/results.md from them,
 so a row's delay and cost come from one run. The page lists the last commit and the release, and counts the other runs. The README's
-table is still copied by hand. The first release's reports lack those fields and are in `benchmarks/results/0.1.0`.
+table is still copied by hand. The first release's reports lack those fields, and are in git history with all other superseded runs.
 
 ## Limits of the runs at b3e0f81
 
