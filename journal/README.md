@@ -54,6 +54,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Building, starting and sizing the processes](launcher.md)
 - [Running 600 workers](fleet.md)
 - [Stalls that only a large fleet has](fleet-stalls.md)
+- [The national fleet](national-fleet.md)
 - [What a lightly loaded worker costs](worker-wake-ups.md)
 - [Modules and packages](modules-and-packages.md)
 - [Dividing the worker's largest classes](worker-components.md)
