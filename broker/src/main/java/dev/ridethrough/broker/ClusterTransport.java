@@ -59,11 +59,12 @@ record ClusterTransport(
   }
 
   @Override
-  public void sendParts(String address, Channel channel, List<ByteBuffer> parts) {
+  public void sendParts(
+      String address, Channel channel, List<ByteBuffer> parts, Runnable releaseListener) {
     List<ByteBuffer> extendedParts = new ArrayList<>(parts.size() + 1);
     extendedParts.addAll(parts);
     extendedParts.add(
         ByteBuffer.allocate(Long.BYTES).putLong(clusterIdSupplier.getAsLong()).flip());
-    transport.sendParts(address, channel, extendedParts);
+    transport.sendParts(address, channel, extendedParts, releaseListener);
   }
 }

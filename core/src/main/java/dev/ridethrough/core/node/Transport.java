@@ -2,6 +2,7 @@ package dev.ridethrough.core.node;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Messages between nodes. A message may be lost, repeated or delayed, but is never altered. */
 public interface Transport {
@@ -41,6 +42,24 @@ public interface Transport {
   interface Handler {
     void handleMessage(String senderAddress, byte[] message);
 
+    /**
+     * Returns a buffer with {@code byteCount} remaining bytes to receive a message into, or null
+     * for {@link #handleMessage}. A direct buffer is filled without a copy. It is passed back once,
+     * with the same position and limit, to {@link #handleBuffer} or {@link #releaseMessage}. A
+     * transport need not call this method.
+     */
+    default @Nullable ByteBuffer allocateMessage(int byteCount) {
+      return null;
+    }
+
+    /** Receives a message in a buffer of {@link #allocateMessage}. */
+    default void handleBuffer(String senderAddress, ByteBuffer message) {
+      throw new UnsupportedOperationException("allocateMessage requires handleBuffer");
+    }
+
+    /** Takes back a buffer of {@link #allocateMessage} whose message was dropped. */
+    default void releaseMessage(ByteBuffer message) {}
+
     /** Reports that a connection with {@code address} was closed by the peer or refused. */
     default void handleDisconnect(String address) {}
 
@@ -58,10 +77,22 @@ public interface Transport {
    */
   void sendMessage(String address, Channel channel, byte[] message);
 
-  /** Sends the concatenation of {@code parts}, which are on the heap, and are not consumed. */
+  /** Sends the concatenation of {@code parts}, which are not consumed, and never change. */
   default void sendParts(String address, Channel channel, List<ByteBuffer> parts) {
+    sendParts(address, channel, parts, () -> {});
+  }
+
+  /**
+   * Sends the concatenation of {@code parts}, of which large direct ones are not copied.
+   *
+   * @param releaseListener runs once on the agent's thread, possibly within this call, when the
+   *     parts' memory may be reused. It must not call the transport.
+   */
+  default void sendParts(
+      String address, Channel channel, List<ByteBuffer> parts, Runnable releaseListener) {
     ByteBuffer message = ByteBuffer.allocate(parts.stream().mapToInt(ByteBuffer::remaining).sum());
     parts.forEach(part -> message.put(part.duplicate()));
+    releaseListener.run();
     sendMessage(address, channel, message.array());
   }
 }

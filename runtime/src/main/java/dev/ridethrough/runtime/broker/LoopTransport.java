@@ -5,6 +5,7 @@ import dev.ridethrough.runtime.node.EventLoop;
 import dev.ridethrough.runtime.transport.NettyTransport;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's view of a broker's transport. It drops messages unless {@code senderFilter}
@@ -24,6 +25,25 @@ record LoopTransport(NettyTransport transport, EventLoop eventLoop, SenderFilter
           }
 
           @Override
+          public @Nullable ByteBuffer allocateMessage(int byteCount) {
+            return handler.allocateMessage(byteCount);
+          }
+
+          @Override
+          public void handleBuffer(String senderAddress, ByteBuffer message) {
+            if (senderFilter.admitsSender(senderAddress)) {
+              handler.handleBuffer(senderAddress, message);
+            } else {
+              handler.releaseMessage(message);
+            }
+          }
+
+          @Override
+          public void releaseMessage(ByteBuffer message) {
+            handler.releaseMessage(message);
+          }
+
+          @Override
           public void handleDisconnect(String address) {
             handler.handleDisconnect(address);
           }
@@ -37,7 +57,8 @@ record LoopTransport(NettyTransport transport, EventLoop eventLoop, SenderFilter
   }
 
   @Override
-  public void sendParts(String address, Transport.Channel channel, List<ByteBuffer> parts) {
-    transport.sendParts(eventLoop.getIoLoop(), address, channel, parts);
+  public void sendParts(
+      String address, Transport.Channel channel, List<ByteBuffer> parts, Runnable releaseListener) {
+    transport.sendParts(eventLoop.getIoLoop(), address, channel, parts, releaseListener);
   }
 }

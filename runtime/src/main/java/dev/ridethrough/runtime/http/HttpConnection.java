@@ -56,7 +56,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel
         .config()
         .setRecvByteBufAllocator(
-            new CappedReadAllocator(MAX_READ_BYTES, queue::getReadCapBytes).maxMessagesPerRead(16));
+            new CappedReadAllocator(MAX_READ_BYTES, queue::getReadCapBytes, () -> null)
+                .maxMessagesPerRead(16));
   }
 
   Channel getChannel() {

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -43,10 +44,11 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
   private boolean magicVerified;
   private @Nullable Handshake handshake;
   private int header;
-  private byte @Nullable [] frame;
+  private int receivedHeaderBytes;
+  private @Nullable InboundFrame frame;
 
-  /** The bytes of {@link #frame}, or without one of {@link #header}, that have been received. */
-  private int receivedBytes;
+  /** Whether the latest large frame was direct, so that the next one should not be read ahead. */
+  private boolean expectsDirectFrame;
 
   /** The reservation of {@link #frame}, or without one of the frame that {@link #header} starts. */
   private ReceiveBudget.@Nullable Reservation reservation;
@@ -84,7 +86,7 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
     socket
         .config()
         .setRecvByteBufAllocator(
-            new CappedReadAllocator(readBytes, this::getReadCapBytes)
+            new CappedReadAllocator(readBytes, this::getReadCapBytes, this::findReadTarget)
                 .maxMessagesPerRead(unhandledLimitBytes / readBytes));
   }
 
@@ -102,10 +104,19 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
 
   /** Limits the direct memory that waiting connections hold in {@link #unparsedInputs}. */
   private int getReadCapBytes() {
-    if (!budget.hasWaitingReservations()) {
+    if (!budget.hasWaitingReservations() && !expectsDirectFrame) {
       return Integer.MAX_VALUE;
     }
-    return READ_AHEAD_BYTES + (frame == null ? skipBytes : frame.length - receivedBytes);
+    return READ_AHEAD_BYTES + (frame == null ? skipBytes : frame.getMissingBytes());
+  }
+
+  /** Returns the frame's own memory if the socket's next bytes belong there. */
+  private @Nullable ByteBuf findReadTarget() {
+    return frame == null || usesTls() ? null : frame.wrapMissingBytes();
+  }
+
+  private boolean usesTls() {
+    return socket.pipeline().first() instanceof SslHandler;
   }
 
   private void parseInputs() {
@@ -127,24 +138,21 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
   }
 
   private void readFrame(ByteBuf input) {
-    byte[] currentFrame = frame;
+    InboundFrame currentFrame = frame;
     if (skipBytes > 0) {
       int chunkBytes = Math.min(input.readableBytes(), skipBytes);
       input.skipBytes(chunkBytes);
       skipBytes -= chunkBytes;
     } else if (currentFrame == null) {
       header = header << Byte.SIZE | input.readUnsignedByte();
-      if (++receivedBytes == Integer.BYTES) {
-        receivedBytes = 0;
+      if (++receivedHeaderBytes == Integer.BYTES) {
+        receivedHeaderBytes = 0;
         handleHeader();
       }
     } else {
-      int chunkBytes = Math.min(input.readableBytes(), currentFrame.length - receivedBytes);
-      input.readBytes(currentFrame, receivedBytes, chunkBytes);
-      receivedBytes += chunkBytes;
-      if (receivedBytes == currentFrame.length) {
+      currentFrame.readBytes(input);
+      if (currentFrame.getMissingBytes() == 0) {
         frame = null;
-        receivedBytes = 0;
         handleFrame(currentFrame);
       }
     }
@@ -178,9 +186,14 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
   private void allocateFrame() {
     silentCheckCount = 0;
     if (header == 0) {
-      handleFrame(new byte[0]);
-    } else {
-      frame = new byte[header];
+      handleFrame(new InboundFrame(0, null));
+      return;
+    }
+    frame =
+        new InboundFrame(
+            header, handshake == null ? null : dispatcher.findLocalHandler(handshake.channel()));
+    if (header > READ_AHEAD_BYTES) {
+      expectsDirectFrame = frame.getBuffer().isDirect() && !usesTls();
     }
   }
 
@@ -218,9 +231,11 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
   /** Drops the current frame. Its remaining bytes are skipped, and the connection stays open. */
   private void discardFrame() {
     if (frame != null) {
-      skipBytes = frame.length - receivedBytes;
+      skipBytes = frame.getMissingBytes();
+      if (handshake != null) {
+        dispatcher.dispatchRelease(handshake.channel(), frame);
+      }
       frame = null;
-      receivedBytes = 0;
     }
     if (reservation != null) {
       reservation.releaseBytes();
@@ -228,19 +243,19 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  private void handleFrame(byte[] bytes) {
+  private void handleFrame(InboundFrame completeFrame) {
     if (handshake == null) {
-      handshake = Handshake.decodeHandshake(bytes);
+      handshake = Handshake.decodeHandshake(completeFrame.getBuffer().array());
       return;
     }
-    long messageBytes = WireFormat.measureMessage(bytes.length);
+    long messageBytes = WireFormat.measureMessage(completeFrame.getBuffer().remaining());
     ReceiveBudget.Reservation messageReservation = requireNonNull(reservation);
     reservation = null;
     addUnhandledBytes(messageBytes);
-    dispatcher.dispatchMessage(
+    dispatcher.dispatchFrame(
         handshake.channel(),
         handshake.senderAddress(),
-        bytes,
+        completeFrame,
         () -> {
           messageReservation.releaseBytes();
           addUnhandledBytes(-messageBytes);

@@ -4,14 +4,21 @@ import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.core.node.Transport.Handler;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
+import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /** Passes events to the channels' handlers on their agents' threads. Thread-safe. */
 final class MessageDispatcher {
   private record Receiver(
-      Handler handler, Executor executor, IoLoop ioLoop, CounterDataPoint receivedBytes) {}
+      Handler handler, Executor executor, IoLoop ioLoop, CounterDataPoint receivedBytes) {
+    void submitMessage(int byteCount, Runnable task) {
+      receivedBytes.inc(byteCount);
+      executor.execute(handler.requiresStep() ? task : new PassiveTask(task));
+    }
+  }
 
   private static final Counter RECEIVED_BYTES =
       Counter.builder()
@@ -44,17 +51,46 @@ final class MessageDispatcher {
     return getReceiver(channel).ioLoop();
   }
 
+  /** Returns the channel's handler if the calling thread is the one that reads its connections. */
+  @Nullable Handler findLocalHandler(Channel channel) {
+    Receiver receiver = getReceiver(channel);
+    return receiver.ioLoop().executor.inEventLoop() ? receiver.handler() : null;
+  }
+
   /** Runs {@code dequeueListener} when the message leaves the agent's queue. */
   void dispatchMessage(
       Channel channel, String senderAddress, byte[] message, Runnable dequeueListener) {
     Receiver receiver = getReceiver(channel);
-    receiver.receivedBytes().inc(message.length);
-    Runnable task =
+    receiver.submitMessage(
+        message.length,
         () -> {
           dequeueListener.run();
           receiver.handler().handleMessage(senderAddress, message);
-        };
-    receiver.executor().execute(receiver.handler().requiresStep() ? task : new PassiveTask(task));
+        });
+  }
+
+  /** Like {@link #dispatchMessage}. */
+  void dispatchFrame(
+      Channel channel, String senderAddress, InboundFrame frame, Runnable dequeueListener) {
+    ByteBuffer message = frame.getBuffer();
+    if (!(frame.findOwner() instanceof Handler owner)) {
+      dispatchMessage(channel, senderAddress, message.array(), dequeueListener);
+      return;
+    }
+    getReceiver(channel)
+        .submitMessage(
+            message.remaining(),
+            () -> {
+              dequeueListener.run();
+              owner.handleBuffer(senderAddress, message);
+            });
+  }
+
+  /** Returns the memory of an incomplete frame to its handler. */
+  void dispatchRelease(Channel channel, InboundFrame frame) {
+    if (frame.findOwner() instanceof Handler owner) {
+      getReceiver(channel).executor().execute(() -> owner.releaseMessage(frame.getBuffer()));
+    }
   }
 
   void dispatchDisconnect(Channel channel, String address) {

@@ -138,18 +138,24 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public void sendParts(String address, Channel channel, List<ByteBuffer> parts) {
-    sendParts(ioLoop, address, channel, parts);
+  public void sendParts(
+      String address, Channel channel, List<ByteBuffer> parts, Runnable releaseListener) {
+    sendParts(ioLoop, address, channel, parts, releaseListener);
   }
 
   /** Sends through the connections of {@code agentLoop}. */
-  public void sendParts(IoLoop agentLoop, String address, Channel channel, List<ByteBuffer> parts) {
+  public void sendParts(
+      IoLoop agentLoop,
+      String address,
+      Channel channel,
+      List<ByteBuffer> parts,
+      Runnable releaseListener) {
     if (address.equals(ownAddress)) {
-      Transport.super.sendParts(address, channel, parts);
+      Transport.super.sendParts(address, channel, parts, releaseListener);
     } else if (agentLoop.executor.inEventLoop()) {
-      queueMessage(agentLoop, new ConnectionKey(address, channel), parts);
+      queueMessage(agentLoop, new ConnectionKey(address, channel), parts, releaseListener);
     } else {
-      agentLoop.submitTask(() -> sendParts(agentLoop, address, channel, parts));
+      agentLoop.submitTask(() -> sendParts(agentLoop, address, channel, parts, releaseListener));
     }
   }
 
@@ -170,7 +176,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     context.close();
   }
 
-  private void queueMessage(IoLoop agentLoop, ConnectionKey key, List<ByteBuffer> parts) {
+  private void queueMessage(
+      IoLoop agentLoop, ConnectionKey key, List<ByteBuffer> parts, Runnable releaseListener) {
     long byteCount = 0;
     for (int index = 0; index < parts.size(); index++) {
       byteCount += parts.get(index).remaining();
@@ -178,11 +185,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (byteCount > WireFormat.MAX_MESSAGE_BYTES) {
       LOGGER.error(
           "Dropped a {} message of {} bytes; the limit is 1 GiB", key.channel(), byteCount);
+      releaseListener.run();
       return;
     }
     OutboundConnection connection =
         agentLoop.outboundConnections.computeIfAbsent(key, _ -> openConnection(agentLoop, key));
-    connection.addMessage(parts, (int) byteCount);
+    connection.addMessage(parts, (int) byteCount, releaseListener);
     // The rest of the agent's step would otherwise count as the peer's silence.
     if (key.channel() == Channel.HEARTBEAT) {
       connection.writeChunks();

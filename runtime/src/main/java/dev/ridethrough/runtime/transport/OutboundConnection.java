@@ -1,22 +1,18 @@
 package dev.ridethrough.runtime.transport;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending side of a connection, with its bounded queue. Messages are copied to the socket in
- * chunks, so small ones share a write, and a large one needs no buffer of its size. Confined to the
- * thread of its {@link IoLoop}.
+ * The sending side of a connection, with its bounded queue. Confined to the thread of its {@link
+ * IoLoop}.
  */
 final class OutboundConnection extends ChannelInboundHandlerAdapter
     implements IoLoop.TimedConnection {
@@ -25,7 +21,7 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
       Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() >> 11), 128 << 10, 256 << 10);
 
   /** Keeps a large message to a fast receiver from delaying the thread's other work. */
-  private static final int MAX_CHUNKS_PER_FLUSH = 16;
+  private static final int MAX_FLUSH_BYTES = 16 * CHUNK_BYTES;
 
   private static final long ADDRESS_CHECK_INTERVAL_NANOS = 3_000_000_000L;
 
@@ -40,14 +36,9 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
   private final AtomicLong totalQueuedBytes;
   private final CloseListener closeListener;
 
-  /** The unwritten lengths and parts of the messages. */
-  private final Queue<ByteBuffer> parts = new ArrayDeque<>();
+  private final SendQueue queue;
 
   private @Nullable ChannelHandlerContext activeContext;
-  private long unwrittenBytes;
-
-  /** The heap size of {@link #parts}. */
-  private long queuedBytes;
 
   private boolean hasSentSinceCheck;
   private long sendNanos;
@@ -72,24 +63,24 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
     this.limits = limits;
     this.totalQueuedBytes = totalQueuedBytes;
     this.closeListener = closeListener;
-    queueHeader(WireFormat.MAGIC);
-    queueHeader(handshake.length);
-    queuePart(ByteBuffer.wrap(handshake));
+    queue = new SendQueue(totalQueuedBytes);
+    queue.addHeader(WireFormat.MAGIC);
+    queue.addMessage(List.of(ByteBuffer.wrap(handshake)), handshake.length, () -> {});
   }
 
   /**
    * Queues a message of {@code byteCount} bytes for the next flush, or drops it if the queue is
    * full. A short queue accepts a message of any size.
    */
-  void addMessage(List<ByteBuffer> messageParts, int byteCount) {
+  void addMessage(List<ByteBuffer> messageParts, int byteCount, Runnable releaseListener) {
+    long queuedBytes = queue.getQueuedBytes();
     boolean full =
         queuedBytes >= limits.connectionQueueBytes()
             || (queuedBytes >= CHUNK_BYTES && totalQueuedBytes.get() >= limits.totalQueueBytes());
-    if (!full) {
-      queueHeader(byteCount);
-      for (int index = 0; index < messageParts.size(); index++) {
-        queuePart(messageParts.get(index).slice());
-      }
+    if (full) {
+      releaseListener.run();
+    } else {
+      queue.addMessage(messageParts, byteCount, releaseListener);
       scheduleFlush();
     }
   }
@@ -124,15 +115,15 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
   /** Writes what the socket accepts at once. */
   void writeChunks() {
     ChannelHandlerContext context = activeContext;
-    int chunkCount = 0;
-    while (context != null && !parts.isEmpty() && context.channel().isWritable()) {
-      if (chunkCount++ == MAX_CHUNKS_PER_FLUSH) {
+    long writtenBytes = 0;
+    while (context != null && !queue.isEmpty() && context.channel().isWritable()) {
+      if (writtenBytes >= MAX_FLUSH_BYTES) {
         scheduleFlush();
         return;
       }
       hasSentSinceCheck = true;
       awaitKeepalive();
-      context.writeAndFlush(takeChunk(context), context.voidPromise());
+      writtenBytes += queue.writeChunk(context);
     }
   }
 
@@ -140,8 +131,7 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
   void markClosed(boolean closedByPeer) {
     if (!closed) {
       closed = true;
-      parts.clear();
-      addQueuedBytes(-queuedBytes);
+      queue.discardMessages();
       ioLoop.timedConnections.remove(this);
       closeListener.handleClose(closedByPeer);
     }
@@ -156,7 +146,7 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (!parts.isEmpty() && context.channel().isWritable()) {
+    if (!queue.isEmpty() && context.channel().isWritable()) {
       scheduleFlush();
     }
   }
@@ -170,9 +160,9 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
   /** Announces the close if it can, as the receiver would otherwise take it for a crash. */
   @Override
   public void checkTimers(long nowNanos) {
-    sendNanos = hasSentSinceCheck || !parts.isEmpty() ? nowNanos : sendNanos;
+    sendNanos = hasSentSinceCheck || !queue.isEmpty() ? nowNanos : sendNanos;
     hasSentSinceCheck = false;
-    if (!parts.isEmpty()) {
+    if (!queue.isEmpty()) {
       awaitKeepalive();
     }
     checkAddress(nowNanos);
@@ -184,7 +174,7 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
     if (context == null || (!isStalled && nowNanos - sendNanos < limits.idleTimeout().toNanos())) {
       return;
     }
-    boolean isBetweenMessages = parts.isEmpty();
+    boolean isBetweenMessages = queue.isEmpty();
     markClosed(false);
     if (isBetweenMessages) {
       context
@@ -218,35 +208,5 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
       isFlushScheduled = true;
       ioLoop.scheduleFlush(this);
     }
-  }
-
-  private void queueHeader(int header) {
-    queuePart(ByteBuffer.allocate(Integer.BYTES).putInt(0, header));
-  }
-
-  private void queuePart(ByteBuffer part) {
-    parts.add(part);
-    unwrittenBytes += part.limit();
-    addQueuedBytes(WireFormat.measureMessage(part.limit()));
-  }
-
-  private void addQueuedBytes(long byteCount) {
-    queuedBytes += byteCount;
-    totalQueuedBytes.addAndGet(byteCount);
-  }
-
-  private ByteBuf takeChunk(ChannelHandlerContext context) {
-    int chunkBytes = (int) Math.min(CHUNK_BYTES, unwrittenBytes);
-    unwrittenBytes -= chunkBytes;
-    ByteBuf chunk = context.alloc().ioBuffer(chunkBytes);
-    for (ByteBuffer part = parts.peek(); part != null; part = parts.peek()) {
-      int byteCount = Math.min(part.remaining(), chunkBytes - chunk.writerIndex());
-      chunk.writeBytes(part.array(), part.arrayOffset() + part.position(), byteCount);
-      if (part.position(part.position() + byteCount).hasRemaining()) {
-        break;
-      }
-      addQueuedBytes(-WireFormat.measureMessage(parts.remove().limit()));
-    }
-    return chunk;
   }
 }
