@@ -1,5 +1,7 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.SinkFormat;
+
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.ErrorBudget;
@@ -99,7 +101,8 @@ public final class JobPlanner {
     List<TablePlan> runningTables = running == null ? List.of() : running.tables();
     JobInputs inputs = new JobInputs(source, TableSection.readTables(root, source, runningTables));
     Optional<DefinitionValue> results = findSection(root, "results", "retention", "kafka");
-    AggregationCatalog catalog = new AggregationCatalog(inputs);
+    Optional<DefinitionValue> sink = findSetting(results, "kafka");
+AggregationCatalog catalog = new AggregationCatalog(inputs);
     List<QueryPlan> queries = planQueries(root, inputs, catalog);
     JobPlan plan =
         new JobPlan(
@@ -114,8 +117,8 @@ public final class JobPlanner {
             findSetting(results, "retention")
                 .map(value -> Settings.readMillis(value, 1000, 3650 * DAY_MILLIS))
                 .orElse(DAY_MILLIS),
-            findSetting(results, "kafka").map(value -> readSink(value, source)).orElse(null),
-            readLifetime(root).orElse(null));
+            null,
+            readLifetime(root).orElse(null)).withSink(sink.map(section -> SinkSection.readEndpoint(section, inputs, queries)).orElse(null), sink.map(SinkSection::readFormat).orElse(SinkFormat.WINDOWS));
     plan =
         plan.withTables(
             TableSection.chooseDistribution(
@@ -314,13 +317,7 @@ public final class JobPlanner {
     return targetMillis;
   }
 
-  private static KafkaEndpoint readSink(DefinitionValue value, SourcePlan source) {
-    KafkaEndpoint sink = Settings.readKafkaEndpoint(value);
-    if (sink.isSameTopic(source.kafka())) {
-      throw value.createError("the topic '%s' is also the source".formatted(sink.topic()));
-    }
-    return sink;
-  }
+  
 
   private static Optional<Integer> readCount(
       Optional<DefinitionValue> value, int minimum, int maximum) {

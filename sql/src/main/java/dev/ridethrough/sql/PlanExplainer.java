@@ -1,5 +1,7 @@
 package dev.ridethrough.sql;
 
+import java.util.Objects;
+
 import dev.ridethrough.core.plan.AggregateCall;
 import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.Column;
@@ -99,7 +101,7 @@ public final class PlanExplainer {
     addProperty("pane", Settings.formatMillis(plan.paneMillis()));
     addProperty("merge", "at most %d inputs per merger".formatted(plan.layout().mergeFanIn()));
     if (plan.resultSink() != null) {
-      addProperty("sink", "Kafka topic " + plan.resultSink().topic());
+      addProperty("sink", "Kafka topic " + Objects.toString(plan.resultSink().queryTopics(), plan.resultSink().topic()) + (plan.hasRowSink() ? ", one message for each row" : ""));
     }
     addHeading("Source " + source.name());
     if (source.kafka() != null) {

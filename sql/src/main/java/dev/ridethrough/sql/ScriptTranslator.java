@@ -58,8 +58,7 @@ final class ScriptTranslator {
         .filter(table -> !table.equals(sourceTable) && isUsed(table, "JOIN|,|FROM"))
         .forEach(this::putTable);
     List<ScriptValue> queries = script.queries().stream().map(this::putQuery).toList();
-    checkSinks();
-    ScriptOption zone = null;
+    script.queries().forEach(this::putSink); ScriptOption zone = null;
     for (ScriptOption setting : script.settings()) {
       if (!setting.key().equals(TIME_ZONE_KEY)) {
         putSetting(setting);
@@ -194,16 +193,15 @@ final class ScriptTranslator {
     return section;
   }
 
-  /** The sink writes one message for each window, where a Kafka table has one for each row. */
-  private void checkSinks() {
-    for (ScriptQuery query : script.queries()) {
-      ScriptTable table = script.tables().get(ScriptTokens.normalizeName(query.name()));
-      if (table != null && new ScriptConnector(table, warnings).isKafka(true)) {
-        throw table.createError(
-            "writing rows to a Kafka table is not supported; omit its WITH clause, and set"
-                + " 'results.kafka.topic' to write each window's result as one message");
-      }
+  private void putSink(ScriptQuery query) {
+    ScriptTable table = script.tables().get(ScriptTokens.normalizeName(query.name()));
+    if (table == null || !new ScriptConnector(table, warnings).isKafka(true)) {
+      return;
     }
+    int lineNumber = table.getLineNumber();
+    ScriptValue sink = root.openSection("results", lineNumber).openSection("kafka", lineNumber);
+    sink.putDefault("format", "rows", lineNumber);
+    new ScriptConnector(table, warnings).putSinkOptions(sink, query.name());
   }
 
   private ScriptValue openNamedSection(String parentKey, String name, int lineNumber) {
@@ -222,6 +220,13 @@ final class ScriptTranslator {
         namedSections.keySet().stream()
             .filter(key::startsWith)
             .reduce("", (first, second) -> first.length() > second.length() ? first : second);
+    String topicsPrefix = "results.kafka.topics.";
+    if (key.startsWith(topicsPrefix)) {
+      int lineNumber = setting.lineNumber();
+      root.openSection("results", lineNumber).openSection("kafka", lineNumber).openSection("topics", lineNumber)
+          .putText(key.substring(topicsPrefix.length()), setting.value(), lineNumber);
+      return;
+    }
     namedSections
         .getOrDefault(prefix, root)
         .putPath(key.substring(prefix.length()), setting.value(), setting.lineNumber());

@@ -117,9 +117,7 @@ public final class Settings {
         value.findChild("absolute").map(Settings::readNumber).orElse(BigDecimal.ZERO));
   }
 
-  static KafkaEndpoint readKafkaEndpoint(DefinitionValue value) {
-    return readKafkaKeys(value.checkKeys("topic", "bootstrap_servers"));
-  }
+  
 
   static KafkaEndpoint readKafkaSource(DefinitionValue value) {
     return readKafkaKeys(
@@ -135,8 +133,7 @@ public final class Settings {
             "unknown_schema"));
   }
 
-  private static KafkaEndpoint readKafkaKeys(DefinitionValue value) {
-    DefinitionValue topic = value.getChild("topic");
+  static String readTopicName(DefinitionValue topic) {
     String name = topic.readText();
     if (!name.matches("(?!\\.{1,2}$)[\\w.-]{1,249}")) {
       throw topic.createError("'%s' is not a valid Kafka topic name".formatted(name));
@@ -149,7 +146,12 @@ public final class Settings {
           "'%s' collides with a topic that is internal, because Kafka equates '_' with '.'"
               .formatted(name));
     }
-    Optional<String> registryUrls =
+    return name;
+}
+
+private static KafkaEndpoint readKafkaKeys(DefinitionValue value) {
+String name = readTopicName(value.getChild("topic"));
+Optional<String> registryUrls =
         value.findChild("schema_registry").map(Settings::readRegistryUrls);
     for (String key : List.of("subject", "unknown_schema")) {
       if (registryUrls.isEmpty() && value.findChild(key).isPresent()) {
@@ -173,7 +175,7 @@ public final class Settings {
         value
             .findChild("unknown_schema")
             .map(action -> readChoice(action, UnknownSchemaAction.values()))
-            .orElse(UnknownSchemaAction.PAUSE));
+            .orElse(UnknownSchemaAction.PAUSE), null);
   }
 
   private static String readSubject(DefinitionValue value) {
@@ -235,7 +237,7 @@ public final class Settings {
     return urls;
   }
 
-  private static String readServers(DefinitionValue value) {
+  static String readServers(DefinitionValue value) {
     List<String> servers =
         Arrays.stream(value.readText().split(",", -1)).map(String::strip).toList();
     for (String server : servers) {

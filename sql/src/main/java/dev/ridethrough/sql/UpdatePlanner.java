@@ -1,5 +1,7 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.KafkaEndpoint;
+
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.InputEpoch;
@@ -113,8 +115,10 @@ public final class UpdatePlanner {
         .filter(index -> !discardedIndexes.contains(index))
         .filter(index -> target.findQueryIndex(queries.get(index).name()) < 0)
         .forEach(index -> addChange(Kind.QUERY_REMOVED, queries.get(index).name(), null, null));
-    changes.addAll(SettingChanges.listChanges(current, target));
-    JobPlan plan =
+    
+    KafkaEndpoint sink = SinkSection.retainTopics(current.resultSink(), target.resultSink(), listRemovedNames());
+changes.addAll(SettingChanges.listChanges(current, target.withSink(sink, target.sinkFormat())));
+JobPlan plan =
         new JobPlan(
             current.name(),
             target
@@ -127,7 +131,7 @@ public final class UpdatePlanner {
             List.copyOf(queries),
             target.recovery(),
             target.resultRetentionMillis(),
-            target.resultSink(),
+            sink,
             current.lifetime(),
             current.history(),
             target.tables(),
@@ -139,6 +143,15 @@ public final class UpdatePlanner {
         List.copyOf(discardedIndexes),
         List.copyOf(changes),
         InputEpoch.CURRENT_PARSER_VERSION);
+  }
+
+  /** Returns the queries that the file lacks, and whose results are not discarded. */
+  private List<String> listRemovedNames() {
+    return Stream.concat(removedIndexes.stream(), current.listRemovedQueryIndexes().stream())
+        .filter(index -> !discardedIndexes.contains(index))
+        .map(index -> queries.get(index).name())
+        .filter(name -> target.findQueryIndex(name) < 0)
+        .toList();
   }
 
   private void planQuery(QueryPlan query, boolean mayReplace) {

@@ -74,7 +74,7 @@ class SourceSettingsTest {
                 new KafkaEnd(60_000L),
                 "s",
                 true,
-                UnknownSchemaAction.REJECT));
+                UnknownSchemaAction.REJECT, null));
   }
 
   @ParameterizedTest

@@ -202,7 +202,7 @@ class SqlScriptTest {
           'kafka', | 'datagen', | line 18: 'connector' = 'datagen' is not supported
           'kafka', | 'upsert-kafka', | every message of a source is a new record
           'print' | 'jdbc' | line 27: 'connector' = 'jdbc' is not supported
-          'print' | 'upsert-kafka' | writing rows to a Kafka table is not supported
+          'print' | 'upsert-kafka' | the option 'topic' is missing
           'timestamp', | 'group-offsets', | a job keeps its own offsets
           'topic' | 'topic-pattern' | line 19: source.topic-pattern: unknown key
           source.optional_columns | source.event_time | line 6: source.event_time: it is already set at line 16

@@ -107,7 +107,18 @@ public record JobPlan(
     return copyPlan(source.selectColumns(columnCount), layout, history);
   }
 
+  public boolean hasRowSink() {
+    return resultSink != null && sinkFormat == SinkFormat.ROWS;
+  }
+
   public JobPlan withTables(List<TablePlan> newTables) {
+    return copyPlan(newTables, resultSink, sinkFormat);
+  }
+
+  public JobPlan withSink(@Nullable KafkaEndpoint newSink, SinkFormat newFormat) { return copyPlan(tables, newSink, newFormat);
+  }
+
+  private JobPlan copyPlan(List<TablePlan> newTables, @Nullable KafkaEndpoint newSink, SinkFormat newFormat) {
     return new JobPlan(
         name,
         source,
@@ -118,11 +129,7 @@ public record JobPlan(
         queries,
         recovery,
         resultRetentionMillis,
-        resultSink,
-        lifetime,
-        history,
-        newTables,
-        sinkFormat);
+        newSink, lifetime, history, newTables, newFormat);
   }
 
   public JobPlan withHistory(PlanHistory newHistory) {

@@ -1,5 +1,9 @@
 package dev.ridethrough.core.plan;
 
+import java.util.List;
+import java.util.SortedMap;
+import java.util.Collections;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param end null for an unbounded source
  * @param subject the registry subject of a source's messages; null selects {@code TOPIC-value}
  * @param compacted true if the job file declares that the source's offsets may have gaps
+ * @param queryTopics the topic of each query that a sink writes, by the query's name; null if it
+ *     writes all queries to {@code topic}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record KafkaEndpoint(
@@ -29,7 +35,7 @@ public record KafkaEndpoint(
     @Nullable KafkaEnd end,
     @Nullable String subject,
     Boolean compacted,
-    UnknownSchemaAction unknownSchema) {
+    UnknownSchemaAction unknownSchema, @Nullable SortedMap<String, String> queryTopics) {
   /** Applies the defaults of the fields that a plan before format version 4 lacks. */
   public KafkaEndpoint {
     compacted = Objects.requireNonNullElse(compacted, false);
@@ -51,8 +57,7 @@ public record KafkaEndpoint(
         schemaRegistry == null ? null : true,
         null,
         null,
-        false,
-        UnknownSchemaAction.PAUSE);
+        false, UnknownSchemaAction.PAUSE, null);
   }
 
   public KafkaEndpoint(String topic, @Nullable String bootstrapServers) {
@@ -71,12 +76,26 @@ public record KafkaEndpoint(
         end,
         updated.subject,
         updated.compacted,
-        updated.unknownSchema);
+        updated.unknownSchema, queryTopics); }
+
+  /** Returns a sink that writes only the queries of {@code topicsByQuery}, which is not empty. */
+  public static KafkaEndpoint ofQueryTopics(SortedMap<String, String> topicsByQuery, @Nullable String bootstrapServers) {
+    return new KafkaEndpoint(topicsByQuery.firstEntry().getValue(), bootstrapServers, null, null, null, null, null, null, false, UnknownSchemaAction.PAUSE, topicsByQuery);
   }
 
-  public boolean isSameTopic(@Nullable KafkaEndpoint other) {
+  public List<String> listTopics() {
+    return queryTopics == null ? List.of(topic) : queryTopics.values().stream().distinct().sorted().toList();
+  }
+
+  /** Returns null if this sink does not write the query. */
+  public @Nullable String findTopic(String queryName) {
+    return queryTopics == null ? topic : queryTopics.get(queryName);
+  }
+
+
+  public boolean sharesTopic(@Nullable KafkaEndpoint other) {
     return other != null
-        && topic.equals(other.topic)
+        && !Collections.disjoint(listTopics(), other.listTopics())
         && Objects.equals(bootstrapServers, other.bootstrapServers);
   }
 

@@ -58,8 +58,28 @@ final class QueryIndex {
 
   private boolean allowsLateness;
 
+  /** Null unless the job has a row sink. */
+  private @Nullable SupersededVersions supersededVersions;
+
+
   QueryIndex(boolean allowsLateness) {
     this.allowsLateness = allowsLateness;
+  }
+
+  @Nullable SupersededVersions getSupersededVersions() {
+    return supersededVersions;
+  }
+
+  void setSupersededVersions(@Nullable SupersededVersions versions) {
+    supersededVersions = versions;
+  }
+
+  /** Drops the predecessors of the versions that were published before {@code sinkTimeMillis}. */
+  void releaseSupersededVersions(long sinkTimeMillis) {
+    if (supersededVersions != null) {
+      supersededVersions.removeWindows(
+          endMillis -> !(versionsByEnd.get(endMillis) instanceof ResultVersion current) || current.publishedAtMillis() < sinkTimeMillis);
+    }
   }
 
   /** The existing exact versions stay final. */
@@ -281,14 +301,14 @@ final class QueryIndex {
     return groupStatusesByEnd.size();
   }
 
-  /** Returns the offsets of the records that hold a current or a possible future version. */
+  /** Returns the offsets of the records that hold a retained or a possible future version. */
   LongStream streamRequiredOffsets() {
     Stream<List<Long>> incompleteOffsets =
         assembliesByEnd.values().stream()
             .flatMap(assemblies -> assemblies.values().stream())
             .map(CandidateAssembly::listOffsets);
-    return Stream.concat(
-            versionsByEnd.values().stream().map(ResultVersion::fragmentOffsets), incompleteOffsets)
+    Stream<ResultVersion> versions = Stream.concat(versionsByEnd.values().stream(), Stream.ofNullable(supersededVersions).flatMap(SupersededVersions::streamVersions));
+    return Stream.concat(versions.map(ResultVersion::fragmentOffsets), incompleteOffsets)
         .flatMap(List::stream)
         .mapToLong(Long::longValue);
   }
@@ -341,6 +361,9 @@ final class QueryIndex {
     ResultVersion previous = versionsByEnd.put(version.windowEndMillis(), version);
     if (previous != null) {
       versionsByChange.remove(ChangeKey.of(previous));
+      if (supersededVersions != null && !previous.fragmentOffsets().equals(version.fragmentOffsets())) {
+        supersededVersions.addVersion(previous);
+      }
     }
     versionsByChange.put(ChangeKey.of(version), version);
     if (version.status() == ResultStatus.EXACT) {

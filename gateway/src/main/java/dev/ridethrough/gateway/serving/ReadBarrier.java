@@ -158,7 +158,7 @@ final class ReadBarrier {
         plan.resultSink() == null
             ? codec.encodeBarrier(epochMillis)
             : codec.encodeSinkBarrier(
-                sinkTimeByTopic.applyAsLong(plan.resultSink().topic()), epochMillis);
+                plan.resultSink().listTopics().stream().mapToLong(sinkTimeByTopic).min().orElseThrow(), epochMillis);
     if (isMarkerDue) {
       environment
           .log()

@@ -1,5 +1,7 @@
 package dev.ridethrough.gateway.serving;
 
+import java.util.Objects;
+
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
@@ -29,8 +31,8 @@ final class ResultIndex {
   private static final long MIN_CLOCK_STEP_MILLIS = 120_000;
 
   /**
-   * Version 2 adds open windows, 3 the fields on the log's clock, and 4 the sink's states and
-   * {@link #allowsLateness}.
+   * Version 2 adds open windows, 3 the fields on the log's clock, and 4 the sink's states,
+   * {@link #allowsLateness} and the superseded versions.
    */
   private static final int SNAPSHOT_VERSION = 4;
 
@@ -63,6 +65,7 @@ final class ResultIndex {
     allowsLateness = plan.source().allowsLateness();
     this.retention = ResultRecord.Retention.fromPlan(plan);
     this.queries = new ArrayList<>(queries);
+ this.queries.forEach(this::configureQuery);
   }
 
   static ResultIndex decodeSnapshot(JobPlan plan, byte[] snapshot) {
@@ -85,6 +88,9 @@ final class ResultIndex {
       resultIndex.sinkAssignment = ResultRecord.SinkAssignment.readFrom(reader);
     }
     resultIndex.applyRetention(ResultRecord.Retention.readFrom(reader));
+    if (resultIndex.retention.hasRowSink()) {
+      resultIndex.queries.forEach(query -> query.setSupersededVersions(SupersededVersions.readFrom(reader)));
+    }
     return resultIndex;
   }
 
@@ -100,6 +106,7 @@ final class ResultIndex {
     List<ResultRecord.SinkProgress> sinkStates = List.copyOf(sinkProgressByTopicKey.values());
     ResultRecord.SinkAssignment capturedAssignment = sinkAssignment;
     ResultRecord.Retention capturedRetention = retention;
+List<Consumer<ByteWriter>> supersededWriters = streamSupersededVersions().map(SupersededVersions::captureState).toList();
     return () -> {
       ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION).writeBoolean(hasRevisions);
       writer.writeList(queryWriters, queryWriter -> queryWriter.accept(writer));
@@ -107,7 +114,9 @@ final class ResultIndex {
       writer.writeBoolean(wasLogClockBehind).writeVarLong(capturedExpiryStartMillis);
       writer.writeList(sinkStates, state -> state.writeTo(writer));
       capturedAssignment.writeTo(writer);
-      return capturedRetention.writeTo(writer).toByteArray();
+      capturedRetention.writeTo(writer);
+supersededWriters.forEach(supersededWriter -> supersededWriter.accept(writer));
+return writer.toByteArray();
     };
   }
 
@@ -117,6 +126,14 @@ final class ResultIndex {
 
   int countWindows() {
     return queries.stream().mapToInt(QueryIndex::getWindowCount).sum();
+  }
+
+  int countSupersededVersions() {
+    return streamSupersededVersions().mapToInt(SupersededVersions::getVersionCount).sum();
+  }
+
+  boolean retainsSupersededVersions() {
+    return retention.hasRowSink();
   }
 
   long getMaxAppendTimeMillis() {
@@ -224,6 +241,10 @@ final class ResultIndex {
               long writerTimeMillis,
               var writerRetention) -> {
         applyRetention(writerRetention);
+        // A writer with an earlier plan does not know the sink's current topics.
+        if (retention.equals(writerRetention)) {
+          queries.forEach(query -> query.releaseSupersededVersions(sinkTimeMillis));
+        }
         isLogClockBehind = writerTimeMillis - appendTimeMillis > MIN_CLOCK_STEP_MILLIS;
         long cutoffMillis =
             Math.min(
@@ -263,6 +284,7 @@ final class ResultIndex {
   private QueryIndex openQuery(int queryIndex) {
     while (queries.size() <= queryIndex) {
       queries.add(new QueryIndex(allowsLateness));
+configureQuery(queries.getLast());
     }
     return queries.get(queryIndex);
   }
@@ -271,7 +293,16 @@ final class ResultIndex {
     if (other != null && other.planVersion() > retention.planVersion()) {
       retention = other;
       other.discardedQueryIndexes().forEach(this::discardQuery);
+queries.forEach(this::configureQuery);
     }
+  }
+
+  private void configureQuery(QueryIndex query) {
+    query.setSupersededVersions(retention.hasRowSink() ? Objects.requireNonNullElseGet(query.getSupersededVersions(), SupersededVersions::new) : null);
+  }
+
+  private Stream<SupersededVersions> streamSupersededVersions() {
+    return queries.stream().flatMap(query -> Stream.ofNullable(query.getSupersededVersions()));
   }
 
   /** Finishing all windows rejects the candidates that are still in flight. */

@@ -1,5 +1,10 @@
 package dev.ridethrough.gateway.serving;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.Objects;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.node.Callback;
@@ -49,8 +54,7 @@ public final class SinkFeed {
   }
 
   /** Fails if the topic has versions that the log lacks, since no continuation is right then. */
-  public void openSubscription(
-      String topic, SinkTopicState topicState, Callback<SinkSubscription> callback) {
+  public void openTarget(String topic, SinkTopicState topicState, Callback<SinkSubscription.Target> callback) {
     UUID topicKey = computeTopicKey(topic);
     runAfterBarrier(
         callback,
@@ -68,8 +72,7 @@ public final class SinkFeed {
                         + " with `job update`, or delete the topic, and reset its consumers"));
           } else {
             callback.handleSuccess(
-                new SinkSubscription(
-                    topicKey, topicState.topicId(), position, topicState.legacyPositions()));
+                new SinkSubscription.Target(topicKey, topicState.topicId(), position, topicState.legacyPositions()));
           }
         });
   }
@@ -84,7 +87,7 @@ public final class SinkFeed {
     if (tryServeBatch(subscription, committed, callback)) {
       return;
     }
-    if (committed.isAfter(job.getIndex().getSinkProgress(subscription.topicKey()).committed())) {
+    if (subscription.targetsByTopic().values().stream().anyMatch(target -> committed.isAfter(job.getIndex().getSinkProgress(target.topicKey()).committed()))) {
       appendProgress(subscription, committed, committed, Callback.ignoreOutcome());
     }
     job.addPoll(
@@ -138,8 +141,11 @@ public final class SinkFeed {
       SinkSubscription subscription,
       SinkPosition committed,
       Callback<SinkSubscription.Batch> callback) {
+    if (!matchesPlan(subscription)) {
+      return false;
+    }
     ChangeCursor cursor = job.getIndex().openChangeCursor(subscription.position());
-    List<ServedResult> results = new ArrayList<>();
+    List<SinkSubscription.Write> writes = new ArrayList<>();
     SinkPosition position = subscription.position();
     long byteCount = 0;
     for (int changeCount = 0;
@@ -151,10 +157,12 @@ public final class SinkFeed {
         break;
       }
       position = change.position();
-      if (!job.getPlan().isDiscarded(position.queryIndex())
-          && !subscription.isWrittenByEarlierRelease(position)) {
-        results.add(
-            new ServedResult(job.createHandle(position.queryIndex()), change.version(), List.of()));
+      QueryHandle query = job.createHandle(position.queryIndex());
+      String topic = subscription.findTopic(query.getQuery().name(), position);
+      if (topic != null && !job.getPlan().isDiscarded(position.queryIndex())) {
+        SupersededVersions superseded = job.getQuery(position.queryIndex()).getSupersededVersions();
+        writes.add(new SinkSubscription.Write(topic, new ServedResult(query, change.version(), List.of()),
+            superseded == null ? List.of() : superseded.listVersions(position.windowEndMillis())));
         byteCount += change.version().byteCount();
       }
     }
@@ -162,7 +170,7 @@ public final class SinkFeed {
       return false;
     }
     SinkSubscription.Batch batch =
-        new SinkSubscription.Batch(results, subscription.moveTo(position));
+        new SinkSubscription.Batch(writes, subscription.moveTo(position));
     Callback<Map<Long, byte[]>> readCallback =
         Callback.of(_ -> callback.handleSuccess(batch), callback::handleFailure);
     appendProgress(
@@ -172,25 +180,40 @@ public final class SinkFeed {
         Callback.of(
             _ ->
                 job.readFirstFragments(
-                    results.stream().map(ServedResult::version).toList(), readCallback),
+                    writes.stream().map(write -> write.result().version()).toList(), readCallback),
             callback::handleFailure));
     return true;
   }
 
-  private void appendProgress(
-      SinkSubscription subscription,
-      SinkPosition committed,
-      SinkPosition reserved,
-      Callback<Long> callback) {
-    ResultRecord.SinkProgress progress =
-        new ResultRecord.SinkProgress(
-            subscription.topicKey(), subscription.topicId(), committed, reserved);
-    job.appendRecord(
-        ResultRecordCodec.encodeSinkProgress(progress),
-        Log.AppendMode.IMMEDIATE,
-        Callback.of(
-            callback::handleSuccess,
-            cause -> callback.handleFailure(ServingException.fromCause(cause))));
+  /** After an update, a session with the earlier topics would skip the versions of a new query. */
+  private boolean matchesPlan(SinkSubscription subscription) {
+    JobPlan plan = job.getPlan();
+    return Objects.equals(subscription.queryTopics(), plan.resultSink() == null ? null : plan.resultSink().queryTopics())
+        && (!plan.hasRowSink() || job.getIndex().retainsSupersededVersions());
+  }
+
+  /** Reports once the record of every topic is durable, or at the first failure. */
+  private void appendProgress(SinkSubscription subscription, SinkPosition committed, SinkPosition reserved, Callback<Long> callback) {
+    Set<SinkSubscription.Target> pendingTargets = new HashSet<>(subscription.targetsByTopic().values());
+    for (SinkSubscription.Target target : subscription.targetsByTopic().values()) {
+      ResultRecord.SinkProgress progress =
+          new ResultRecord.SinkProgress(target.topicKey(), target.topicId(), committed.selectLater(target.startPosition()), reserved);
+      job.appendRecord(
+          ResultRecordCodec.encodeSinkProgress(progress),
+          Log.AppendMode.IMMEDIATE,
+          Callback.of(
+              offset -> {
+                if (pendingTargets.remove(target) && pendingTargets.isEmpty()) {
+                  callback.handleSuccess(offset);
+                }
+              },
+              cause -> {
+                if (!pendingTargets.isEmpty()) {
+                  pendingTargets.clear();
+                  callback.handleFailure(ServingException.fromCause(cause));
+                }
+              }));
+    }
   }
 
   private void runAfterBarrier(Callback<?> callback, Runnable action) {

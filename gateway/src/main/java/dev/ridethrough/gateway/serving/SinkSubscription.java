@@ -1,35 +1,64 @@
 package dev.ridethrough.gateway.serving;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
 /**
- * A sink session's state. The feed has served the versions up to {@code position}, and the topic
- * has those of each query up to its entry in {@code legacyPositions}.
+ * A sink session's state. The feed has served the versions up to {@code position}.
+ *
+ * @param queryTopics see {@link KafkaEndpoint#queryTopics}; if it is null, there is one target
  */
-public record SinkSubscription(
-    UUID topicKey,
-    UUID topicId,
-    SinkPosition position,
-    Map<Integer, StreamPosition> legacyPositions) {
+public record SinkSubscription(SortedMap<String, Target> targetsByTopic, @Nullable SortedMap<String, String> queryTopics, SinkPosition position) {
+  /**
+   * One topic as the session has found it. It has the versions up to {@code startPosition}, and
+   * those of each query up to its entry in {@code legacyPositions}.
+   */
+  public record Target(UUID topicKey, UUID topicId, SinkPosition startPosition, Map<Integer, StreamPosition> legacyPositions) {
+    boolean hasVersion(SinkPosition change) {
+      StreamPosition legacy = legacyPositions.get(change.queryIndex());
+      return !change.isAfter(startPosition)
+          || (legacy != null && !change.isAfter(new SinkPosition(legacy.version(), change.queryIndex(), legacy.windowEndMillis())));
+    }
+  }
+
+  /**
+   * One version to write.
+   *
+   * @param supersededVersions for a row sink, the earlier versions whose rows the topic may have
+   */
+  public record Write(String topic, ServedResult result, List<ResultVersion> supersededVersions) {}
 
   /** The versions of one transaction, which may be none, and the state once it has committed. */
-  public record Batch(List<ServedResult> results, SinkSubscription next) {
+  public record Batch(List<Write> writes, SinkSubscription next) {
     public static Batch createEmpty(SinkSubscription subscription) {
       return new Batch(List.of(), subscription);
     }
   }
 
-  SinkSubscription moveTo(SinkPosition newPosition) {
-    return new SinkSubscription(topicKey, topicId, newPosition, legacyPositions);
+  /** Starts at the position of the topic that lags most. */
+  public static SinkSubscription fromTargets(Map<String, Target> targetsByTopic, @Nullable SortedMap<String, String> queryTopics) {
+    return new SinkSubscription(
+        new TreeMap<>(targetsByTopic),
+        queryTopics,
+        Collections.min(targetsByTopic.values().stream().map(Target::startPosition).toList()));
   }
 
-  boolean isWrittenByEarlierRelease(SinkPosition change) {
-    StreamPosition legacy = legacyPositions.get(change.queryIndex());
-    return legacy != null
-        && !change.isAfter(
-            new SinkPosition(legacy.version(), change.queryIndex(), legacy.windowEndMillis()));
+  public SinkSubscription moveTo(SinkPosition newPosition) {
+    return new SinkSubscription(targetsByTopic, queryTopics, newPosition);
+  }
+
+  /** Returns the topic that lacks the version at {@code change}, or null. */
+  @Nullable String findTopic(String queryName, SinkPosition change) {
+    String topic = queryTopics == null ? targetsByTopic.firstKey() : queryTopics.get(queryName);
+    return topic == null || Objects.requireNonNull(targetsByTopic.get(topic)).hasVersion(change) ? null : topic;
   }
 }

@@ -1,5 +1,8 @@
 package dev.ridethrough.gateway.serving;
 
+import dev.ridethrough.core.plan.SinkFormat;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+
 import static dev.ridethrough.core.result.ResultStatus.APPROXIMATE;
 import static dev.ridethrough.core.result.ResultStatus.EXACT;
 import static dev.ridethrough.core.result.ResultStatus.UNAVAILABLE;
@@ -153,6 +156,28 @@ class ResultIndexTest {
 
     assertThat(resultIndex.getQuery(0).getWindowCount()).isZero();
     assertThat(resultIndex.findFirstRequiredOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void retainsSupersededVersionsUntilARowSinkHasTheCurrentOne() {
+    JobPlan plan = PLAN.withSink(new KafkaEndpoint("output", null), SinkFormat.ROWS);
+    ResultRecordCodec sinkCodec = new ResultRecordCodec(plan);
+    resultIndex = new ResultIndex(plan);
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+    appendSinkProgress("output", new SinkPosition(0, 0, END_MILLIS));
+    appendCandidate(createResult(EXACT, EXACT));
+    SinkPosition position = new SinkPosition(getVersion().version(), 0, END_MILLIS);
+    appendTimeMillis++;
+
+    appendRecord(sinkCodec.encodeSinkBarrier(resultIndex.findDeliveredTimeMillis("output"), appendTimeMillis));
+    resultIndex = ResultIndex.decodeSnapshot(plan, resultIndex.captureSnapshot().get());
+    assertThat(resultIndex.getQuery(0).getSupersededVersions().listVersions(END_MILLIS)).map(ResultVersion::status).containsExactly(APPROXIMATE);
+    assertThat(resultIndex.findFirstRequiredOffset()).isZero();
+
+    appendSinkProgress("output", position);
+    appendRecord(sinkCodec.encodeSinkBarrier(resultIndex.findDeliveredTimeMillis("output"), appendTimeMillis));
+    assertThat(resultIndex.countSupersededVersions()).isZero();
+    assertThat(resultIndex.findFirstRequiredOffset()).isEqualTo(position.version());
   }
 
   @Test

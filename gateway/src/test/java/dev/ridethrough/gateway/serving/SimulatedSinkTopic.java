@@ -39,9 +39,8 @@ final class SimulatedSinkTopic {
       var state =
           new SinkTopicState(
               topicId, groupPosition, messagePosition, reservedPosition, legacyPositions);
-      SinkSubscription subscription =
-          callFeed(
-              fixture, gateway, (feed, callback) -> feed.openSubscription(name, state, callback));
+      SinkSubscription.Target target = callFeed(fixture, gateway, (feed, callback) -> feed.openTarget(name, state, callback));
+SinkSubscription subscription = SinkSubscription.fromTargets(Map.of(name, target), null);
       for (int batchCount = 0; batchCount < maxBatchCount; batchCount++) {
         SinkSubscription current = subscription;
         SinkSubscription.Batch batch =
@@ -52,7 +51,7 @@ final class SimulatedSinkTopic {
         if (subscription.equals(current) || !commitsBatches) {
           return;
         }
-        batch.results().forEach(result -> messages.add(result.version()));
+        batch.writes().forEach(write -> messages.add(write.result().version()));
         groupPosition = subscription.position();
       }
     } finally {

@@ -82,7 +82,7 @@ final class TableTopicReader implements AutoCloseable {
             null,
             endpoint.topic() + "-key",
             true,
-            endpoint.unknownSchema());
+            endpoint.unknownSchema(), null);
     keyRegistry =
         endpoints.findSchemaRegistry(
             table.createParserSource(true).withKafka(keyEndpoint), (_, _) -> {});

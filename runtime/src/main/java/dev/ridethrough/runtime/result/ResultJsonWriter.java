@@ -44,6 +44,8 @@ public final class ResultJsonWriter implements AutoCloseable {
   private static final int MAX_LONG_DIGITS = 18;
 
   private final ServedResult result;
+private final String windowStart;
+private final String windowEnd;
   private final SerializedString[] keyNames;
   private final SerializedString[] rowNames;
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
@@ -51,6 +53,8 @@ public final class ResultJsonWriter implements AutoCloseable {
 
   public ResultJsonWriter(ServedResult result) {
     this.result = result;
+windowStart = formatTime(result.getWindowStartMillis());
+windowEnd = formatTime(result.version().windowEndMillis());
     ResultSchema schema = result.query().getQuery().resultSchema();
     keyNames = encodeNames(schema.keyColumns());
     rowNames = encodeNames(schema.rowColumns());
@@ -59,9 +63,7 @@ public final class ResultJsonWriter implements AutoCloseable {
   /** Writes the text before the first group. */
   public ResultJsonWriter writeResultStart(@Nullable String reason) {
     ResultVersion version = result.version();
-    generator.writeRaw("{\"query\":").writeString(result.query().getQuery().name());
-    generator.writeRaw(",\"window_start\":").writeString(formatTime(result.getWindowStartMillis()));
-    generator.writeRaw(",\"window_end\":").writeString(formatTime(version.windowEndMillis()));
+    writeWindowStart();
     generator.writeRaw(",\"version\":").writeNumber(version.version());
     generator.writeRaw(",\"status\":").writePOJO(version.status());
     generator.writeRaw(",\"revision\":").writeNumber(version.revision().number());
@@ -81,9 +83,7 @@ public final class ResultJsonWriter implements AutoCloseable {
 
   /** Writes the text before a group's first row. */
   public ResultJsonWriter writeGroupStart(GroupHeader group) {
-    generator.writeRaw(GROUP_PREFIX).writeStartObject();
-    writeValues(keyNames, group.key());
-    generator.writeEndObject().writeRaw(GROUP_INFIXES.get(group.status()));
+    generator.writeRaw(GROUP_PREFIX); writeObject(keyNames, group.key()); generator.writeRaw(GROUP_INFIXES.get(group.status()));
     return this;
   }
 
@@ -93,6 +93,27 @@ public final class ResultJsonWriter implements AutoCloseable {
     if (!row.bounds().isEmpty()) {
       writeBounds(row.bounds());
     }
+    generator.writeEndObject();
+    return this;
+  }
+
+  /** Writes the key of one row's message. {@code key} is null for the row of an unavailable window. */
+  public ResultJsonWriter writeRowKey(@Nullable List<@Nullable Object> key, int rowIndex) {
+    writeWindowStart();
+    generator.writeRaw(",\"key\":");
+    if (key == null) {
+      generator.writeNull();
+    } else {
+      writeObject(keyNames, key);
+    }
+    generator.writeRaw(",\"row\":").writeNumber(rowIndex).writeRaw('}');
+    return this;
+  }
+
+  /** {@code names} are from {@link #encodeNames}. */
+  public ResultJsonWriter writeObject(SerializedString[] names, List<@Nullable Object> values) {
+    generator.writeStartObject();
+    writeValues(names, values);
     generator.writeEndObject();
     return this;
   }
@@ -123,10 +144,16 @@ public final class ResultJsonWriter implements AutoCloseable {
     return buffer.size() + generator.streamWriteOutputBuffered();
   }
 
-  private static SerializedString[] encodeNames(List<Column> columns) {
+  public static SerializedString[] encodeNames(List<Column> columns) {
     return columns.stream()
         .map(column -> new SerializedString(column.name()))
         .toArray(SerializedString[]::new);
+  }
+
+  private void writeWindowStart() {
+    generator.writeRaw("{\"query\":").writeString(result.query().getQuery().name());
+    generator.writeRaw(",\"window_start\":").writeString(windowStart);
+    generator.writeRaw(",\"window_end\":").writeString(windowEnd);
   }
 
   private void writeValues(SerializedString[] names, List<@Nullable Object> values) {
@@ -137,7 +164,8 @@ public final class ResultJsonWriter implements AutoCloseable {
         case BigDecimal number when number.scale() == 0 && number.precision() <= MAX_LONG_DIGITS ->
             generator.writeNumber(number.longValue());
         case BigDecimal number -> generator.writeNumber(number);
-        case Boolean flag -> generator.writeBoolean(flag);
+        case Number number -> generator.writeNumber(number.longValue());
+case Boolean flag -> generator.writeBoolean(flag);
         case Object textOrInstant -> generator.writeString(textOrInstant.toString());
       }
     }

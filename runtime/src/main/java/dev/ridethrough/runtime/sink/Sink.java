@@ -1,7 +1,13 @@
 package dev.ridethrough.runtime.sink;
 
+import dev.ridethrough.core.plan.SinkFormat;
+
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.UUID;
 
-/** The sink of one job. An update of its topic gives another value. */
-record Sink(UUID jobId, String jobName, KafkaEndpoint endpoint) {}
+/** The sink of one job. An update of its topics gives another value. */
+record Sink(UUID jobId, String jobName, KafkaEndpoint endpoint, SinkFormat format) {
+  String formatTopics() {
+    return String.join(",", endpoint.listTopics());
+  }
+}

@@ -37,7 +37,7 @@ final class SinkCoordinator {
 
   SinkSession createSession(Sink sink) {
     return new SinkSession(
-        caller, gateway.getResultService(), sink.jobId(), sink.endpoint().topic());
+        caller, gateway.getResultService(), sink);
   }
 
   /** Must have returned once before the first session starts. */
@@ -94,7 +94,7 @@ final class SinkCoordinator {
         sink,
         ("cannot write topic=%s from gateway=%s: %.500s; unwritten results do not expire, so repair"
                 + " the sink before they fill the gateways' heap or the brokers' disks")
-            .formatted(sink.endpoint().topic(), identity.id(), cause));
+            .formatted(sink.formatTopics(), identity.id(), cause));
     if (reassignsSink && rotation.gateways().size() > 1) {
       caller.<Long>callAgent(
           callback ->
@@ -138,7 +138,7 @@ final class SinkCoordinator {
     Set<Sink> sinks = new HashSet<>();
     for (JobState job : state.listJobs()) {
       if (job.getPlan().resultSink() instanceof KafkaEndpoint endpoint && filter.test(job)) {
-        sinks.add(new Sink(job.getId(), job.getPlan().name(), endpoint));
+        sinks.add(new Sink(job.getId(), job.getPlan().name(), endpoint, job.getPlan().sinkFormat()));
       }
     }
     return sinks;

@@ -1,5 +1,8 @@
 package dev.ridethrough.runtime.sink;
 
+import java.util.List;
+import java.util.ArrayList;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.result.codec.SinkPosition;
@@ -13,6 +16,7 @@ import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 
@@ -20,6 +24,9 @@ import tools.jackson.core.JsonParser;
 final class SinkMessages {
   private static final String JOB_HEADER = "job";
   private static final String QUERY_ID_HEADER = "query_id";
+
+  private static final String VERSION_FIELD = "version";
+  private static final String WINDOW_END_FIELD = "window_end";
 
   private SinkMessages() {}
 
@@ -34,27 +41,44 @@ final class SinkMessages {
             + (query.getQuery().window().isCumulative()
                 ? "/" + Instant.ofEpochMilli(result.version().windowEndMillis())
                 : "");
-    var message =
-        new ProducerRecord<>(topic, null, System.currentTimeMillis(), key.getBytes(UTF_8), value);
-    message.headers().add(JOB_HEADER, query.plan().name().getBytes(UTF_8));
-    message.headers().add(QUERY_ID_HEADER, query.formatId().getBytes(UTF_8));
-    return message;
+    return new ProducerRecord<>(topic, null, System.currentTimeMillis(), key.getBytes(UTF_8), value, listHeaders(query));
+  }
+
+  /** A row's headers also name its version, because a deletion has no value. */
+  static List<Header> listRowHeaders(ServedResult result) {
+    List<Header> headers = new ArrayList<>(listHeaders(result.query()));
+    headers.add(createHeader(VERSION_FIELD, result.version().version()));
+    headers.add(createHeader(WINDOW_END_FIELD, Instant.ofEpochMilli(result.version().windowEndMillis())));
+    return headers;
   }
 
   /** Returns null unless the job {@code jobId} has written {@code message}. */
   static @Nullable SinkPosition findPosition(ConsumerRecord<byte[], byte[]> message, UUID jobId) {
-    Header header = message.headers().lastHeader(QUERY_ID_HEADER);
-    String queryId =
-        header == null || header.value() == null ? "" : new String(header.value(), UTF_8);
+    Map<String, String> headers = new HashMap<>();
+    for (Header header : message.headers()) {
+      if (header.value() != null) {
+        headers.put(header.key(), new String(header.value(), UTF_8));
+      }
+    }
+    String queryId = headers.getOrDefault(QUERY_ID_HEADER, "");
     String prefix = jobId + "/";
-    if (!queryId.startsWith(prefix) || message.value() == null) {
+    boolean isRow = headers.containsKey(VERSION_FIELD);
+    if (!queryId.startsWith(prefix) || (!isRow && message.value() == null)) {
       return null;
     }
-    Map<String, String> fields = readLeadingFields(message.value());
+    Map<String, String> fields = isRow ? headers : readLeadingFields(message.value());
     return new SinkPosition(
-        Long.parseLong(fields.getOrDefault("version", "")),
+        Long.parseLong(fields.getOrDefault(VERSION_FIELD, "")),
         Integer.parseInt(queryId.substring(prefix.length())),
-        Instant.parse(fields.getOrDefault("window_end", "")).toEpochMilli());
+        Instant.parse(fields.getOrDefault(WINDOW_END_FIELD, "")).toEpochMilli());
+  }
+
+  private static List<Header> listHeaders(QueryHandle query) {
+    return List.of(createHeader(JOB_HEADER, query.plan().name()), createHeader(QUERY_ID_HEADER, query.formatId()));
+  }
+
+  private static Header createHeader(String name, Object value) {
+    return new RecordHeader(name, value.toString().getBytes(UTF_8));
   }
 
   /** Reads the scalar fields, which precede the groups. */

@@ -99,8 +99,7 @@ final class SinkRunner {
     try (SinkTopic topic =
         new SinkTopic(
             settings.chooseSettings(endpoint),
-            endpoint.topic(),
-            sink.jobId(),
+            endpoint.listTopics(), sink.jobId(),
             maxMessageBytes,
             transactionTimeout)) {
       try {
@@ -118,7 +117,7 @@ final class SinkRunner {
         }
       }
     } catch (InterruptedException | InterruptException e) {
-      LOGGER.info("Stopped writing job={} to topic={}", sink.jobName(), endpoint.topic());
+      LOGGER.info("Stopped writing job={} to topic={}", sink.jobName(), sink.formatTopics());
     } catch (ExecutionException | RuntimeException e) {
       // Halving needs no permission to describe the topic's configuration.
       if (isMessageTooLarge(e)) {

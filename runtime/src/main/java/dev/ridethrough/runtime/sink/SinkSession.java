@@ -1,5 +1,8 @@
 package dev.ridethrough.runtime.sink;
 
+import java.util.HashMap;
+import java.util.Map;
+
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.ResultService;
@@ -18,7 +21,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
- * Writes the versions of a job's {@link SinkFeed} to its topic, one transaction for each batch.
+ * Writes the versions of a job's {@link SinkFeed} to its topics, one transaction for each batch.
  *
  * <p>A session first fences all earlier sessions, and then passes a read barrier. So its index
  * holds every version that they wrote, and it writes no older one. That also holds for a consumer
@@ -40,14 +43,12 @@ final class SinkSession {
 
   private final AgentCaller caller;
   private final ResultService results;
-  private final UUID jobId;
-  private final String topicName;
+  private final Sink sink;
 
-  SinkSession(AgentCaller caller, ResultService results, UUID jobId, String topicName) {
+  SinkSession(AgentCaller caller, ResultService results, Sink sink) {
     this.caller = caller;
     this.results = results;
-    this.jobId = jobId;
-    this.topicName = topicName;
+    this.sink = sink;
   }
 
   /**
@@ -77,33 +78,44 @@ final class SinkSession {
     if (context == null) {
       return;
     }
-    boolean hasLogReservation =
-        callFeed((feed, callback) -> feed.checkReservation(topicName, callback));
-    SinkTopicState topicState =
-        topic.readState(context.queryCount, hasLogReservation, context.mayBeRestored);
-    SinkSubscription subscription =
-        callFeed((feed, callback) -> feed.openSubscription(topicName, topicState, callback));
-    // The session that stored a position has fenced them.
-    if (topicState.groupPosition() == null && topicState.legacyPositions().isEmpty()) {
-      topic.fenceRetiredJobs(context.retiredJobIds, fencedJobIds);
+    Map<String, SinkSubscription.Target> targetsByTopic = new HashMap<>();
+    Map<String, TopicPositions> positionsByTopic = new HashMap<>();
+    for (String topicName : sink.endpoint().listTopics()) {
+      boolean hasLogReservation = callFeed((feed, callback) -> feed.checkReservation(topicName, callback));
+      SinkTopicState state = topic.readState(topicName, context.queryCount, hasLogReservation, context.mayBeRestored);
+      SinkSubscription.Target target = callFeed((feed, callback) -> feed.openTarget(topicName, state, callback));
+      // The session that stored a position has fenced them.
+      if (state.groupPosition() == null && state.legacyPositions().isEmpty()) {
+        topic.fenceRetiredJobs(context.retiredJobIds, fencedJobIds);
+      }
+      targetsByTopic.put(topicName, target);
+      positionsByTopic.put(topicName, new TopicPositions(target.startPosition(), state.reservedPosition()));
     }
+    MessageRenderer renderer = createRenderer(Map.copyOf(positionsByTopic));
+    SinkSubscription subscription = SinkSubscription.fromTargets(targetsByTopic, sink.endpoint().queryTopics());
     SinkPosition committed = subscription.position();
-    SinkPosition reserved = topicState.reservedPosition();
     SinkSubscription.Batch batch = SinkSubscription.Batch.createEmpty(subscription);
     while (true) {
       SinkSubscription.Batch nextBatch = pollBatch(batch.next(), committed);
       committed = batch.next().position();
-      reserved = reserved.selectLater(nextBatch.next().position());
-      topic.writeResults(
-          batch.results(),
-          new TopicPositions(committed, reserved),
-          result -> new RecordLoader(caller, results, result));
+      TopicPositions reached = new TopicPositions(committed, nextBatch.next().position());
+      positionsByTopic.replaceAll((_, positions) -> positions.selectLater(reached));
+      topic.writeResults(batch.writes(), positionsByTopic, renderer);
       // A reservation alone does not show that the topic accepts messages.
-      if (!batch.results().isEmpty() || nextBatch.results().isEmpty()) {
+      if (!batch.writes().isEmpty() || nextBatch.writes().isEmpty()) {
         progressHandler.run();
       }
       batch = nextBatch;
     }
+  }
+
+  private MessageRenderer createRenderer(Map<String, TopicPositions> startPositionsByTopic) {
+    return switch (sink.format()) {
+      case ROWS -> new RowRenderer(startPositionsByTopic, result -> new RecordLoader(caller, results, result));
+      case WINDOWS -> (write, maxValueBytes, sender) ->
+          new ResultSplitter(write.result(), new RecordLoader(caller, results, write.result()), maxValueBytes)
+              .writeMessages(value -> sender.accept(SinkMessages.createMessage(write.topic(), write.result(), value)));
+    };
   }
 
   private SinkSubscription.Batch pollBatch(SinkSubscription subscription, SinkPosition committed)
@@ -111,8 +123,7 @@ final class SinkSession {
     if (subscription.position().equals(committed)) {
       SinkSubscription.Batch batch =
           callFeed((feed, callback) -> feed.pollSubscription(subscription, callback));
-      if (batch.results().isEmpty()) {
-        return batch;
+      if (batch.writes().isEmpty()) { return batch;
       }
       Thread.sleep(LINGER);
     }
@@ -122,6 +133,6 @@ final class SinkSession {
   private <T> T callFeed(BiConsumer<SinkFeed, Callback<T>> call) {
     return caller.callAgent(
         FEED_TIMEOUT,
-        callback -> results.callSinkFeed(jobId, callback, feed -> call.accept(feed, callback)));
+        callback -> results.callSinkFeed(sink.jobId(), callback, feed -> call.accept(feed, callback)));
   }
 }

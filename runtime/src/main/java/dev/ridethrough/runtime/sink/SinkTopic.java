@@ -1,5 +1,8 @@
 package dev.ridethrough.runtime.sink;
 
+import dev.ridethrough.gateway.serving.SinkSubscription;
+import java.util.HashMap;
+
 import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.gateway.serving.SinkTopicState;
@@ -36,7 +39,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
-/** A user's topic with one transactional writer for each job. */
+/** A job's topics in a user's Kafka, which share one transactional writer. */
 final class SinkTopic implements AutoCloseable {
   /** Kafka's default {@code max.message.bytes}. A topic's higher limit is not used. */
   static final int MAX_MESSAGE_BYTES = 1 << 20;
@@ -72,9 +75,10 @@ final class SinkTopic implements AutoCloseable {
   /** Kafka's default is 1, with which one disk can lose written results. */
   private static final int TARGET_REPLICA_COUNT = 3;
 
-  private final String topic;
+  private final List<String> topics;
+private final UUID jobId;
   private final PositionGroups positionGroups;
-  private final TopicScanner scanner;
+  private final KafkaClientSettings distantSettings;
   private final int maxMessageBytes;
   private final Duration transactionTimeout;
   private final Admin admin;
@@ -83,22 +87,21 @@ final class SinkTopic implements AutoCloseable {
   private long nextRenewalNanos = System.nanoTime();
   private @Nullable Long transactionStartNanos;
   private boolean hasFencedWriters;
-  private SinkPosition reservedPosition = SinkPosition.START;
-  private Uuid topicId = Uuid.ZERO_UUID;
+  private final Map<String, SinkPosition> reservedPositionsByTopic = new HashMap<>();
+private final Map<String, Uuid> idsByTopic = new HashMap<>();
 
   SinkTopic(
       KafkaClientSettings settings,
-      String topic,
-      UUID jobId,
-      int maxMessageBytes,
+      List<String> topics, UUID jobId, int maxMessageBytes,
       Duration transactionTimeout) {
     this.maxMessageBytes = maxMessageBytes;
     this.transactionTimeout = transactionTimeout;
-    this.topic = topic;
-    positionGroups = new PositionGroups(jobId, new TopicPartition(topic, 0));
-    KafkaClientSettings distantSettings =
+    this.topics = topics;
+this.jobId = jobId;
+positionGroups = new PositionGroups(jobId);
+distantSettings =
         settings.raiseTimeouts(transactionTimeout.dividedBy(10)).selectVerifiedServer();
-    scanner = new TopicScanner(distantSettings, topic, jobId);
+    
     int deliveryTimeoutMillis = (int) transactionTimeout.toMillis() / 3 * 2;
     Map<String, Object> properties =
         distantSettings.createProducerProperties(
@@ -121,22 +124,19 @@ final class SinkTopic implements AutoCloseable {
     }
   }
 
-  /** Creates the topic if it is missing. After this, the brokers refuse earlier writers. */
+  /** Creates the missing topics. After this, the brokers refuse earlier writers. */
   void fenceOtherWriters() throws ExecutionException, InterruptedException {
-    try {
-      topicId =
-          Objects.requireNonNull(
-                  admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic))
-              .topicId();
-    } catch (ExecutionException e) {
-      if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
-        throw e;
+    for (var description : admin.describeTopics(topics).topicNameValues().entrySet()) {
+      String topic = description.getKey();
+      try {
+        idsByTopic.put(topic, description.getValue().get().topicId());
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+          throw e;
+        }
+        NewTopic newTopic = new NewTopic(topic, 1, chooseReplicaCount(topic));
+        idsByTopic.put(topic, admin.createTopics(List.of(newTopic)).topicId(topic).get());
       }
-      topicId =
-          admin
-              .createTopics(List.of(new NewTopic(topic, 1, chooseReplicaCount())))
-              .topicId(topic)
-              .get();
     }
     producer.initTransactions();
     hasFencedWriters = true;
@@ -157,12 +157,11 @@ final class SinkTopic implements AutoCloseable {
     }
     DescribeTransactionsResult descriptions =
         admin.describeTransactions(jobIds.stream().map(SinkTopic::formatTransactionalId).toList());
-    for (UUID jobId : jobIds) {
-      String transactionalId = formatTransactionalId(jobId);
+    for (UUID retiredJobId : jobIds) { String transactionalId = formatTransactionalId(retiredJobId);
       if (mayHaveWriter(descriptions.description(transactionalId))) {
         fenceWriter(transactionalId);
       }
-      fencedJobIds.add(jobId);
+      fencedJobIds.add(retiredJobId);
     }
   }
 
@@ -184,19 +183,20 @@ final class SinkTopic implements AutoCloseable {
    * @param hasLogReservation whether the log has ever reserved a version for this topic
    * @param mayBeRestored whether the log may have lost such a reservation in a restore
    */
-  SinkTopicState readState(int queryCount, boolean hasLogReservation, boolean mayBeRestored)
+  SinkTopicState readState(String topic, int queryCount, boolean hasLogReservation, boolean mayBeRestored)
       throws ExecutionException, InterruptedException {
-    PositionGroups.StoredPositions stored = positionGroups.readPositions(admin, queryCount);
+    PositionGroups.StoredPositions stored = positionGroups.readPositions(admin, topic, queryCount);
     TopicPositions positions = stored.positions();
     if (positions == null) {
       // The groups of an earlier release are older, so Kafka would have expired them first.
       boolean mayHaveMessages =
           hasLogReservation || (mayBeRestored && stored.legacyPositions().isEmpty());
-      positions = mayHaveMessages ? scanner.findLastPositions() : TopicPositions.START;
+      positions = mayHaveMessages ? new TopicScanner(distantSettings, topic, jobId).findLastPositions() : TopicPositions.START;
     }
     boolean hasGroup = stored.positions() != null;
     // A reservation that only the scan has found is not stored yet.
-    reservedPosition = hasGroup ? positions.reserved() : SinkPosition.START;
+    reservedPositionsByTopic.put(topic, hasGroup ? positions.reserved() : SinkPosition.START);
+Uuid topicId = Objects.requireNonNull(idsByTopic.get(topic));
     return new SinkTopicState(
         new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()),
         hasGroup ? positions.committed() : null,
@@ -206,31 +206,26 @@ final class SinkTopic implements AutoCloseable {
   }
 
   /**
-   * Commits {@code results} with {@code positions}, or those alone if they reserve more or their
-   * renewal is due. An earlier call must have reserved {@code results}.
+   * Commits the messages of {@code writes} with {@code positionsByTopic}, or those alone if they
+   * reserve more or their renewal is due. An earlier call must have reserved {@code writes}.
    */
-  void writeResults(
-      List<ServedResult> results,
-      TopicPositions positions,
-      Function<ServedResult, IntFunction<byte[]>> recordSourceFactory) {
+  void writeResults(List<SinkSubscription.Write> writes, Map<String, TopicPositions> positionsByTopic, MessageRenderer renderer) {
+    boolean reservesMore = positionsByTopic.entrySet().stream().anyMatch(entry -> entry.getValue().reserved().isAfter(reservedPositionsByTopic.getOrDefault(entry.getKey(), SinkPosition.START)));
     long nowNanos = System.nanoTime();
-    if (results.isEmpty()
-        && !positions.reserved().isAfter(reservedPosition)
+    if (writes.isEmpty() && !reservesMore
         && nowNanos - nextRenewalNanos < 0) {
       return;
     }
     transactionStartNanos = nowNanos;
     nextRenewalNanos = nowNanos + POSITION_RENEWAL_INTERVAL.toNanos();
     producer.beginTransaction();
-    for (ServedResult result : results) {
-      new ResultSplitter(
-              result, recordSourceFactory.apply(result), maxMessageBytes - RECORD_OVERHEAD_BYTES)
-          .writeMessages(value -> sendMessage(SinkMessages.createMessage(topic, result, value)));
+    for (SinkSubscription.Write write : writes) {
+      renderer.renderMessages(write, maxMessageBytes - RECORD_OVERHEAD_BYTES, this::sendMessage);
     }
-    positionGroups.addToTransaction(producer, positions);
+    positionGroups.addToTransaction(producer, positionsByTopic);
     producer.commitTransaction();
     transactionStartNanos = null;
-    reservedPosition = positions.reserved();
+    positionsByTopic.forEach((topic, positions) -> reservedPositionsByTopic.put(topic, positions.reserved()));
   }
 
   @Override
@@ -255,15 +250,15 @@ final class SinkTopic implements AutoCloseable {
     }
   }
 
-  private short chooseReplicaCount() throws ExecutionException, InterruptedException {
+  private short chooseReplicaCount(String topic) throws ExecutionException, InterruptedException {
     int brokerCount = admin.describeCluster().nodes().get().size();
-    return (short) Math.max(findDefaultReplicaCount(), Math.min(TARGET_REPLICA_COUNT, brokerCount));
+    return (short) Math.max(findDefaultReplicaCount(topic), Math.min(TARGET_REPLICA_COUNT, brokerCount));
   }
 
   /**
    * Returns 1 if Kafka refuses its own default, or hides it for lack of {@code DescribeConfigs}.
    */
-  private int findDefaultReplicaCount() throws ExecutionException, InterruptedException {
+  private int findDefaultReplicaCount(String topic) throws ExecutionException, InterruptedException {
     NewTopic defaults = new NewTopic(topic, Optional.of(1), Optional.empty());
     try {
       return admin

@@ -10,4 +10,8 @@ import dev.ridethrough.core.result.codec.SinkPosition;
  */
 record TopicPositions(SinkPosition committed, SinkPosition reserved) {
   static final TopicPositions START = new TopicPositions(SinkPosition.START, SinkPosition.START);
+
+  TopicPositions selectLater(TopicPositions other) {
+    return new TopicPositions(committed.selectLater(other.committed), reserved.selectLater(other.reserved));
+  }
 }

@@ -68,7 +68,7 @@ class CancelledSinkTest {
   void endsSessionIfJobIsCancelledOnceItHasItsProducerEpoch() throws Exception {
     List<Boolean> fenceStatesAtBarrier = new ArrayList<>();
     try (SinkTopic topic = createSinkTopic()) {
-      new SinkSession(null, null, JOB_ID, "output")
+      new SinkSession(null, null, null)
           .copyResults(
               topic,
               () -> {
@@ -139,8 +139,7 @@ class CancelledSinkTest {
               () ->
                   topic.writeResults(
                       Collections.singletonList(null),
-                      TopicPositions.START,
-                      _ -> {
+                      Map.of("output", TopicPositions.START), (_, _, _) -> {
                         topic.sendMessage(new ProducerRecord<>("output", new byte[1]));
                         throw new IllegalStateException("the job is deleted");
                       }))
@@ -167,7 +166,7 @@ class CancelledSinkTest {
   private static SinkTopic createSinkTopic() {
     return new SinkTopic(
         kafka.createSettings(),
-        "output",
+        List.of("output"),
         JOB_ID,
         SinkTopic.MAX_MESSAGE_BYTES,
         Duration.ofMinutes(2));

@@ -41,7 +41,7 @@ class SinkProtocolChangeTest {
               () ->
                   new SinkTopic(
                       settings,
-                      "output",
+                      List.of("output"),
                       new UUID(1, 2),
                       SinkTopic.MAX_MESSAGE_BYTES,
                       Duration.ofMinutes(15)));

@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.sink;
 
+import java.util.Map;
+
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
@@ -23,7 +25,7 @@ class SinkSendFailureTest {
         SinkTopic topic =
             new SinkTopic(
                 kafka.createSettings(),
-                "output",
+                List.of("output"),
                 new UUID(1, 0),
                 SinkTopic.MAX_MESSAGE_BYTES,
                 SinkTopic.MIN_TRANSACTION_TIMEOUT)) {
@@ -37,8 +39,7 @@ class SinkSendFailureTest {
               () ->
                   topic.writeResults(
                       Collections.singletonList(null),
-                      TopicPositions.START,
-                      _ -> {
+                      Map.of("output", TopicPositions.START), (_, _, _) -> {
                         topic.sendMessage(new ProducerRecord<>("output", new byte[1]));
                         throw new IllegalStateException("sendMessage has ignored its timeout");
                       }))

@@ -58,17 +58,16 @@ class SinkTopicTest {
               new StreamPosition(JOB_ID, false, 7, 10_000),
               1,
               new StreamPosition(JOB_ID, false, 9, 20_000, 21_000));
-      assertThat(topic.readState(3, false, true).legacyPositions()).isEqualTo(expected);
-      assertThat(topic.readState(3, false, true).groupPosition()).isNull();
+      assertThat(topic.readState("upgraded", 3, false, true).legacyPositions()).isEqualTo(expected);
+      assertThat(topic.readState("upgraded", 3, false, true).groupPosition()).isNull();
 
       topic.writeResults(
           List.of(),
-          new TopicPositions(new SinkPosition(12, 2, 30_000), new SinkPosition(14, 0, 40_000)),
-          _ -> null);
+          Map.of("upgraded", new TopicPositions(new SinkPosition(12, 2, 30_000), new SinkPosition(14, 0, 40_000))), null);
 
       // Only a new session's fence waits until the commit has reached the group.
       try (SinkTopic nextTopic = openTopic("upgraded")) {
-        SinkTopicState state = nextTopic.readState(3, false, true);
+        SinkTopicState state = nextTopic.readState("upgraded", 3, false, true);
         assertThat(state.legacyPositions()).isEqualTo(expected);
         assertThat(state.groupPosition()).isEqualTo(new SinkPosition(12, 2, 30_000));
         assertThat(state.reservedPosition()).isEqualTo(new SinkPosition(14, 0, 40_000));
@@ -79,7 +78,7 @@ class SinkTopicTest {
   @Test
   void createsAMissingTopicWithAReplicaOnEachOfTwoBrokers() throws Exception {
     try (SinkTopic topic = openTopic("replicated")) {
-      topic.writeResults(List.of(), TopicPositions.START, _ -> null);
+      topic.writeResults(List.of(), Map.of("replicated", TopicPositions.START), null);
       var description =
           admin.describeTopics(List.of("replicated")).allTopicNames().get().get("replicated");
 
@@ -108,11 +107,11 @@ class SinkTopicTest {
       producer.send(createMessage(1, new UUID(9, 9) + "/0", 71)).get();
 
       for (boolean isRestored : List.of(false, true)) {
-        SinkTopicState state = topic.readState(4, !isRestored, isRestored);
+        SinkTopicState state = topic.readState("shared", 4, !isRestored, isRestored);
         assertThat(state.messagePosition()).isEqualTo(new SinkPosition(6, 2, 10_000));
         assertThat(state.reservedPosition()).isEqualTo(new SinkPosition(8, 0, 10_000));
       }
-      assertThat(topic.readState(4, false, false).reservedPosition())
+      assertThat(topic.readState("shared", 4, false, false).reservedPosition())
           .as("a new job does not read the topic")
           .isEqualTo(SinkPosition.START);
     }
@@ -138,7 +137,7 @@ class SinkTopicTest {
     SinkTopic topic =
         new SinkTopic(
             kafka.createSettings(),
-            name,
+            List.of(name),
             JOB_ID,
             SinkTopic.MAX_MESSAGE_BYTES,
             Duration.ofMinutes(2));

@@ -187,8 +187,8 @@ class SinkOutageTest {
     var state =
         new SinkTopicState(
             new UUID(1, 1), sinkPosition, SinkPosition.START, SinkPosition.START, Map.of());
-    SinkSubscription subscription =
-        callFeed((feed, callback) -> feed.openSubscription("output", state, callback));
+    SinkSubscription.Target target = callFeed((feed, callback) -> feed.openTarget("output", state, callback));
+SinkSubscription subscription = SinkSubscription.fromTargets(Map.of("output", target), null);
     while (scheduler.getEpochMillis() < endMillis) {
       subscription = commitBatch(subscription);
       scheduler.runFor(1_000);
@@ -200,7 +200,8 @@ class SinkOutageTest {
   private SinkSubscription commitBatch(SinkSubscription subscription) {
     sinkPosition = subscription.position();
     long byteCount = 0;
-    for (var result : pollBatch(subscription).results()) {
+    for (var write : pollBatch(subscription).writes()) {
+var result = write.result();
       var version = result.version();
       int queryIndex = result.query().queryIndex();
       sinkPosition = new SinkPosition(version.version(), queryIndex, version.windowEndMillis());
@@ -212,8 +213,7 @@ class SinkOutageTest {
         break;
       }
     }
-    return new SinkSubscription(
-        subscription.topicKey(), subscription.topicId(), sinkPosition, Map.of());
+    return subscription.moveTo(sinkPosition);
   }
 
   private SinkSubscription.Batch pollBatch(SinkSubscription subscription) {
