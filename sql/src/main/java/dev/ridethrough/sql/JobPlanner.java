@@ -1,19 +1,17 @@
 package dev.ridethrough.sql;
 
-import dev.ridethrough.core.plan.SinkFormat;
-
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
+import dev.ridethrough.core.plan.SinkFormat;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.time.ZoneSnapshot;
@@ -102,23 +100,27 @@ public final class JobPlanner {
     JobInputs inputs = new JobInputs(source, TableSection.readTables(root, source, runningTables));
     Optional<DefinitionValue> results = findSection(root, "results", "retention", "kafka");
     Optional<DefinitionValue> sink = findSetting(results, "kafka");
-AggregationCatalog catalog = new AggregationCatalog(inputs);
+    AggregationCatalog catalog = new AggregationCatalog(inputs);
     List<QueryPlan> queries = planQueries(root, inputs, catalog);
     JobPlan plan =
         new JobPlan(
-            name,
-            source,
-            catalog.listDerivedColumns(),
-            readLayout(root, defaultLayout),
-            PaneLayout.computePaneMillis(queries),
-            catalog.listAggregations(),
-            queries,
-            readRecovery(root, source, running != null),
-            findSetting(results, "retention")
-                .map(value -> Settings.readMillis(value, 1000, 3650 * DAY_MILLIS))
-                .orElse(DAY_MILLIS),
-            null,
-            readLifetime(root).orElse(null)).withSink(sink.map(section -> SinkSection.readEndpoint(section, inputs, queries)).orElse(null), sink.map(SinkSection::readFormat).orElse(SinkFormat.WINDOWS));
+                name,
+                source,
+                catalog.listDerivedColumns(),
+                readLayout(root, defaultLayout),
+                PaneLayout.computePaneMillis(queries),
+                catalog.listAggregations(),
+                queries,
+                readRecovery(root, source, running != null),
+                findSetting(results, "retention")
+                    .map(value -> Settings.readMillis(value, 1000, 3650 * DAY_MILLIS))
+                    .orElse(DAY_MILLIS),
+                null,
+                readLifetime(root).orElse(null))
+            .withSink(
+                sink.map(section -> SinkSection.readEndpoint(section, inputs, queries))
+                    .orElse(null),
+                sink.map(SinkSection::readFormat).orElse(SinkFormat.WINDOWS));
     plan =
         plan.withTables(
             TableSection.chooseDistribution(
@@ -316,8 +318,6 @@ AggregationCatalog catalog = new AggregationCatalog(inputs);
     }
     return targetMillis;
   }
-
-  
 
   private static Optional<Integer> readCount(
       Optional<DefinitionValue> value, int minimum, int maximum) {

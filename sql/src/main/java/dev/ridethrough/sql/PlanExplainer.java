@@ -1,7 +1,5 @@
 package dev.ridethrough.sql;
 
-import java.util.Objects;
-
 import dev.ridethrough.core.plan.AggregateCall;
 import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.Column;
@@ -20,6 +18,7 @@ import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -101,7 +100,11 @@ public final class PlanExplainer {
     addProperty("pane", Settings.formatMillis(plan.paneMillis()));
     addProperty("merge", "at most %d inputs per merger".formatted(plan.layout().mergeFanIn()));
     if (plan.resultSink() != null) {
-      addProperty("sink", "Kafka topic " + Objects.toString(plan.resultSink().queryTopics(), plan.resultSink().topic()) + (plan.hasRowSink() ? ", one message for each row" : ""));
+      addProperty(
+          "sink",
+          "Kafka topic "
+              + Objects.toString(plan.resultSink().queryTopics(), plan.resultSink().topic())
+              + (plan.hasRowSink() ? ", one message for each row" : ""));
     }
     addHeading("Source " + source.name());
     if (source.kafka() != null) {

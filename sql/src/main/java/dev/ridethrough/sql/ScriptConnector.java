@@ -1,10 +1,9 @@
 package dev.ridethrough.sql;
 
-import java.util.Optional;
-
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -28,7 +27,8 @@ record ScriptConnector(ScriptTable table, List<String> warnings) {
               + "|transaction\\.timeout\\.ms)|json\\..*|key\\.(format|fields|json\\..*)"
               + "|scan\\.(topic-partition-discovery\\.interval|parallelism|watermark\\..*)");
 
-  private static final Pattern CLIENT_KEY = Pattern.compile("(key\\.)?(properties|avro-confluent)\\..*");
+  private static final Pattern CLIENT_KEY =
+      Pattern.compile("(key\\.)?(properties|avro-confluent)\\..*");
 
   /** Returns whether the table is a Kafka topic, and refuses a connector that has no equivalent. */
   boolean isKafka(boolean isSink) {
@@ -62,7 +62,8 @@ record ScriptConnector(ScriptTable table, List<String> warnings) {
       } else if (IGNORED_KEY.matcher(key).matches()
           || (key.equals("fields-include") && option.value().equalsIgnoreCase("ALL"))) {
         warnings.add(option.formatIgnoredWarning());
-      } else if (CLIENT_KEY.matcher(key).matches()) { throw createClientOptionError(option);
+      } else if (CLIENT_KEY.matcher(key).matches()) {
+        throw createClientOptionError(option);
       } else {
         section.putPath(option.key(), option.value(), option.lineNumber());
       }
@@ -71,32 +72,45 @@ record ScriptConnector(ScriptTable table, List<String> warnings) {
 
   /** {@code sink} is {@code results.kafka}, which all Kafka tables that queries write share. */
   void putSinkOptions(ScriptValue sink, String queryName) {
-    ScriptOption topic = table.findOption("topic").orElseThrow(() -> table.createError("the option 'topic' is missing"));
+    ScriptOption topic =
+        table
+            .findOption("topic")
+            .orElseThrow(() -> table.createError("the option 'topic' is missing"));
     ScriptOption servers = table.findOption("properties.bootstrap.servers").orElse(null);
     if (sink.findChild("topics").isEmpty() && servers != null) {
       sink.putText("bootstrap_servers", servers.value(), servers.lineNumber());
-    } else if (!sink.findChild("bootstrap_servers").map(DefinitionValue::readText).equals(Optional.ofNullable(servers).map(ScriptOption::value))) {
-      throw table.createError("all Kafka tables that a job writes need the same 'properties.bootstrap.servers'");
+    } else if (!sink.findChild("bootstrap_servers")
+        .map(DefinitionValue::readText)
+        .equals(Optional.ofNullable(servers).map(ScriptOption::value))) {
+      throw table.createError(
+          "all Kafka tables that a job writes need the same 'properties.bootstrap.servers'");
     }
-    sink.openSection("topics", topic.lineNumber()).putText(queryName, topic.value(), topic.lineNumber());
+    sink.openSection("topics", topic.lineNumber())
+        .putText(queryName, topic.value(), topic.lineNumber());
     for (ScriptOption option : table.getOptions()) {
       String key = option.key().replaceFirst("^value\\.", "");
       if (key.matches("(key\\.)?format")) {
         if (!option.value().equals("json")) {
           throw option.createError("results are written as 'json'");
         }
-      } else if (IGNORED_KEY.matcher(key).matches() || key.matches("(sink|scan)\\..*|fields-include")) {
+      } else if (IGNORED_KEY.matcher(key).matches()
+          || key.matches("(sink|scan)\\..*|fields-include")) {
         warnings.add(option.formatIgnoredWarning());
       } else if (!key.matches("connector|topic|properties\\.bootstrap\\.servers")) {
-        throw CLIENT_KEY.matcher(key).matches() ? createClientOptionError(option) : option.createError("remove it");
+        throw CLIENT_KEY.matcher(key).matches()
+            ? createClientOptionError(option)
+            : option.createError("remove it");
       }
     }
   }
 
   /** The value may be a password, and every client with the ingest token can read the script. */
   private static JobFileException createClientOptionError(ScriptOption option) {
-    return new JobFileException(SqlErrorCode.NOT_SUPPORTED, option.lineNumber(),
-        "'%s' is not supported in a script; put it in the gateways' --external-kafka-config file".formatted(option.key()));
+    return new JobFileException(
+        SqlErrorCode.NOT_SUPPORTED,
+        option.lineNumber(),
+        "'%s' is not supported in a script; put it in the gateways' --external-kafka-config file"
+            .formatted(option.key()));
   }
 
   private static void checkFormat(ScriptOption option) {

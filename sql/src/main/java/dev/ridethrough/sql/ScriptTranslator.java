@@ -58,7 +58,8 @@ final class ScriptTranslator {
         .filter(table -> !table.equals(sourceTable) && isUsed(table, "JOIN|,|FROM"))
         .forEach(this::putTable);
     List<ScriptValue> queries = script.queries().stream().map(this::putQuery).toList();
-    script.queries().forEach(this::putSink); ScriptOption zone = null;
+    script.queries().forEach(this::putSink);
+    ScriptOption zone = null;
     for (ScriptOption setting : script.settings()) {
       if (!setting.key().equals(TIME_ZONE_KEY)) {
         putSetting(setting);
@@ -223,7 +224,9 @@ final class ScriptTranslator {
     String topicsPrefix = "results.kafka.topics.";
     if (key.startsWith(topicsPrefix)) {
       int lineNumber = setting.lineNumber();
-      root.openSection("results", lineNumber).openSection("kafka", lineNumber).openSection("topics", lineNumber)
+      root.openSection("results", lineNumber)
+          .openSection("kafka", lineNumber)
+          .openSection("topics", lineNumber)
           .putText(key.substring(topicsPrefix.length()), setting.value(), lineNumber);
       return;
     }

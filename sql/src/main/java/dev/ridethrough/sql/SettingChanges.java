@@ -38,9 +38,15 @@ final class SettingChanges {
     settings.compareSource();
     settings.compareSetting(
         "results.kafka.topic",
-        plan -> plan.resultSink() == null ? "none" : plan.resultSink().queryTopics() == null ? plan.resultSink().topic() : plan.resultSink().queryTopics());
+        plan ->
+            plan.resultSink() == null
+                ? "none"
+                : plan.resultSink().queryTopics() == null
+                    ? plan.resultSink().topic()
+                    : plan.resultSink().queryTopics());
     if (current.resultSink() != null && target.resultSink() != null) {
-settings.compareSetting("results.kafka.format", plan -> Settings.formatChoice(plan.sinkFormat()));
+      settings.compareSetting(
+          "results.kafka.format", plan -> Settings.formatChoice(plan.sinkFormat()));
       settings.compareSetting(
           "results.kafka.bootstrap_servers",
           plan ->

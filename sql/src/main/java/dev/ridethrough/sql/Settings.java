@@ -117,8 +117,6 @@ public final class Settings {
         value.findChild("absolute").map(Settings::readNumber).orElse(BigDecimal.ZERO));
   }
 
-  
-
   static KafkaEndpoint readKafkaSource(DefinitionValue value) {
     return readKafkaKeys(
         value.checkKeys(
@@ -147,11 +145,11 @@ public final class Settings {
               .formatted(name));
     }
     return name;
-}
+  }
 
-private static KafkaEndpoint readKafkaKeys(DefinitionValue value) {
-String name = readTopicName(value.getChild("topic"));
-Optional<String> registryUrls =
+  private static KafkaEndpoint readKafkaKeys(DefinitionValue value) {
+    String name = readTopicName(value.getChild("topic"));
+    Optional<String> registryUrls =
         value.findChild("schema_registry").map(Settings::readRegistryUrls);
     for (String key : List.of("subject", "unknown_schema")) {
       if (registryUrls.isEmpty() && value.findChild(key).isPresent()) {
@@ -175,7 +173,8 @@ Optional<String> registryUrls =
         value
             .findChild("unknown_schema")
             .map(action -> readChoice(action, UnknownSchemaAction.values()))
-            .orElse(UnknownSchemaAction.PAUSE), null);
+            .orElse(UnknownSchemaAction.PAUSE),
+        null);
   }
 
   private static String readSubject(DefinitionValue value) {

@@ -1,7 +1,5 @@
 package dev.ridethrough.sql;
 
-import dev.ridethrough.core.plan.KafkaEndpoint;
-
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.InputEpoch;
@@ -9,6 +7,7 @@ import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobChange.Kind;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
@@ -115,10 +114,11 @@ public final class UpdatePlanner {
         .filter(index -> !discardedIndexes.contains(index))
         .filter(index -> target.findQueryIndex(queries.get(index).name()) < 0)
         .forEach(index -> addChange(Kind.QUERY_REMOVED, queries.get(index).name(), null, null));
-    
-    KafkaEndpoint sink = SinkSection.retainTopics(current.resultSink(), target.resultSink(), listRemovedNames());
-changes.addAll(SettingChanges.listChanges(current, target.withSink(sink, target.sinkFormat())));
-JobPlan plan =
+
+    KafkaEndpoint sink =
+        SinkSection.retainTopics(current.resultSink(), target.resultSink(), listRemovedNames());
+    changes.addAll(SettingChanges.listChanges(current, target.withSink(sink, target.sinkFormat())));
+    JobPlan plan =
         new JobPlan(
             current.name(),
             target

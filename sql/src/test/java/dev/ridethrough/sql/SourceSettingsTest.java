@@ -74,7 +74,8 @@ class SourceSettingsTest {
                 new KafkaEnd(60_000L),
                 "s",
                 true,
-                UnknownSchemaAction.REJECT, null));
+                UnknownSchemaAction.REJECT,
+                null));
   }
 
   @ParameterizedTest

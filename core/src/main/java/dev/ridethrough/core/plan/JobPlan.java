@@ -115,10 +115,12 @@ public record JobPlan(
     return copyPlan(newTables, resultSink, sinkFormat);
   }
 
-  public JobPlan withSink(@Nullable KafkaEndpoint newSink, SinkFormat newFormat) { return copyPlan(tables, newSink, newFormat);
+  public JobPlan withSink(@Nullable KafkaEndpoint newSink, SinkFormat newFormat) {
+    return copyPlan(tables, newSink, newFormat);
   }
 
-  private JobPlan copyPlan(List<TablePlan> newTables, @Nullable KafkaEndpoint newSink, SinkFormat newFormat) {
+  private JobPlan copyPlan(
+      List<TablePlan> newTables, @Nullable KafkaEndpoint newSink, SinkFormat newFormat) {
     return new JobPlan(
         name,
         source,
@@ -129,7 +131,11 @@ public record JobPlan(
         queries,
         recovery,
         resultRetentionMillis,
-        newSink, lifetime, history, newTables, newFormat);
+        newSink,
+        lifetime,
+        history,
+        newTables,
+        newFormat);
   }
 
   public JobPlan withHistory(PlanHistory newHistory) {

@@ -1,11 +1,10 @@
 package dev.ridethrough.core.plan;
 
-import java.util.List;
-import java.util.SortedMap;
-import java.util.Collections;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,8 @@ public record KafkaEndpoint(
     @Nullable KafkaEnd end,
     @Nullable String subject,
     Boolean compacted,
-    UnknownSchemaAction unknownSchema, @Nullable SortedMap<String, String> queryTopics) {
+    UnknownSchemaAction unknownSchema,
+    @Nullable SortedMap<String, String> queryTopics) {
   /** Applies the defaults of the fields that a plan before format version 4 lacks. */
   public KafkaEndpoint {
     compacted = Objects.requireNonNullElse(compacted, false);
@@ -57,7 +57,9 @@ public record KafkaEndpoint(
         schemaRegistry == null ? null : true,
         null,
         null,
-        false, UnknownSchemaAction.PAUSE, null);
+        false,
+        UnknownSchemaAction.PAUSE,
+        null);
   }
 
   public KafkaEndpoint(String topic, @Nullable String bootstrapServers) {
@@ -76,22 +78,37 @@ public record KafkaEndpoint(
         end,
         updated.subject,
         updated.compacted,
-        updated.unknownSchema, queryTopics); }
+        updated.unknownSchema,
+        queryTopics);
+  }
 
   /** Returns a sink that writes only the queries of {@code topicsByQuery}, which is not empty. */
-  public static KafkaEndpoint ofQueryTopics(SortedMap<String, String> topicsByQuery, @Nullable String bootstrapServers) {
-    return new KafkaEndpoint(topicsByQuery.firstEntry().getValue(), bootstrapServers, null, null, null, null, null, null, false, UnknownSchemaAction.PAUSE, topicsByQuery);
+  public static KafkaEndpoint ofQueryTopics(
+      SortedMap<String, String> topicsByQuery, @Nullable String bootstrapServers) {
+    return new KafkaEndpoint(
+        topicsByQuery.firstEntry().getValue(),
+        bootstrapServers,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        false,
+        UnknownSchemaAction.PAUSE,
+        topicsByQuery);
   }
 
   public List<String> listTopics() {
-    return queryTopics == null ? List.of(topic) : queryTopics.values().stream().distinct().sorted().toList();
+    return queryTopics == null
+        ? List.of(topic)
+        : queryTopics.values().stream().distinct().sorted().toList();
   }
 
   /** Returns null if this sink does not write the query. */
   public @Nullable String findTopic(String queryName) {
     return queryTopics == null ? topic : queryTopics.get(queryName);
   }
-
 
   public boolean sharesTopic(@Nullable KafkaEndpoint other) {
     return other != null

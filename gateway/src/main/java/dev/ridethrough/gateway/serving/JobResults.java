@@ -292,7 +292,8 @@ final class JobResults {
     long nowMillis = environment.clock().getMonotonicMillis();
     int workCount = reader.doWork();
     if (workCount > 0) {
-      indexMemory.forceResize((countWindows() + getIndex().countSupersededVersions()) * WINDOW_INDEX_BYTES);
+      indexMemory.forceResize(
+          (countWindows() + getIndex().countSupersededVersions()) * WINDOW_INDEX_BYTES);
     }
     long nextOffset = reader.getIndex().getNextOffset();
     long barrierIntervalMillis =

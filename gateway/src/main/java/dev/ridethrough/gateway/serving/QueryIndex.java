@@ -61,7 +61,6 @@ final class QueryIndex {
   /** Null unless the job has a row sink. */
   private @Nullable SupersededVersions supersededVersions;
 
-
   QueryIndex(boolean allowsLateness) {
     this.allowsLateness = allowsLateness;
   }
@@ -78,7 +77,9 @@ final class QueryIndex {
   void releaseSupersededVersions(long sinkTimeMillis) {
     if (supersededVersions != null) {
       supersededVersions.removeWindows(
-          endMillis -> !(versionsByEnd.get(endMillis) instanceof ResultVersion current) || current.publishedAtMillis() < sinkTimeMillis);
+          endMillis ->
+              !(versionsByEnd.get(endMillis) instanceof ResultVersion current)
+                  || current.publishedAtMillis() < sinkTimeMillis);
     }
   }
 
@@ -307,7 +308,10 @@ final class QueryIndex {
         assembliesByEnd.values().stream()
             .flatMap(assemblies -> assemblies.values().stream())
             .map(CandidateAssembly::listOffsets);
-    Stream<ResultVersion> versions = Stream.concat(versionsByEnd.values().stream(), Stream.ofNullable(supersededVersions).flatMap(SupersededVersions::streamVersions));
+    Stream<ResultVersion> versions =
+        Stream.concat(
+            versionsByEnd.values().stream(),
+            Stream.ofNullable(supersededVersions).flatMap(SupersededVersions::streamVersions));
     return Stream.concat(versions.map(ResultVersion::fragmentOffsets), incompleteOffsets)
         .flatMap(List::stream)
         .mapToLong(Long::longValue);
@@ -361,7 +365,8 @@ final class QueryIndex {
     ResultVersion previous = versionsByEnd.put(version.windowEndMillis(), version);
     if (previous != null) {
       versionsByChange.remove(ChangeKey.of(previous));
-      if (supersededVersions != null && !previous.fragmentOffsets().equals(version.fragmentOffsets())) {
+      if (supersededVersions != null
+          && !previous.fragmentOffsets().equals(version.fragmentOffsets())) {
         supersededVersions.addVersion(previous);
       }
     }

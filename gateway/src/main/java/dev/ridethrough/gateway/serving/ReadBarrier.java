@@ -158,7 +158,11 @@ final class ReadBarrier {
         plan.resultSink() == null
             ? codec.encodeBarrier(epochMillis)
             : codec.encodeSinkBarrier(
-                plan.resultSink().listTopics().stream().mapToLong(sinkTimeByTopic).min().orElseThrow(), epochMillis);
+                plan.resultSink().listTopics().stream()
+                    .mapToLong(sinkTimeByTopic)
+                    .min()
+                    .orElseThrow(),
+                epochMillis);
     if (isMarkerDue) {
       environment
           .log()

@@ -1,7 +1,5 @@
 package dev.ridethrough.gateway.serving;
 
-import java.util.Objects;
-
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
@@ -11,6 +9,7 @@ import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -31,8 +30,8 @@ final class ResultIndex {
   private static final long MIN_CLOCK_STEP_MILLIS = 120_000;
 
   /**
-   * Version 2 adds open windows, 3 the fields on the log's clock, and 4 the sink's states,
-   * {@link #allowsLateness} and the superseded versions.
+   * Version 2 adds open windows, 3 the fields on the log's clock, and 4 the sink's states, {@link
+   * #allowsLateness} and the superseded versions.
    */
   private static final int SNAPSHOT_VERSION = 4;
 
@@ -65,7 +64,7 @@ final class ResultIndex {
     allowsLateness = plan.source().allowsLateness();
     this.retention = ResultRecord.Retention.fromPlan(plan);
     this.queries = new ArrayList<>(queries);
- this.queries.forEach(this::configureQuery);
+    this.queries.forEach(this::configureQuery);
   }
 
   static ResultIndex decodeSnapshot(JobPlan plan, byte[] snapshot) {
@@ -89,7 +88,8 @@ final class ResultIndex {
     }
     resultIndex.applyRetention(ResultRecord.Retention.readFrom(reader));
     if (resultIndex.retention.hasRowSink()) {
-      resultIndex.queries.forEach(query -> query.setSupersededVersions(SupersededVersions.readFrom(reader)));
+      resultIndex.queries.forEach(
+          query -> query.setSupersededVersions(SupersededVersions.readFrom(reader)));
     }
     return resultIndex;
   }
@@ -106,7 +106,8 @@ final class ResultIndex {
     List<ResultRecord.SinkProgress> sinkStates = List.copyOf(sinkProgressByTopicKey.values());
     ResultRecord.SinkAssignment capturedAssignment = sinkAssignment;
     ResultRecord.Retention capturedRetention = retention;
-List<Consumer<ByteWriter>> supersededWriters = streamSupersededVersions().map(SupersededVersions::captureState).toList();
+    List<Consumer<ByteWriter>> supersededWriters =
+        streamSupersededVersions().map(SupersededVersions::captureState).toList();
     return () -> {
       ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION).writeBoolean(hasRevisions);
       writer.writeList(queryWriters, queryWriter -> queryWriter.accept(writer));
@@ -115,8 +116,8 @@ List<Consumer<ByteWriter>> supersededWriters = streamSupersededVersions().map(Su
       writer.writeList(sinkStates, state -> state.writeTo(writer));
       capturedAssignment.writeTo(writer);
       capturedRetention.writeTo(writer);
-supersededWriters.forEach(supersededWriter -> supersededWriter.accept(writer));
-return writer.toByteArray();
+      supersededWriters.forEach(supersededWriter -> supersededWriter.accept(writer));
+      return writer.toByteArray();
     };
   }
 
@@ -284,7 +285,7 @@ return writer.toByteArray();
   private QueryIndex openQuery(int queryIndex) {
     while (queries.size() <= queryIndex) {
       queries.add(new QueryIndex(allowsLateness));
-configureQuery(queries.getLast());
+      configureQuery(queries.getLast());
     }
     return queries.get(queryIndex);
   }
@@ -293,12 +294,15 @@ configureQuery(queries.getLast());
     if (other != null && other.planVersion() > retention.planVersion()) {
       retention = other;
       other.discardedQueryIndexes().forEach(this::discardQuery);
-queries.forEach(this::configureQuery);
+      queries.forEach(this::configureQuery);
     }
   }
 
   private void configureQuery(QueryIndex query) {
-    query.setSupersededVersions(retention.hasRowSink() ? Objects.requireNonNullElseGet(query.getSupersededVersions(), SupersededVersions::new) : null);
+    query.setSupersededVersions(
+        retention.hasRowSink()
+            ? Objects.requireNonNullElseGet(query.getSupersededVersions(), SupersededVersions::new)
+            : null);
   }
 
   private Stream<SupersededVersions> streamSupersededVersions() {

@@ -1,20 +1,19 @@
 package dev.ridethrough.gateway.serving;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.ridethrough.core.plan.JobPlan;
-import java.util.Objects;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.codec.ResultRecord;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -54,7 +53,8 @@ public final class SinkFeed {
   }
 
   /** Fails if the topic has versions that the log lacks, since no continuation is right then. */
-  public void openTarget(String topic, SinkTopicState topicState, Callback<SinkSubscription.Target> callback) {
+  public void openTarget(
+      String topic, SinkTopicState topicState, Callback<SinkSubscription.Target> callback) {
     UUID topicKey = computeTopicKey(topic);
     runAfterBarrier(
         callback,
@@ -72,7 +72,8 @@ public final class SinkFeed {
                         + " with `job update`, or delete the topic, and reset its consumers"));
           } else {
             callback.handleSuccess(
-                new SinkSubscription.Target(topicKey, topicState.topicId(), position, topicState.legacyPositions()));
+                new SinkSubscription.Target(
+                    topicKey, topicState.topicId(), position, topicState.legacyPositions()));
           }
         });
   }
@@ -87,7 +88,10 @@ public final class SinkFeed {
     if (tryServeBatch(subscription, committed, callback)) {
       return;
     }
-    if (subscription.targetsByTopic().values().stream().anyMatch(target -> committed.isAfter(job.getIndex().getSinkProgress(target.topicKey()).committed()))) {
+    if (subscription.targetsByTopic().values().stream()
+        .anyMatch(
+            target ->
+                committed.isAfter(job.getIndex().getSinkProgress(target.topicKey()).committed()))) {
       appendProgress(subscription, committed, committed, Callback.ignoreOutcome());
     }
     job.addPoll(
@@ -161,8 +165,13 @@ public final class SinkFeed {
       String topic = subscription.findTopic(query.getQuery().name(), position);
       if (topic != null && !job.getPlan().isDiscarded(position.queryIndex())) {
         SupersededVersions superseded = job.getQuery(position.queryIndex()).getSupersededVersions();
-        writes.add(new SinkSubscription.Write(topic, new ServedResult(query, change.version(), List.of()),
-            superseded == null ? List.of() : superseded.listVersions(position.windowEndMillis())));
+        writes.add(
+            new SinkSubscription.Write(
+                topic,
+                new ServedResult(query, change.version(), List.of()),
+                superseded == null
+                    ? List.of()
+                    : superseded.listVersions(position.windowEndMillis())));
         byteCount += change.version().byteCount();
       }
     }
@@ -188,16 +197,27 @@ public final class SinkFeed {
   /** After an update, a session with the earlier topics would skip the versions of a new query. */
   private boolean matchesPlan(SinkSubscription subscription) {
     JobPlan plan = job.getPlan();
-    return Objects.equals(subscription.queryTopics(), plan.resultSink() == null ? null : plan.resultSink().queryTopics())
+    return Objects.equals(
+            subscription.queryTopics(),
+            plan.resultSink() == null ? null : plan.resultSink().queryTopics())
         && (!plan.hasRowSink() || job.getIndex().retainsSupersededVersions());
   }
 
   /** Reports once the record of every topic is durable, or at the first failure. */
-  private void appendProgress(SinkSubscription subscription, SinkPosition committed, SinkPosition reserved, Callback<Long> callback) {
-    Set<SinkSubscription.Target> pendingTargets = new HashSet<>(subscription.targetsByTopic().values());
+  private void appendProgress(
+      SinkSubscription subscription,
+      SinkPosition committed,
+      SinkPosition reserved,
+      Callback<Long> callback) {
+    Set<SinkSubscription.Target> pendingTargets =
+        new HashSet<>(subscription.targetsByTopic().values());
     for (SinkSubscription.Target target : subscription.targetsByTopic().values()) {
       ResultRecord.SinkProgress progress =
-          new ResultRecord.SinkProgress(target.topicKey(), target.topicId(), committed.selectLater(target.startPosition()), reserved);
+          new ResultRecord.SinkProgress(
+              target.topicKey(),
+              target.topicId(),
+              committed.selectLater(target.startPosition()),
+              reserved);
       job.appendRecord(
           ResultRecordCodec.encodeSinkProgress(progress),
           Log.AppendMode.IMMEDIATE,

@@ -1,32 +1,41 @@
 package dev.ridethrough.gateway.serving;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.result.codec.SinkPosition;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sink session's state. The feed has served the versions up to {@code position}.
  *
  * @param queryTopics see {@link KafkaEndpoint#queryTopics}; if it is null, there is one target
  */
-public record SinkSubscription(SortedMap<String, Target> targetsByTopic, @Nullable SortedMap<String, String> queryTopics, SinkPosition position) {
+public record SinkSubscription(
+    SortedMap<String, Target> targetsByTopic,
+    @Nullable SortedMap<String, String> queryTopics,
+    SinkPosition position) {
   /**
    * One topic as the session has found it. It has the versions up to {@code startPosition}, and
    * those of each query up to its entry in {@code legacyPositions}.
    */
-  public record Target(UUID topicKey, UUID topicId, SinkPosition startPosition, Map<Integer, StreamPosition> legacyPositions) {
+  public record Target(
+      UUID topicKey,
+      UUID topicId,
+      SinkPosition startPosition,
+      Map<Integer, StreamPosition> legacyPositions) {
     boolean hasVersion(SinkPosition change) {
       StreamPosition legacy = legacyPositions.get(change.queryIndex());
       return !change.isAfter(startPosition)
-          || (legacy != null && !change.isAfter(new SinkPosition(legacy.version(), change.queryIndex(), legacy.windowEndMillis())));
+          || (legacy != null
+              && !change.isAfter(
+                  new SinkPosition(
+                      legacy.version(), change.queryIndex(), legacy.windowEndMillis())));
     }
   }
 
@@ -45,7 +54,8 @@ public record SinkSubscription(SortedMap<String, Target> targetsByTopic, @Nullab
   }
 
   /** Starts at the position of the topic that lags most. */
-  public static SinkSubscription fromTargets(Map<String, Target> targetsByTopic, @Nullable SortedMap<String, String> queryTopics) {
+  public static SinkSubscription fromTargets(
+      Map<String, Target> targetsByTopic, @Nullable SortedMap<String, String> queryTopics) {
     return new SinkSubscription(
         new TreeMap<>(targetsByTopic),
         queryTopics,
@@ -59,6 +69,8 @@ public record SinkSubscription(SortedMap<String, Target> targetsByTopic, @Nullab
   /** Returns the topic that lacks the version at {@code change}, or null. */
   @Nullable String findTopic(String queryName, SinkPosition change) {
     String topic = queryTopics == null ? targetsByTopic.firstKey() : queryTopics.get(queryName);
-    return topic == null || Objects.requireNonNull(targetsByTopic.get(topic)).hasVersion(change) ? null : topic;
+    return topic == null || Objects.requireNonNull(targetsByTopic.get(topic)).hasVersion(change)
+        ? null
+        : topic;
   }
 }

@@ -1,15 +1,14 @@
 package dev.ridethrough.gateway.serving;
 
-import java.util.NavigableMap;
 import dev.ridethrough.core.codec.ByteReader;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import dev.ridethrough.core.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
-
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * The earlier versions of one query's windows, of which a row sink may have written any. They are

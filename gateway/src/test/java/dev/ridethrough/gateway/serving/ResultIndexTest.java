@@ -1,8 +1,5 @@
 package dev.ridethrough.gateway.serving;
 
-import dev.ridethrough.core.plan.SinkFormat;
-import dev.ridethrough.core.plan.KafkaEndpoint;
-
 import static dev.ridethrough.core.result.ResultStatus.APPROXIMATE;
 import static dev.ridethrough.core.result.ResultStatus.EXACT;
 import static dev.ridethrough.core.result.ResultStatus.UNAVAILABLE;
@@ -13,10 +10,12 @@ import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.ResultSchema;
+import dev.ridethrough.core.plan.SinkFormat;
 import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
@@ -169,13 +168,19 @@ class ResultIndexTest {
     SinkPosition position = new SinkPosition(getVersion().version(), 0, END_MILLIS);
     appendTimeMillis++;
 
-    appendRecord(sinkCodec.encodeSinkBarrier(resultIndex.findDeliveredTimeMillis("output"), appendTimeMillis));
+    appendRecord(
+        sinkCodec.encodeSinkBarrier(
+            resultIndex.findDeliveredTimeMillis("output"), appendTimeMillis));
     resultIndex = ResultIndex.decodeSnapshot(plan, resultIndex.captureSnapshot().get());
-    assertThat(resultIndex.getQuery(0).getSupersededVersions().listVersions(END_MILLIS)).map(ResultVersion::status).containsExactly(APPROXIMATE);
+    assertThat(resultIndex.getQuery(0).getSupersededVersions().listVersions(END_MILLIS))
+        .map(ResultVersion::status)
+        .containsExactly(APPROXIMATE);
     assertThat(resultIndex.findFirstRequiredOffset()).isZero();
 
     appendSinkProgress("output", position);
-    appendRecord(sinkCodec.encodeSinkBarrier(resultIndex.findDeliveredTimeMillis("output"), appendTimeMillis));
+    appendRecord(
+        sinkCodec.encodeSinkBarrier(
+            resultIndex.findDeliveredTimeMillis("output"), appendTimeMillis));
     assertThat(resultIndex.countSupersededVersions()).isZero();
     assertThat(resultIndex.findFirstRequiredOffset()).isEqualTo(position.version());
   }

@@ -39,8 +39,9 @@ final class SimulatedSinkTopic {
       var state =
           new SinkTopicState(
               topicId, groupPosition, messagePosition, reservedPosition, legacyPositions);
-      SinkSubscription.Target target = callFeed(fixture, gateway, (feed, callback) -> feed.openTarget(name, state, callback));
-SinkSubscription subscription = SinkSubscription.fromTargets(Map.of(name, target), null);
+      SinkSubscription.Target target =
+          callFeed(fixture, gateway, (feed, callback) -> feed.openTarget(name, state, callback));
+      SinkSubscription subscription = SinkSubscription.fromTargets(Map.of(name, target), null);
       for (int batchCount = 0; batchCount < maxBatchCount; batchCount++) {
         SinkSubscription current = subscription;
         SinkSubscription.Batch batch =

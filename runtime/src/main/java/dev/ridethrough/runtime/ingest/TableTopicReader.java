@@ -82,7 +82,8 @@ final class TableTopicReader implements AutoCloseable {
             null,
             endpoint.topic() + "-key",
             true,
-            endpoint.unknownSchema(), null);
+            endpoint.unknownSchema(),
+            null);
     keyRegistry =
         endpoints.findSchemaRegistry(
             table.createParserSource(true).withKafka(keyEndpoint), (_, _) -> {});

@@ -44,8 +44,8 @@ public final class ResultJsonWriter implements AutoCloseable {
   private static final int MAX_LONG_DIGITS = 18;
 
   private final ServedResult result;
-private final String windowStart;
-private final String windowEnd;
+  private final String windowStart;
+  private final String windowEnd;
   private final SerializedString[] keyNames;
   private final SerializedString[] rowNames;
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
@@ -53,8 +53,8 @@ private final String windowEnd;
 
   public ResultJsonWriter(ServedResult result) {
     this.result = result;
-windowStart = formatTime(result.getWindowStartMillis());
-windowEnd = formatTime(result.version().windowEndMillis());
+    windowStart = formatTime(result.getWindowStartMillis());
+    windowEnd = formatTime(result.version().windowEndMillis());
     ResultSchema schema = result.query().getQuery().resultSchema();
     keyNames = encodeNames(schema.keyColumns());
     rowNames = encodeNames(schema.rowColumns());
@@ -83,7 +83,9 @@ windowEnd = formatTime(result.version().windowEndMillis());
 
   /** Writes the text before a group's first row. */
   public ResultJsonWriter writeGroupStart(GroupHeader group) {
-    generator.writeRaw(GROUP_PREFIX); writeObject(keyNames, group.key()); generator.writeRaw(GROUP_INFIXES.get(group.status()));
+    generator.writeRaw(GROUP_PREFIX);
+    writeObject(keyNames, group.key());
+    generator.writeRaw(GROUP_INFIXES.get(group.status()));
     return this;
   }
 
@@ -97,7 +99,9 @@ windowEnd = formatTime(result.version().windowEndMillis());
     return this;
   }
 
-  /** Writes the key of one row's message. {@code key} is null for the row of an unavailable window. */
+  /**
+   * Writes the key of one row's message. {@code key} is null for the row of an unavailable window.
+   */
   public ResultJsonWriter writeRowKey(@Nullable List<@Nullable Object> key, int rowIndex) {
     writeWindowStart();
     generator.writeRaw(",\"key\":");
@@ -165,7 +169,7 @@ windowEnd = formatTime(result.version().windowEndMillis());
             generator.writeNumber(number.longValue());
         case BigDecimal number -> generator.writeNumber(number);
         case Number number -> generator.writeNumber(number.longValue());
-case Boolean flag -> generator.writeBoolean(flag);
+        case Boolean flag -> generator.writeBoolean(flag);
         case Object textOrInstant -> generator.writeString(textOrInstant.toString());
       }
     }

@@ -23,8 +23,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The consumer groups in which Kafka stores a sink's positions, as the metadata of an offset of each
- * topic's first partition. They thus commit together with the messages.
+ * The consumer groups in which Kafka stores a sink's positions, as the metadata of an offset of
+ * each topic's first partition. They thus commit together with the messages.
  *
  * <p>Versions 1 and 2 had a group for each query. Those are never written, so that an earlier
  * release can resume after a rollback.
@@ -38,19 +38,27 @@ record PositionGroups(UUID jobId) {
       @Nullable TopicPositions positions, Map<Integer, StreamPosition> legacyPositions) {}
 
   @SuppressWarnings("removal") // Only a consumer creates group metadata otherwise.
-  void addToTransaction(KafkaProducer<?, ?> producer, Map<String, TopicPositions> positionsByTopic) {
+  void addToTransaction(
+      KafkaProducer<?, ?> producer, Map<String, TopicPositions> positionsByTopic) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    positionsByTopic.forEach((topic, positions) -> offsets.put(new TopicPartition(topic, 0),
-        new OffsetAndMetadata(0, formatPosition(positions.committed()) + "/" + formatPosition(positions.reserved()))));
-    producer.sendOffsetsToTransaction(offsets,
-        new ConsumerGroupMetadata(formatGroupId("v3")));
+    positionsByTopic.forEach(
+        (topic, positions) ->
+            offsets.put(
+                new TopicPartition(topic, 0),
+                new OffsetAndMetadata(
+                    0,
+                    formatPosition(positions.committed())
+                        + "/"
+                        + formatPosition(positions.reserved()))));
+    producer.sendOffsetsToTransaction(offsets, new ConsumerGroupMetadata(formatGroupId("v3")));
   }
 
   StoredPositions readPositions(Admin admin, String topic, int queryCount)
       throws ExecutionException, InterruptedException {
     List<String> groupIds = new ArrayList<>(List.of(formatGroupId("v3")));
     IntStream.range(0, queryCount).mapToObj(this::listLegacyGroupIds).forEach(groupIds::addAll);
-    Map<String, String> metadataByGroupId = readMetadata(admin, new TopicPartition(topic, 0), groupIds);
+    Map<String, String> metadataByGroupId =
+        readMetadata(admin, new TopicPartition(topic, 0), groupIds);
     Map<Integer, StreamPosition> legacyPositions = new HashMap<>();
     for (int queryIndex = 0; queryIndex < queryCount; queryIndex++) {
       for (String groupId : listLegacyGroupIds(queryIndex)) {
@@ -63,7 +71,8 @@ record PositionGroups(UUID jobId) {
     return new StoredPositions(metadata == null ? null : parseMetadata(metadata), legacyPositions);
   }
 
-  private static Map<String, String> readMetadata(Admin admin, TopicPartition partition, List<String> groupIds)
+  private static Map<String, String> readMetadata(
+      Admin admin, TopicPartition partition, List<String> groupIds)
       throws ExecutionException, InterruptedException {
     Map<String, ListConsumerGroupOffsetsSpec> request =
         groupIds.stream()

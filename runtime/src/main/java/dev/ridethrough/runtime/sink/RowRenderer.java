@@ -1,24 +1,23 @@
 package dev.ridethrough.runtime.sink;
 
-import dev.ridethrough.gateway.serving.ServedResult;
-import dev.ridethrough.core.result.codec.SinkPosition;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
 import dev.ridethrough.core.result.ResultStatus;
-import java.util.function.IntFunction;
-import java.util.function.Function;
-import java.util.function.Consumer;
-import dev.ridethrough.gateway.serving.SinkSubscription;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import dev.ridethrough.runtime.result.ResultJsonWriter;
-import java.util.Objects;
-import java.util.List;
-import dev.ridethrough.runtime.result.RowLayout;
-import java.util.Map;
-
-import org.apache.kafka.common.header.Header;
+import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.ResultVersion;
+import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.SinkSubscription;
+import dev.ridethrough.runtime.result.ResultJsonWriter;
+import dev.ridethrough.runtime.result.RowLayout;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.SerializedString;
 
 /**
@@ -35,20 +34,28 @@ final class RowRenderer implements MessageRenderer {
   private final Map<Window, ResultVersion> writtenVersions = new HashMap<>();
 
   /** A failed transaction must end the session, and with it this instance. */
-  RowRenderer(Map<String, TopicPositions> startPositionsByTopic, Function<ServedResult, IntFunction<byte[]>> recordSourceFactory) {
+  RowRenderer(
+      Map<String, TopicPositions> startPositionsByTopic,
+      Function<ServedResult, IntFunction<byte[]>> recordSourceFactory) {
     this.startPositionsByTopic = startPositionsByTopic;
     this.recordSourceFactory = recordSourceFactory;
   }
 
   @Override
-  public void renderMessages(SinkSubscription.Write write, int maxValueBytes, Consumer<ProducerRecord<byte[], byte[]>> sender) {
+  public void renderMessages(
+      SinkSubscription.Write write,
+      int maxValueBytes,
+      Consumer<ProducerRecord<byte[], byte[]>> sender) {
     ServedResult result = write.result();
     RowLayout layout = RowLayout.fromQuery(result.query());
     SerializedString[] names = ResultJsonWriter.encodeNames(layout.columns());
     List<Header> headers = SinkMessages.listRowHeaders(result);
     List<ResultVersion> earlierVersions = replaceWrittenVersions(write);
     BiConsumer<byte[], byte @Nullable []> rowSender =
-        (key, value) -> sender.accept(new ProducerRecord<>(write.topic(), null, System.currentTimeMillis(), key, value, headers));
+        (key, value) ->
+            sender.accept(
+                new ProducerRecord<>(
+                    write.topic(), null, System.currentTimeMillis(), key, value, headers));
     try (ResultJsonWriter writer = new ResultJsonWriter(result)) {
       for (ResultVersion earlier : earlierVersions) {
         if (!isUnavailable(earlier)) {
@@ -56,17 +63,21 @@ final class RowRenderer implements MessageRenderer {
           KeyedRows rows = openRows(layout, new ServedResult(result.query(), earlier, List.of()));
           for (; rows.hasRow(); rows.advanceRow()) {
             if (isUnavailable(result.version()) || !currentRows.seekRow(rows)) {
-              rowSender.accept(writer.writeRowKey(rows.getKey(), rows.getRowIndex()).takeBytes(), null);
+              rowSender.accept(
+                  writer.writeRowKey(rows.getKey(), rows.getRowIndex()).takeBytes(), null);
             }
           }
         }
       }
       for (KeyedRows rows = openRows(layout, result); rows.hasRow(); rows.advanceRow()) {
         List<@Nullable Object> key = isUnavailable(result.version()) ? null : rows.getKey();
-        rowSender.accept(writer.writeRowKey(key, rows.getRowIndex()).takeBytes(), writer.writeObject(names, rows.getValues()).takeBytes());
+        rowSender.accept(
+            writer.writeRowKey(key, rows.getRowIndex()).takeBytes(),
+            writer.writeObject(names, rows.getValues()).takeBytes());
       }
       // This deletion is last, so that the window does not look empty before it has its rows.
-      if (!isUnavailable(result.version()) && earlierVersions.stream().anyMatch(RowRenderer::isUnavailable)) {
+      if (!isUnavailable(result.version())
+          && earlierVersions.stream().anyMatch(RowRenderer::isUnavailable)) {
         rowSender.accept(writer.writeRowKey(null, 0).takeBytes(), null);
       }
     }
@@ -79,12 +90,19 @@ final class RowRenderer implements MessageRenderer {
   private List<ResultVersion> replaceWrittenVersions(SinkSubscription.Write write) {
     ResultVersion version = write.result().version();
     Window window = new Window(write.result().query().queryIndex(), version.windowEndMillis());
-    ResultVersion written = version.revision().isFinal() ? writtenVersions.remove(window) : writtenVersions.put(window, version);
-    SinkPosition reserved = Objects.requireNonNull(startPositionsByTopic.get(write.topic())).reserved();
+    ResultVersion written =
+        version.revision().isFinal()
+            ? writtenVersions.remove(window)
+            : writtenVersions.put(window, version);
+    SinkPosition reserved =
+        Objects.requireNonNull(startPositionsByTopic.get(write.topic())).reserved();
     return write.supersededVersions().stream()
-        .filter(earlier -> written == null
-            ? !new SinkPosition(earlier.version(), window.queryIndex, window.endMillis).isAfter(reserved)
-            : earlier.version() == written.version())
+        .filter(
+            earlier ->
+                written == null
+                    ? !new SinkPosition(earlier.version(), window.queryIndex, window.endMillis)
+                        .isAfter(reserved)
+                    : earlier.version() == written.version())
         .toList();
   }
 

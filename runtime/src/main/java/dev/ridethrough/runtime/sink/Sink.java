@@ -1,8 +1,7 @@
 package dev.ridethrough.runtime.sink;
 
-import dev.ridethrough.core.plan.SinkFormat;
-
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.SinkFormat;
 import java.util.UUID;
 
 /** The sink of one job. An update of its topics gives another value. */

@@ -36,8 +36,7 @@ final class SinkCoordinator {
   }
 
   SinkSession createSession(Sink sink) {
-    return new SinkSession(
-        caller, gateway.getResultService(), sink);
+    return new SinkSession(caller, gateway.getResultService(), sink);
   }
 
   /** Must have returned once before the first session starts. */
@@ -138,7 +137,8 @@ final class SinkCoordinator {
     Set<Sink> sinks = new HashSet<>();
     for (JobState job : state.listJobs()) {
       if (job.getPlan().resultSink() instanceof KafkaEndpoint endpoint && filter.test(job)) {
-        sinks.add(new Sink(job.getId(), job.getPlan().name(), endpoint, job.getPlan().sinkFormat()));
+        sinks.add(
+            new Sink(job.getId(), job.getPlan().name(), endpoint, job.getPlan().sinkFormat()));
       }
     }
     return sinks;

@@ -1,8 +1,5 @@
 package dev.ridethrough.runtime.sink;
 
-import java.util.List;
-import java.util.ArrayList;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.result.codec.SinkPosition;
@@ -10,7 +7,9 @@ import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.runtime.result.ApiJson;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -41,14 +40,16 @@ final class SinkMessages {
             + (query.getQuery().window().isCumulative()
                 ? "/" + Instant.ofEpochMilli(result.version().windowEndMillis())
                 : "");
-    return new ProducerRecord<>(topic, null, System.currentTimeMillis(), key.getBytes(UTF_8), value, listHeaders(query));
+    return new ProducerRecord<>(
+        topic, null, System.currentTimeMillis(), key.getBytes(UTF_8), value, listHeaders(query));
   }
 
   /** A row's headers also name its version, because a deletion has no value. */
   static List<Header> listRowHeaders(ServedResult result) {
     List<Header> headers = new ArrayList<>(listHeaders(result.query()));
     headers.add(createHeader(VERSION_FIELD, result.version().version()));
-    headers.add(createHeader(WINDOW_END_FIELD, Instant.ofEpochMilli(result.version().windowEndMillis())));
+    headers.add(
+        createHeader(WINDOW_END_FIELD, Instant.ofEpochMilli(result.version().windowEndMillis())));
     return headers;
   }
 
@@ -74,7 +75,9 @@ final class SinkMessages {
   }
 
   private static List<Header> listHeaders(QueryHandle query) {
-    return List.of(createHeader(JOB_HEADER, query.plan().name()), createHeader(QUERY_ID_HEADER, query.formatId()));
+    return List.of(
+        createHeader(JOB_HEADER, query.plan().name()),
+        createHeader(QUERY_ID_HEADER, query.formatId()));
   }
 
   private static Header createHeader(String name, Object value) {

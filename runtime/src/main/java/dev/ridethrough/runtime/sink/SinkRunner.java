@@ -99,7 +99,8 @@ final class SinkRunner {
     try (SinkTopic topic =
         new SinkTopic(
             settings.chooseSettings(endpoint),
-            endpoint.listTopics(), sink.jobId(),
+            endpoint.listTopics(),
+            sink.jobId(),
             maxMessageBytes,
             transactionTimeout)) {
       try {

@@ -1,8 +1,5 @@
 package dev.ridethrough.runtime.sink;
 
-import java.util.HashMap;
-import java.util.Map;
-
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.ResultService;
@@ -12,7 +9,9 @@ import dev.ridethrough.gateway.serving.SinkTopicState;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.result.RecordLoader;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -81,18 +80,23 @@ final class SinkSession {
     Map<String, SinkSubscription.Target> targetsByTopic = new HashMap<>();
     Map<String, TopicPositions> positionsByTopic = new HashMap<>();
     for (String topicName : sink.endpoint().listTopics()) {
-      boolean hasLogReservation = callFeed((feed, callback) -> feed.checkReservation(topicName, callback));
-      SinkTopicState state = topic.readState(topicName, context.queryCount, hasLogReservation, context.mayBeRestored);
-      SinkSubscription.Target target = callFeed((feed, callback) -> feed.openTarget(topicName, state, callback));
+      boolean hasLogReservation =
+          callFeed((feed, callback) -> feed.checkReservation(topicName, callback));
+      SinkTopicState state =
+          topic.readState(topicName, context.queryCount, hasLogReservation, context.mayBeRestored);
+      SinkSubscription.Target target =
+          callFeed((feed, callback) -> feed.openTarget(topicName, state, callback));
       // The session that stored a position has fenced them.
       if (state.groupPosition() == null && state.legacyPositions().isEmpty()) {
         topic.fenceRetiredJobs(context.retiredJobIds, fencedJobIds);
       }
       targetsByTopic.put(topicName, target);
-      positionsByTopic.put(topicName, new TopicPositions(target.startPosition(), state.reservedPosition()));
+      positionsByTopic.put(
+          topicName, new TopicPositions(target.startPosition(), state.reservedPosition()));
     }
     MessageRenderer renderer = createRenderer(Map.copyOf(positionsByTopic));
-    SinkSubscription subscription = SinkSubscription.fromTargets(targetsByTopic, sink.endpoint().queryTopics());
+    SinkSubscription subscription =
+        SinkSubscription.fromTargets(targetsByTopic, sink.endpoint().queryTopics());
     SinkPosition committed = subscription.position();
     SinkSubscription.Batch batch = SinkSubscription.Batch.createEmpty(subscription);
     while (true) {
@@ -111,10 +115,19 @@ final class SinkSession {
 
   private MessageRenderer createRenderer(Map<String, TopicPositions> startPositionsByTopic) {
     return switch (sink.format()) {
-      case ROWS -> new RowRenderer(startPositionsByTopic, result -> new RecordLoader(caller, results, result));
-      case WINDOWS -> (write, maxValueBytes, sender) ->
-          new ResultSplitter(write.result(), new RecordLoader(caller, results, write.result()), maxValueBytes)
-              .writeMessages(value -> sender.accept(SinkMessages.createMessage(write.topic(), write.result(), value)));
+      case ROWS ->
+          new RowRenderer(
+              startPositionsByTopic, result -> new RecordLoader(caller, results, result));
+      case WINDOWS ->
+          (write, maxValueBytes, sender) ->
+              new ResultSplitter(
+                      write.result(),
+                      new RecordLoader(caller, results, write.result()),
+                      maxValueBytes)
+                  .writeMessages(
+                      value ->
+                          sender.accept(
+                              SinkMessages.createMessage(write.topic(), write.result(), value)));
     };
   }
 
@@ -123,7 +136,8 @@ final class SinkSession {
     if (subscription.position().equals(committed)) {
       SinkSubscription.Batch batch =
           callFeed((feed, callback) -> feed.pollSubscription(subscription, callback));
-      if (batch.writes().isEmpty()) { return batch;
+      if (batch.writes().isEmpty()) {
+        return batch;
       }
       Thread.sleep(LINGER);
     }
@@ -133,6 +147,7 @@ final class SinkSession {
   private <T> T callFeed(BiConsumer<SinkFeed, Callback<T>> call) {
     return caller.callAgent(
         FEED_TIMEOUT,
-        callback -> results.callSinkFeed(sink.jobId(), callback, feed -> call.accept(feed, callback)));
+        callback ->
+            results.callSinkFeed(sink.jobId(), callback, feed -> call.accept(feed, callback)));
   }
 }

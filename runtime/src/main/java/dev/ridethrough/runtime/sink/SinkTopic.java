@@ -1,14 +1,12 @@
 package dev.ridethrough.runtime.sink;
 
-import dev.ridethrough.gateway.serving.SinkSubscription;
-import java.util.HashMap;
-
 import dev.ridethrough.core.result.codec.SinkPosition;
-import dev.ridethrough.gateway.serving.ServedResult;
+import dev.ridethrough.gateway.serving.SinkSubscription;
 import dev.ridethrough.gateway.serving.SinkTopicState;
 import dev.ridethrough.runtime.kafka.BoundedClients;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,8 +15,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeTransactionsResult;
@@ -29,7 +25,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -76,7 +71,7 @@ final class SinkTopic implements AutoCloseable {
   private static final int TARGET_REPLICA_COUNT = 3;
 
   private final List<String> topics;
-private final UUID jobId;
+  private final UUID jobId;
   private final PositionGroups positionGroups;
   private final KafkaClientSettings distantSettings;
   private final int maxMessageBytes;
@@ -88,20 +83,22 @@ private final UUID jobId;
   private @Nullable Long transactionStartNanos;
   private boolean hasFencedWriters;
   private final Map<String, SinkPosition> reservedPositionsByTopic = new HashMap<>();
-private final Map<String, Uuid> idsByTopic = new HashMap<>();
+  private final Map<String, Uuid> idsByTopic = new HashMap<>();
 
   SinkTopic(
       KafkaClientSettings settings,
-      List<String> topics, UUID jobId, int maxMessageBytes,
+      List<String> topics,
+      UUID jobId,
+      int maxMessageBytes,
       Duration transactionTimeout) {
     this.maxMessageBytes = maxMessageBytes;
     this.transactionTimeout = transactionTimeout;
     this.topics = topics;
-this.jobId = jobId;
-positionGroups = new PositionGroups(jobId);
-distantSettings =
+    this.jobId = jobId;
+    positionGroups = new PositionGroups(jobId);
+    distantSettings =
         settings.raiseTimeouts(transactionTimeout.dividedBy(10)).selectVerifiedServer();
-    
+
     int deliveryTimeoutMillis = (int) transactionTimeout.toMillis() / 3 * 2;
     Map<String, Object> properties =
         distantSettings.createProducerProperties(
@@ -157,7 +154,8 @@ distantSettings =
     }
     DescribeTransactionsResult descriptions =
         admin.describeTransactions(jobIds.stream().map(SinkTopic::formatTransactionalId).toList());
-    for (UUID retiredJobId : jobIds) { String transactionalId = formatTransactionalId(retiredJobId);
+    for (UUID retiredJobId : jobIds) {
+      String transactionalId = formatTransactionalId(retiredJobId);
       if (mayHaveWriter(descriptions.description(transactionalId))) {
         fenceWriter(transactionalId);
       }
@@ -183,7 +181,8 @@ distantSettings =
    * @param hasLogReservation whether the log has ever reserved a version for this topic
    * @param mayBeRestored whether the log may have lost such a reservation in a restore
    */
-  SinkTopicState readState(String topic, int queryCount, boolean hasLogReservation, boolean mayBeRestored)
+  SinkTopicState readState(
+      String topic, int queryCount, boolean hasLogReservation, boolean mayBeRestored)
       throws ExecutionException, InterruptedException {
     PositionGroups.StoredPositions stored = positionGroups.readPositions(admin, topic, queryCount);
     TopicPositions positions = stored.positions();
@@ -191,12 +190,15 @@ distantSettings =
       // The groups of an earlier release are older, so Kafka would have expired them first.
       boolean mayHaveMessages =
           hasLogReservation || (mayBeRestored && stored.legacyPositions().isEmpty());
-      positions = mayHaveMessages ? new TopicScanner(distantSettings, topic, jobId).findLastPositions() : TopicPositions.START;
+      positions =
+          mayHaveMessages
+              ? new TopicScanner(distantSettings, topic, jobId).findLastPositions()
+              : TopicPositions.START;
     }
     boolean hasGroup = stored.positions() != null;
     // A reservation that only the scan has found is not stored yet.
     reservedPositionsByTopic.put(topic, hasGroup ? positions.reserved() : SinkPosition.START);
-Uuid topicId = Objects.requireNonNull(idsByTopic.get(topic));
+    Uuid topicId = Objects.requireNonNull(idsByTopic.get(topic));
     return new SinkTopicState(
         new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()),
         hasGroup ? positions.committed() : null,
@@ -209,11 +211,22 @@ Uuid topicId = Objects.requireNonNull(idsByTopic.get(topic));
    * Commits the messages of {@code writes} with {@code positionsByTopic}, or those alone if they
    * reserve more or their renewal is due. An earlier call must have reserved {@code writes}.
    */
-  void writeResults(List<SinkSubscription.Write> writes, Map<String, TopicPositions> positionsByTopic, MessageRenderer renderer) {
-    boolean reservesMore = positionsByTopic.entrySet().stream().anyMatch(entry -> entry.getValue().reserved().isAfter(reservedPositionsByTopic.getOrDefault(entry.getKey(), SinkPosition.START)));
+  void writeResults(
+      List<SinkSubscription.Write> writes,
+      Map<String, TopicPositions> positionsByTopic,
+      MessageRenderer renderer) {
+    boolean reservesMore =
+        positionsByTopic.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry
+                        .getValue()
+                        .reserved()
+                        .isAfter(
+                            reservedPositionsByTopic.getOrDefault(
+                                entry.getKey(), SinkPosition.START)));
     long nowNanos = System.nanoTime();
-    if (writes.isEmpty() && !reservesMore
-        && nowNanos - nextRenewalNanos < 0) {
+    if (writes.isEmpty() && !reservesMore && nowNanos - nextRenewalNanos < 0) {
       return;
     }
     transactionStartNanos = nowNanos;
@@ -225,7 +238,8 @@ Uuid topicId = Objects.requireNonNull(idsByTopic.get(topic));
     positionGroups.addToTransaction(producer, positionsByTopic);
     producer.commitTransaction();
     transactionStartNanos = null;
-    positionsByTopic.forEach((topic, positions) -> reservedPositionsByTopic.put(topic, positions.reserved()));
+    positionsByTopic.forEach(
+        (topic, positions) -> reservedPositionsByTopic.put(topic, positions.reserved()));
   }
 
   @Override
@@ -252,13 +266,15 @@ Uuid topicId = Objects.requireNonNull(idsByTopic.get(topic));
 
   private short chooseReplicaCount(String topic) throws ExecutionException, InterruptedException {
     int brokerCount = admin.describeCluster().nodes().get().size();
-    return (short) Math.max(findDefaultReplicaCount(topic), Math.min(TARGET_REPLICA_COUNT, brokerCount));
+    return (short)
+        Math.max(findDefaultReplicaCount(topic), Math.min(TARGET_REPLICA_COUNT, brokerCount));
   }
 
   /**
    * Returns 1 if Kafka refuses its own default, or hides it for lack of {@code DescribeConfigs}.
    */
-  private int findDefaultReplicaCount(String topic) throws ExecutionException, InterruptedException {
+  private int findDefaultReplicaCount(String topic)
+      throws ExecutionException, InterruptedException {
     NewTopic defaults = new NewTopic(topic, Optional.of(1), Optional.empty());
     try {
       return admin

@@ -12,6 +12,7 @@ record TopicPositions(SinkPosition committed, SinkPosition reserved) {
   static final TopicPositions START = new TopicPositions(SinkPosition.START, SinkPosition.START);
 
   TopicPositions selectLater(TopicPositions other) {
-    return new TopicPositions(committed.selectLater(other.committed), reserved.selectLater(other.reserved));
+    return new TopicPositions(
+        committed.selectLater(other.committed), reserved.selectLater(other.reserved));
   }
 }

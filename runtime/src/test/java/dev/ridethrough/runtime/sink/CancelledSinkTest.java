@@ -139,7 +139,8 @@ class CancelledSinkTest {
               () ->
                   topic.writeResults(
                       Collections.singletonList(null),
-                      Map.of("output", TopicPositions.START), (_, _, _) -> {
+                      Map.of("output", TopicPositions.START),
+                      (_, _, _) -> {
                         topic.sendMessage(new ProducerRecord<>("output", new byte[1]));
                         throw new IllegalStateException("the job is deleted");
                       }))

@@ -1,13 +1,12 @@
 package dev.ridethrough.runtime.sink;
 
-import java.util.Map;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -39,7 +38,8 @@ class SinkSendFailureTest {
               () ->
                   topic.writeResults(
                       Collections.singletonList(null),
-                      Map.of("output", TopicPositions.START), (_, _, _) -> {
+                      Map.of("output", TopicPositions.START),
+                      (_, _, _) -> {
                         topic.sendMessage(new ProducerRecord<>("output", new byte[1]));
                         throw new IllegalStateException("sendMessage has ignored its timeout");
                       }))

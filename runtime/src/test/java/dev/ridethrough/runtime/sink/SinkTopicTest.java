@@ -63,7 +63,10 @@ class SinkTopicTest {
 
       topic.writeResults(
           List.of(),
-          Map.of("upgraded", new TopicPositions(new SinkPosition(12, 2, 30_000), new SinkPosition(14, 0, 40_000))), null);
+          Map.of(
+              "upgraded",
+              new TopicPositions(new SinkPosition(12, 2, 30_000), new SinkPosition(14, 0, 40_000))),
+          null);
 
       // Only a new session's fence waits until the commit has reached the group.
       try (SinkTopic nextTopic = openTopic("upgraded")) {

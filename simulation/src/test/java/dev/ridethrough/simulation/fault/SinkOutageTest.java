@@ -187,8 +187,9 @@ class SinkOutageTest {
     var state =
         new SinkTopicState(
             new UUID(1, 1), sinkPosition, SinkPosition.START, SinkPosition.START, Map.of());
-    SinkSubscription.Target target = callFeed((feed, callback) -> feed.openTarget("output", state, callback));
-SinkSubscription subscription = SinkSubscription.fromTargets(Map.of("output", target), null);
+    SinkSubscription.Target target =
+        callFeed((feed, callback) -> feed.openTarget("output", state, callback));
+    SinkSubscription subscription = SinkSubscription.fromTargets(Map.of("output", target), null);
     while (scheduler.getEpochMillis() < endMillis) {
       subscription = commitBatch(subscription);
       scheduler.runFor(1_000);
@@ -201,7 +202,7 @@ SinkSubscription subscription = SinkSubscription.fromTargets(Map.of("output", ta
     sinkPosition = subscription.position();
     long byteCount = 0;
     for (var write : pollBatch(subscription).writes()) {
-var result = write.result();
+      var result = write.result();
       var version = result.version();
       int queryIndex = result.query().queryIndex();
       sinkPosition = new SinkPosition(version.version(), queryIndex, version.windowEndMillis());

@@ -1,18 +1,18 @@
 package dev.ridethrough.verification.ingest;
 
-import dev.ridethrough.verification.cluster.Role;
+import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.verification.SharedCluster;
+import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.LocalCluster;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.http.ApiClient;
 import java.util.Arrays;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
-import dev.ridethrough.verification.SharedCluster;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
-import dev.ridethrough.verification.cluster.ClusterOptions;
 
 /** Runs a Flink script whose INSERT statements write to two Kafka tables. */
 class KafkaRowSinkIT {
@@ -41,34 +41,59 @@ class KafkaRowSinkIT {
         var singles = new TopicReader(servers, name + "-singles");
         var repeats = new TopicReader(servers, name + "-repeats")) {
       ApiClient gateway = cluster.getGateway(0);
-      gateway.submitJob(script + INSERT.formatted(name, servers, "repeats", "> 1")).requireStatus(201);
+      gateway
+          .submitJob(script + INSERT.formatted(name, servers, "repeats", "> 1"))
+          .requireStatus(201);
       sendRecords(gateway, name, 1, 2, 3, 3);
       gateway.postWatermark(name, HISTORY_MILLIS + 1_000);
-      assertThat(singles.waitForMessages(2)).map(KafkaRowSinkIT::describeMessage).containsExactly("1=1", "2=1");
-      assertThat(repeats.waitForMessages(1)).map(KafkaRowSinkIT::describeMessage).containsExactly("3=2");
+      assertThat(singles.waitForMessages(2))
+          .map(KafkaRowSinkIT::describeMessage)
+          .containsExactly("1=1", "2=1");
+      assertThat(repeats.waitForMessages(1))
+          .map(KafkaRowSinkIT::describeMessage)
+          .containsExactly("3=2");
 
       cluster.killNodes(cluster.listNodes(Role.GATEWAY));
       cluster.startNodes(cluster.listNodes(Role.GATEWAY));
       sendRecords(gateway, name, 1);
-      assertThat(singles.waitForMessages(4)).map(KafkaRowSinkIT::describeMessage).containsExactly("1=1", "2=1", "1=null", "2=1");
-      assertThat(repeats.waitForMessages(3)).map(KafkaRowSinkIT::describeMessage).containsExactly("3=2", "1=2", "3=2");
+      assertThat(singles.waitForMessages(4))
+          .map(KafkaRowSinkIT::describeMessage)
+          .containsExactly("1=1", "2=1", "1=null", "2=1");
+      assertThat(repeats.waitForMessages(3))
+          .map(KafkaRowSinkIT::describeMessage)
+          .containsExactly("3=2", "1=2", "3=2");
 
       // A new topic gets the retained result, and the other topic no repeat.
-      gateway.updateJob(name, "", script + INSERT.formatted(name, servers, "repeats", "> 1").replace("-repeats", "-moved")).requireStatus(200);
+      gateway
+          .updateJob(
+              name,
+              "",
+              script
+                  + INSERT.formatted(name, servers, "repeats", "> 1").replace("-repeats", "-moved"))
+          .requireStatus(200);
       try (var moved = new TopicReader(servers, name + "-moved")) {
-        assertThat(moved.waitForMessages(2)).map(KafkaRowSinkIT::describeMessage).containsExactly("1=2", "3=2");
+        assertThat(moved.waitForMessages(2))
+            .map(KafkaRowSinkIT::describeMessage)
+            .containsExactly("1=2", "3=2");
       }
-      assertThat(singles.waitForMessages(4)).hasSize(4).allMatch(message -> message.headers().lastHeader("query_id") != null);
+      assertThat(singles.waitForMessages(4))
+          .hasSize(4)
+          .allMatch(message -> message.headers().lastHeader("query_id") != null);
     }
   }
 
   private static void sendRecords(ApiClient gateway, String name, int... ids) {
-    String body = Arrays.stream(ids).mapToObj(id -> id + "," + HISTORY_MILLIS + "\n").collect(Collectors.joining("", "id,ts\n", ""));
+    String body =
+        Arrays.stream(ids)
+            .mapToObj(id -> id + "," + HISTORY_MILLIS + "\n")
+            .collect(Collectors.joining("", "id,ts\n", ""));
     gateway.postRecords(name, "text/csv", body).requireStatus(200);
   }
 
   private static String describeMessage(ConsumerRecord<String, String> message) {
     JsonMapper mapper = JsonMapper.shared();
-    return mapper.readTree(message.key()).at("/key/meter") + "=" + (message.value() == null ? null : mapper.readTree(message.value()).get("readings"));
+    return mapper.readTree(message.key()).at("/key/meter")
+        + "="
+        + (message.value() == null ? null : mapper.readTree(message.value()).get("readings"));
   }
 }

@@ -141,27 +141,37 @@ public sealed interface ResultRecord {
   /**
    * What a job retains. That of the highest version in the topic applies.
    *
-   * @param hasRowSink whether superseded versions are retained until the sink has deleted their rows
+   * @param hasRowSink whether superseded versions are retained until the sink has deleted their
+   *     rows
    */
-  record Retention(int planVersion, long millis, List<Integer> discardedQueryIndexes, boolean hasRowSink) {
+  record Retention(
+      int planVersion, long millis, List<Integer> discardedQueryIndexes, boolean hasRowSink) {
     /** Reads the optional last field of a record. */
     public static @Nullable Retention readFrom(ByteReader reader) {
       return reader.getRemainingBytes() == 0
           ? null
           : new Retention(
-              reader.readVarInt(), reader.readVarLong(), reader.readList(reader::readVarInt), reader.getRemainingBytes() > 0 && reader.readBoolean());
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readList(reader::readVarInt),
+              reader.getRemainingBytes() > 0 && reader.readBoolean());
     }
 
     public static Retention fromPlan(JobPlan plan) {
       return new Retention(
-          plan.getVersion(), plan.resultRetentionMillis(), plan.listDiscardedQueryIndexes(), plan.hasRowSink());
+          plan.getVersion(),
+          plan.resultRetentionMillis(),
+          plan.listDiscardedQueryIndexes(),
+          plan.hasRowSink());
     }
 
     /** Writes nothing for a submitted version without a row sink. */
     public ByteWriter writeTo(ByteWriter writer) {
       if (planVersion > 0 || hasRowSink) {
         writer.writeVarLong(planVersion).writeVarLong(millis);
-        writer.writeList(discardedQueryIndexes, index -> writer.writeVarLong(index)); } return hasRowSink ? writer.writeBoolean(true) : writer;
+        writer.writeList(discardedQueryIndexes, index -> writer.writeVarLong(index));
+      }
+      return hasRowSink ? writer.writeBoolean(true) : writer;
     }
   }
 }
