@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks;
 
+import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;
@@ -18,10 +19,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** The second loss comes just before a long window's end, when new standbys hold nothing yet. */
-@Command(name = "second-rack", description = "Lose a rack of workers, and another one 5 s later.")
+@Command(
+    name = "second-rack",
+    description = "Lose a rack of workers, and another one seconds later.")
 final class SecondRackScenario extends Scenario {
   private static final String JOB_NAME = "second_rack";
-  private static final long LOSS_GAP_MILLIS = 5_000;
   private static final long SECOND_LOSS_LEAD_MILLIS = 500;
   private static final long DETECTION_MILLIS = 1_500;
   private static final long POLL_MARGIN_MILLIS = 500;
@@ -30,6 +32,12 @@ final class SecondRackScenario extends Scenario {
 
   @Option(names = "--rounds", description = "Pairs of losses. Every second pair is silent.")
   private int roundCount = 4;
+
+  @Option(
+      names = "--gap",
+      converter = DurationConverter.class,
+      description = "Time between the two losses.")
+  private Duration gap = Duration.ofSeconds(5);
 
   SecondRackScenario() {
     options.workload.rate = 8_000_000;
@@ -64,12 +72,12 @@ final class SecondRackScenario extends Scenario {
     List<Node> first = cluster.listRackWorkers("rack-" + round % options.rackCount);
     List<Node> second = cluster.listRackWorkers("rack-" + (round + 1) % options.rackCount);
     List<Node> survivors = new ArrayList<>(cluster.listNodes(Role.WORKER));
-    Waits.sleepUntil(secondMillis - LOSS_GAP_MILLIS - 1_000);
+    Waits.sleepUntil(secondMillis - gap.toMillis() - 1_000);
     int partitionCount = (int) testbed.fetchStatus(JOB_NAME).countPartitions(survivors);
     boolean silent = round % 2 == 0;
     measurements.beginFault();
     NodeLoss firstLoss =
-        NodeLoss.injectLoss(testbed, run, first, silent, secondMillis - LOSS_GAP_MILLIS);
+        NodeLoss.injectLoss(testbed, run, first, silent, secondMillis - gap.toMillis());
     survivors.removeAll(first);
     Long firstMillis =
         measureUnprotectedMillis(

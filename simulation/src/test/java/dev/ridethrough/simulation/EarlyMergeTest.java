@@ -50,6 +50,29 @@ class EarlyMergeTest {
     assertThat(fixture.measureDelayMillis(endMillis, 65)).isLessThan(400);
   }
 
+  @Test
+  void mergesAgainAfterARowThatFollowsTheEarlyClose() {
+    fixture.scheduleAtClose(
+        endMillis,
+        -200,
+        () -> CountingJob.postRows(fixture.gateway, fixture.job, endMillis - 1, 64));
+    fixture.scheduleAtClose(endMillis, -20, () -> cutPowerExcept(root));
+
+    assertThat(fixture.measureDelayMillis(endMillis, 128)).isLessThan(100);
+  }
+
+  @Test
+  void closesEarlyAlthoughTheRowsOfThePreviousPaneWereDelayed() {
+    long previousEndMillis = endMillis - LiveJobFixture.WINDOW_MILLIS;
+    fixture.scheduleAtClose(
+        previousEndMillis,
+        -30,
+        () -> CountingJob.postRows(fixture.gateway, fixture.job, previousEndMillis - 1, 64));
+    fixture.scheduleAtClose(endMillis, -20, () -> cutPowerExcept(root));
+
+    assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(100);
+  }
+
   private void cutPowerExcept(NodeIdentity survivor) {
     fixture.workers.stream()
         .filter(worker -> !worker.getIdentity().equals(survivor))

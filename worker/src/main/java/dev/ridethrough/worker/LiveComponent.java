@@ -48,7 +48,7 @@ final class LiveComponent implements JobComponent {
     live = context.live();
     host = context.host();
     timeline = context.timeline();
-    earlyCloser = new EarlyCloser(clock, mergeService.getEarlyTree());
+    earlyCloser = new EarlyCloser(clock, mergeService.getEarlyTree(), live);
   }
 
   @Override

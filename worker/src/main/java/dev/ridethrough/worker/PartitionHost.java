@@ -142,12 +142,6 @@ final class PartitionHost {
     return started.size();
   }
 
-  TimeRanges findMissingPanes() {
-    return partitions.values().stream()
-        .map(each -> each.getBacklog().findMissingPanes())
-        .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
-  }
-
   void applyPlan(JobPlan plan, List<OperatorPlan> operators) {
     partitions.values().forEach(state -> state.applyPlan(plan, operators));
     restores.values().forEach(restore -> restore.state().applyPlan(plan, operators));

@@ -19,6 +19,12 @@ final class ReplayPause {
   private static final long MAX_MARGIN_MILLIS = 1_000;
 
   /**
+   * The margin if a closing window is approximate. A group outside the error budget has no result
+   * until replay ends, so replay yields only to the early close and the publication.
+   */
+  private static final long APPROXIMATE_MARGIN_MILLIS = 200;
+
+  /**
    * While a close is overdue, replay runs for a fifth of each pane or of this, if it is shorter.
    */
   private static final long MAX_CYCLE_MILLIS = 10_000;
@@ -52,9 +58,14 @@ final class ReplayPause {
    * @param closedTimeMillis the event time up to which windows have closed
    * @param catchingUp whether a live cursor has not yet reached the end of its log partition
    * @param missingPanes the panes without which a current window has no result
+   * @param unreadPanes the panes without which a window has no exact result
    */
   boolean isPaused(
-      Clock clock, long closedTimeMillis, boolean catchingUp, Supplier<TimeRanges> missingPanes) {
+      Clock clock,
+      long closedTimeMillis,
+      boolean catchingUp,
+      Supplier<TimeRanges> missingPanes,
+      Supplier<TimeRanges> unreadPanes) {
     long nowMillis = clock.getMonotonicMillis();
     catchUpDeadlineMillis =
         catchingUp
@@ -62,7 +73,7 @@ final class ReplayPause {
             : Long.MAX_VALUE;
     return catchingUp && nowMillis < catchUpDeadlineMillis
         ? !missingPanes.get().hasAny()
-        : isPausedForClose(clock.getEpochMillis(), closedTimeMillis, missingPanes);
+        : isPausedForClose(clock.getEpochMillis(), closedTimeMillis, missingPanes, unreadPanes);
   }
 
   /**
@@ -70,7 +81,10 @@ final class ReplayPause {
    * may be what delays the ingest, so an overdue close leaves repairs only a fifth of the time.
    */
   private boolean isPausedForClose(
-      long nowEpochMillis, long closedTimeMillis, Supplier<TimeRanges> missingPanes) {
+      long nowEpochMillis,
+      long closedTimeMillis,
+      Supplier<TimeRanges> missingPanes,
+      Supplier<TimeRanges> unreadPanes) {
     long marginMillis = Math.min(MAX_MARGIN_MILLIS, paneMillis / 10);
     long shiftedMillis = nowEpochMillis - watermarkDelayMillis + marginMillis;
     long endMillis = lastCloseByTime.applyAsLong(shiftedMillis);
@@ -84,10 +98,14 @@ final class ReplayPause {
           && phaseMillis % cycleMillis < cycleMillis * 4 / 5
           && !missingPanes.get().hasAny();
     }
-    TimeRanges missing = missingPanes.get();
+    long sinceCloseMillis = phaseMillis - marginMillis;
+    boolean isNearClose =
+        Math.abs(sinceCloseMillis) < APPROXIMATE_MARGIN_MILLIS
+            || (sinceCloseMillis >= 0 && closedTimeMillis < endMillis);
+    TimeRanges neededPanes = isNearClose ? missingPanes.get() : unreadPanes.get();
     return closes.windows().stream()
         .filter(window -> window.getFirstEnd(endMillis - 1) == endMillis)
         .map(window -> WindowEnds.getPanes(window, endMillis))
-        .noneMatch(panes -> missing.intersectRanges(panes).hasAny());
+        .noneMatch(panes -> neededPanes.containsAny(panes));
   }
 }

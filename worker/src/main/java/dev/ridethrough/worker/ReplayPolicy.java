@@ -9,7 +9,10 @@ import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.merge.FinishedWindows;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.partition.PartitionState;
+import dev.ridethrough.worker.state.partition.ReplayBacklog;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Decides when one job's replay runs on this worker, with what weight, and for which partitions.
@@ -37,7 +40,8 @@ final class ReplayPolicy {
 
   private ReplayPause pause;
   private List<WindowSpec> longWindows = List.of();
-  private long completeAtMillis = Long.MIN_VALUE;
+  private final PaneQuery missingPanes;
+  private final PaneQuery unreadPanes;
   private long hedgeFreeAtMillis;
   private long idleAtMillis;
   private boolean isPaused;
@@ -49,6 +53,8 @@ final class ReplayPolicy {
     this.host = host;
     this.live = live;
     this.replay = replay;
+    missingPanes = new PaneQuery(ReplayBacklog::findMissingPanes);
+    unreadPanes = new PaneQuery(ReplayBacklog::findUnreadPanes);
     pause = createPause(plan, OperatorPlan.listOperators(plan));
     idleAtMillis = clock.getMonotonicMillis();
   }
@@ -85,13 +91,14 @@ final class ReplayPolicy {
     if (live.isSealing()) {
       // A restored pane that omits light keys becomes missing for longer windows at its seal.
       replay.requestPlanning();
-      completeAtMillis = Long.MIN_VALUE;
+      missingPanes.invalidateCache();
+      unreadPanes.invalidateCache();
       return false;
     }
     isPaused =
         job.isLive()
             && pause.isPaused(
-                clock, job.getClosedTimeMillis(), live.isCatchingUp(), this::findMissingPanes);
+                clock, job.getClosedTimeMillis(), live.isCatchingUp(), missingPanes, unreadPanes);
     return !isPaused && !deferral.isActive(clock.getMonotonicMillis());
   }
 
@@ -130,15 +137,33 @@ final class ReplayPolicy {
                 window.getFirstEnd(nowMillis - DUE_MARGIN_MILLIS) <= nowMillis + DUE_MARGIN_MILLIS);
   }
 
-  private TimeRanges findMissingPanes() {
-    long nowMillis = clock.getMonotonicMillis();
-    boolean isRecovering = replay.isActive() || host.hasHedges() || live.isCatchingUp();
-    if (nowMillis
-        < completeAtMillis + (isRecovering ? RECOVERY_CACHE_MILLIS : COMPLETENESS_CACHE_MILLIS)) {
-      return TimeRanges.EMPTY;
+  /** The union of {@code selector} over the partitions. An empty one is cached. */
+  private final class PaneQuery implements Supplier<TimeRanges> {
+    private final Function<ReplayBacklog, TimeRanges> selector;
+    private long emptyAtMillis = Long.MIN_VALUE;
+
+    PaneQuery(Function<ReplayBacklog, TimeRanges> selector) {
+      this.selector = selector;
     }
-    TimeRanges panes = host.findMissingPanes();
-    completeAtMillis = panes.hasAny() ? Long.MIN_VALUE : nowMillis;
-    return panes;
+
+    void invalidateCache() {
+      emptyAtMillis = Long.MIN_VALUE;
+    }
+
+    @Override
+    public TimeRanges get() {
+      long nowMillis = clock.getMonotonicMillis();
+      boolean isRecovering = replay.isActive() || host.hasHedges() || live.isCatchingUp();
+      if (nowMillis
+          < emptyAtMillis + (isRecovering ? RECOVERY_CACHE_MILLIS : COMPLETENESS_CACHE_MILLIS)) {
+        return TimeRanges.EMPTY;
+      }
+      TimeRanges panes =
+          host.listPartitions().stream()
+              .map(state -> selector.apply(state.getBacklog()))
+              .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+      emptyAtMillis = panes.hasAny() ? Long.MIN_VALUE : nowMillis;
+      return panes;
+    }
   }
 }

@@ -30,6 +30,7 @@ class ReplayPauseTest {
                             new SuppliedClock(() -> nowMillis),
                             Long.MAX_VALUE,
                             false,
+                            () -> MISSING_PANES,
                             () -> MISSING_PANES)))
         .containsExactly(false, true, true, false);
   }
@@ -38,12 +39,35 @@ class ReplayPauseTest {
   void continuesIfClosingWindowHasMissingPanes() {
     assertThat(
             pause.isPaused(
-                new SuppliedClock(() -> 300_500), Long.MAX_VALUE, false, () -> MISSING_PANES))
+                new SuppliedClock(() -> 300_500),
+                Long.MAX_VALUE,
+                false,
+                () -> MISSING_PANES,
+                () -> MISSING_PANES))
         .isFalse();
     assertThat(
             pause.isPaused(
-                new SuppliedClock(() -> 600_500), Long.MAX_VALUE, false, () -> MISSING_PANES))
+                new SuppliedClock(() -> 600_500),
+                Long.MAX_VALUE,
+                false,
+                () -> MISSING_PANES,
+                () -> MISSING_PANES))
         .isTrue();
+  }
+
+  @Test
+  void pausesOnlyAroundThePublicationIfClosingWindowIsApproximate() {
+    assertThat(
+            LongStream.range(299_000, 302_000)
+                .filter(
+                    nowMillis ->
+                        pause.isPaused(
+                            new SuppliedClock(() -> nowMillis),
+                            Long.MAX_VALUE,
+                            false,
+                            () -> TimeRanges.EMPTY,
+                            () -> MISSING_PANES)))
+        .containsExactlyElementsOf(LongStream.range(300_301, 300_700).boxed().toList());
   }
 
   @Test
@@ -56,6 +80,7 @@ class ReplayPauseTest {
                             new SuppliedClock(() -> nowMillis),
                             Long.MAX_VALUE,
                             true,
+                            () -> TimeRanges.EMPTY,
                             () -> TimeRanges.EMPTY)))
         .containsExactly(true, true, false);
   }
@@ -77,6 +102,7 @@ class ReplayPauseTest {
                             new SuppliedClock(() -> nowMillis),
                             100_000,
                             false,
+                            () -> TimeRanges.EMPTY,
                             () -> TimeRanges.EMPTY))
                 .count())
         .isGreaterThanOrEqualTo(1_000);
@@ -86,7 +112,11 @@ class ReplayPauseTest {
   void continuesDuringCatchUpIfPanesAreMissing() {
     assertThat(
             pause.isPaused(
-                new SuppliedClock(() -> 102_000), Long.MAX_VALUE, true, () -> MISSING_PANES))
+                new SuppliedClock(() -> 102_000),
+                Long.MAX_VALUE,
+                true,
+                () -> MISSING_PANES,
+                () -> MISSING_PANES))
         .isFalse();
   }
 
@@ -100,9 +130,16 @@ class ReplayPauseTest {
                             new SuppliedClock(() -> nowMillis),
                             90_000,
                             false,
+                            () -> TimeRanges.EMPTY,
                             () -> TimeRanges.EMPTY)))
         .hasSize(8_000);
-    assertThat(pause.isPaused(new SuppliedClock(() -> 104_000), 90_000, false, () -> MISSING_PANES))
+    assertThat(
+            pause.isPaused(
+                new SuppliedClock(() -> 104_000),
+                90_000,
+                false,
+                () -> MISSING_PANES,
+                () -> MISSING_PANES))
         .isFalse();
   }
 
@@ -117,6 +154,7 @@ class ReplayPauseTest {
                             new SuppliedClock(() -> nowMillis),
                             Long.MAX_VALUE,
                             false,
+                            () -> MISSING_PANES,
                             () -> MISSING_PANES)))
         .hasSize(2_000);
   }
@@ -134,7 +172,11 @@ class ReplayPauseTest {
         .filter(
             nowMillis ->
                 pause.isPaused(
-                    new SuppliedClock(() -> nowMillis), 0, false, () -> TimeRanges.EMPTY))
+                    new SuppliedClock(() -> nowMillis),
+                    0,
+                    false,
+                    () -> TimeRanges.EMPTY,
+                    () -> TimeRanges.EMPTY))
         .count();
   }
 

@@ -15,12 +15,16 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.worker.memory.JobMemory;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +34,11 @@ import org.jspecify.annotations.Nullable;
  * merger and its first alternate, with the sum of their {@link PaneDigest} terms. If the root's sum
  * equals the digest of the close, its merge is exact, and the window needs no partition any more.
  *
- * <p>Nothing here is acknowledged or repeated. After a late row or a lost message, the window waits
- * for the partials that every partition sends at its seal. See {@code journal/early-merge.md}.
+ * <p>A restored partition sends its approximate partial in the same way, and the root's merge is
+ * then approximate. A partition that gets further rows sends its partials again.
+ *
+ * <p>Nothing here is acknowledged. After a lost message, the window waits for the partials that
+ * every partition sends at its seal. See {@code journal/early-merge.md}.
  */
 public final class EarlyMergeTree {
   /** A larger batch costs more to merge again than an early result gains. */
@@ -43,33 +50,27 @@ public final class EarlyMergeTree {
     }
   }
 
-  /** A hedge's batches are combined apart, since their primary may have sent them too. */
-  private record CombinationKey(WindowKey window, @Nullable NodeIdentity primary) {}
+  /**
+   * A hedge's batches are combined apart, since their primary may have sent them too.
+   *
+   * @param approximatePartition null for exact batches. An approximate one is sent by itself.
+   */
+  private record CombinationKey(
+      WindowKey window, @Nullable NodeIdentity primary, @Nullable Integer approximatePartition) {}
 
-  private static final class Combination {
-    final List<PartialBatch> batches = new ArrayList<>();
-    long digestSum;
-  }
-
-  private static final class Window {
-    final OperatorMerger merger;
-    long digestSum;
-
-    /** At the root, the complete merge until it is verified. */
-    @Nullable MergedBatch merged;
-
-    Window(OperatorMerger merger) {
-      this.merger = merger;
-    }
-  }
+  private record PartitionBatch(PartialBatch batch, long digestTerm) {}
 
   private final NodeEnvironment environment;
   private final PeerMonitor peers;
   private final JobMemory memory;
   private final MergerAlternates alternates;
-  private final Map<CombinationKey, Combination> unsentBatches = new LinkedHashMap<>();
+
+  /** The latest batch of each partition. A combination is sent whole after each change. */
+  private final Map<CombinationKey, Map<Integer, PartitionBatch>> combinations = new HashMap<>();
+
+  private final SequencedSet<CombinationKey> unsentKeys = new LinkedHashSet<>();
   private final Deque<MergeMessage.EarlyDelivery> deliveries = new ArrayDeque<>();
-  private final Map<WindowKey, Window> windows = new LinkedHashMap<>();
+  private final Map<WindowKey, EarlyWindow> windows = new LinkedHashMap<>();
   private JobState job;
   private List<OperatorPlan> operators;
   private int planVersion;
@@ -94,30 +95,28 @@ public final class EarlyMergeTree {
   public void addBatch(PartialBatch batch, long digestTerm) {
     int partition = batch.getFirstInput();
     WindowKey window = new WindowKey(job.getMergeTree().getLeafMerger(partition), batch);
-    Combination combination =
-        unsentBatches.computeIfAbsent(
-            new CombinationKey(window, job.getAssignment(partition).primary()),
-            _ -> new Combination());
-    // A partition that was restarted on this worker closes its pane again.
-    if (combination.batches.stream().noneMatch(other -> other.getFirstInput() == partition)) {
-      combination.batches.add(batch);
-      combination.digestSum += digestTerm;
-    }
+    CombinationKey key =
+        new CombinationKey(
+            window, job.getAssignment(partition).primary(), batch.exact() ? null : partition);
+    combinations
+        .computeIfAbsent(key, _ -> new TreeMap<>())
+        .put(partition, new PartitionBatch(batch, digestTerm));
+    unsentKeys.add(key);
   }
 
   /** Sends the added batches of one window, or returns false if there are none. */
   public boolean sendBatches() {
-    if (unsentBatches.isEmpty()) {
+    if (unsentKeys.isEmpty()) {
       return false;
     }
-    CombinationKey key = unsentBatches.keySet().iterator().next();
-    Combination combination = Objects.requireNonNull(unsentBatches.remove(key));
-    List<PartialBatch> batches = combination.batches;
+    CombinationKey key = unsentKeys.removeFirst();
+    Collection<PartitionBatch> parts = Objects.requireNonNull(combinations.get(key)).values();
+    List<PartialBatch> batches = parts.stream().map(PartitionBatch::batch).toList();
     if (admitsBytes(batches.stream().mapToLong(PartialBatch::countBytes).sum())) {
       OperatorPlan operator = operators.get(key.window.operatorIndex);
       sendBatch(
           key.window.target,
-          combination.digestSum,
+          parts.stream().mapToLong(PartitionBatch::digestTerm).sum(),
           batches.size() == 1
               ? batches.getFirst()
               : BatchCombiner.combineBatches(job.getPlan(), operator, batches));
@@ -132,7 +131,8 @@ public final class EarlyMergeTree {
       operators = finished.operators();
       dropWindows();
     }
-    unsentBatches.keySet().removeIf(key -> key.window.endMillis <= job.getClosedTimeMillis());
+    combinations.keySet().removeIf(key -> key.window.endMillis <= job.getClosedTimeMillis());
+    unsentKeys.retainAll(combinations.keySet());
     windows
         .keySet()
         .removeIf(
@@ -151,46 +151,47 @@ public final class EarlyMergeTree {
 
   /** Passes the windows that a close has verified to {@code output}, and returns a work count. */
   int doWork(BiConsumer<OperatorPlan, MergedBatch> output) {
-    int workCount =
-        deliveries.isEmpty()
-            ? 0
-            : StepDeadline.startStep(environment.clock()).repeatAction(this::mergeNextDelivery);
+    if (deliveries.isEmpty() && windows.isEmpty()) {
+      return 0;
+    }
+    while (deliveries.pollFirst() instanceof MergeMessage.EarlyDelivery delivery) {
+      windows
+          .computeIfAbsent(new WindowKey(delivery.target(), delivery.batch()), this::createWindow)
+          .addDelivery(delivery);
+    }
+    int workCount = 0;
     PaneDigest digest = job.getProgress().findLastPaneDigest();
-    for (Map.Entry<WindowKey, Window> entry : windows.entrySet()) {
-      Window window = entry.getValue();
-      if (window.merged instanceof MergedBatch merged
+    for (Map.Entry<WindowKey, EarlyWindow> entry : windows.entrySet()) {
+      if (entry.getValue().findMerge() instanceof EarlyWindow.Merge merge
           && isPublisher()
           && digest != null
           && digest.endMillis() == entry.getKey().endMillis
-          && digest.sum() == window.digestSum
+          && digest.sum() == merge.digestSum()
           && planVersion == job.getPlan().getVersion()) {
-        window.merged = null;
-        merged
+        entry.getValue().removeMerge();
+        merge
+            .batch()
             .windows()
             .replaceAll(
                 (_, each) -> new MergedBatch.Window(digest.closedAtMillis(), each.reductions()));
-        output.accept(operators.get(entry.getKey().operatorIndex), merged);
+        output.accept(operators.get(entry.getKey().operatorIndex), merge.batch());
         workCount++;
       }
     }
-    return workCount;
+    return workCount
+        + StepDeadline.startStep(environment.clock()).repeatAction(this::mergeNextBatch);
   }
 
   long getRetainedBytes() {
-    long byteCount = deliveries.stream().mapToLong(each -> each.batch().countBytes()).sum();
-    for (Window window : windows.values()) {
-      byteCount +=
-          window.merged == null
-              ? window.merger.getRetainedBytes()
-              : window.merged.windows().firstEntry().getValue().byteCount();
-    }
-    return byteCount;
+    return deliveries.stream().mapToLong(each -> each.batch().countBytes()).sum()
+        + windows.values().stream().mapToLong(EarlyWindow::getRetainedBytes).sum();
   }
 
   /** Returns false if there was nothing to free. */
   boolean dropWindows() {
     boolean hasState = !windows.isEmpty() || !deliveries.isEmpty();
-    unsentBatches.clear();
+    combinations.clear();
+    unsentKeys.clear();
     deliveries.clear();
     windows.clear();
     return hasState;
@@ -207,46 +208,43 @@ public final class EarlyMergeTree {
     return root == null || root.equals(environment.identity()) || peers.isSilent(root);
   }
 
-  private boolean mergeNextDelivery() {
-    MergeMessage.EarlyDelivery delivery = deliveries.pollFirst();
-    if (delivery == null) {
-      return false;
+  /** Only the root keeps a complete merge, until it is verified. */
+  private boolean mergeNextBatch() {
+    for (Map.Entry<WindowKey, EarlyWindow> entry : windows.entrySet()) {
+      EarlyWindow window = entry.getValue();
+      if (window.mergeNextBatch()) {
+        if (window.findMerge() instanceof EarlyWindow.Merge merge
+            && job.getMergeTree().getParent(entry.getKey().target) instanceof MergerId parent) {
+          window.removeMerge();
+          forwardMerge(entry.getKey(), parent, merge);
+        }
+        return true;
+      }
     }
-    PartialBatch batch = delivery.batch();
-    Window window =
-        windows.computeIfAbsent(new WindowKey(delivery.target(), batch), this::createWindow);
-    if (window.merger.canAddBatch(batch) && !window.merger.listGrowingEnds(batch).isEmpty()) {
-      window.merger.addBatch(batch);
-      window.digestSum += delivery.digestSum();
-      window.merger.emitBatches(0, merged -> forwardWindow(delivery, window, merged));
-    }
-    return true;
+    return false;
   }
 
-  private Window createWindow(WindowKey key) {
+  private EarlyWindow createWindow(WindowKey key) {
     MergeTree tree = job.getMergeTree();
-    return new Window(
-        new OperatorMerger(
-            job.getPlan(),
-            operators.get(key.operatorIndex),
-            tree.getFirstInput(key.target),
-            tree.getInputCount(key.target)));
+    return new EarlyWindow(
+        () ->
+            new OperatorMerger(
+                job.getPlan(),
+                operators.get(key.operatorIndex),
+                tree.getFirstInput(key.target),
+                tree.getInputCount(key.target)));
   }
 
-  private void forwardWindow(MergeMessage.EarlyDelivery last, Window window, MergedBatch merged) {
-    MergerId parent = job.getMergeTree().getParent(last.target());
-    if (parent == null) {
-      window.merged = merged;
-      return;
-    }
+  private void forwardMerge(WindowKey key, MergerId parent, EarlyWindow.Merge merge) {
+    MergedBatch merged = merge.batch();
     sendBatch(
         parent,
-        window.digestSum,
+        merge.digestSum(),
         new PartialBatch(
-            last.batch().operatorIndex(),
-            last.target().index(),
+            key.operatorIndex,
+            key.target.index(),
             merged.ends(),
-            true,
+            merged.exact(),
             merged.encodePartials()));
   }
 

@@ -277,7 +277,11 @@ public final class MergeService {
   private void publishEarlyWindow(OperatorPlan operator, MergedBatch batch) {
     TreeMerger root = mergers.computeIfAbsent(new MergerKey(tree.getRoot(), 0), this::createMerger);
     root.highestEpoch = Math.max(root.highestEpoch, job.getMergerAssignment(root.id).epoch());
-    if (root.operatorMergers.get(operator.index()).completeWindows(batch.ends())) {
+    OperatorMerger merger = root.operatorMergers.get(operator.index());
+    if (!merger.hasCompleted(batch.ends())) {
+      if (batch.exact()) {
+        merger.dropFinishedWindows(batch.ends());
+      }
       forwardBatch(root.id, root, operator, batch);
     }
   }

@@ -190,11 +190,9 @@ final class OperatorMerger {
     removeWindows(finishedEnds);
   }
 
-  /** Takes no further input for {@code ends}. Returns false if they were complete already. */
-  boolean completeWindows(TimeRanges ends) {
-    boolean isNew = !completedEnds.containsAll(ends);
-    dropFinishedWindows(ends);
-    return isNew;
+  /** Returns whether the windows {@code ends} are finished, or their exact merge is passed on. */
+  boolean hasCompleted(TimeRanges ends) {
+    return completedEnds.containsAll(ends);
   }
 
   /** Passes each window that has become answerable, or better, to {@code output}. */

@@ -10,6 +10,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -64,6 +65,28 @@ class ContinuousProtectionTest extends WorkerFixture {
     getWorker(assignment.primary()).cutPower();
 
     assertUsableResult();
+  }
+
+  @Test
+  void servesEarlyApproximatePartialAlthoughOnlyTheRootRemains() {
+    startJob(6, 1);
+    ingestUntil(endMillis - 1_000);
+    Assignment assignment = job.getAssignment(0);
+    getWorker(assignment.primary()).killProcess();
+    ingestUntil(endMillis);
+    scheduler.runFor(endMillis + 480 - scheduler.getEpochMillis());
+
+    NodeIdentity root = job.getMergerAssignment(job.getMergeTree().getRoot()).primary();
+    assertThat(job.getAssignment(0).primary()).isNotEqualTo(root);
+    workers.stream()
+        .filter(worker -> worker.isAlive() && !worker.getIdentity().equals(root))
+        .forEach(SimulatedProcess::cutPower);
+    scheduler.runFor(120);
+
+    assertThat(listResults(job, 0))
+        .singleElement()
+        .extracting(WindowResult::status)
+        .isEqualTo(ResultStatus.APPROXIMATE);
   }
 
   @Test

@@ -18,9 +18,17 @@ import org.jspecify.annotations.Nullable;
  * restored state. They hold if that pane gets no further row.
  */
 final class EarlyPartials {
+  /** Bounds the work that is lost if rows keep arriving during the watermark delay. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   /** The partials of the window that ends with {@code pane}, as of {@code rowCount} of its rows. */
   private record Computed(
-      Pane pane, long rowCount, long endMillis, boolean isExact, List<byte[]> partials) {}
+      Pane pane,
+      long rowCount,
+      int attemptCount,
+      long endMillis,
+      boolean isExact,
+      List<byte[]> partials) {}
 
   private final WindowOperator operator;
   private final AggregationState aggregation;
@@ -36,7 +44,7 @@ final class EarlyPartials {
     this.pending = pending;
   }
 
-  /** Returns false if it has computed them before, or the window lacks more than {@code pane}. */
+  /** Returns false if the computed ones are current, or the window lacks more than {@code pane}. */
   boolean computePartials(Pane pane) {
     WindowSpec window = operator.getPlan().window();
     PaneLayout paneLayout = operator.getPaneLayout();
@@ -45,7 +53,11 @@ final class EarlyPartials {
     long windowStartMillis = window.getFirstPaneStart(endMillis);
     TimeRanges earlierPanes = TimeRanges.of(windowStartMillis, startMillis);
     Segment segment = pane.getSegment(operator.getPlan().aggregationIndex());
-    if ((computed != null && computed.pane == pane)
+    boolean isExact = segment.isExact() && operator.getExactPanes().containsAll(earlierPanes);
+    Computed previous = computed != null && computed.pane == pane ? computed : null;
+    if ((previous != null
+            && (previous.attemptCount == MAX_ATTEMPT_COUNT
+                || (previous.rowCount == pane.getRowCount() && previous.isExact == isExact)))
         || window.isHopping()
         || endMillis != paneLayout.getPaneEnd(startMillis)
         || segment.isEmpty()
@@ -75,8 +87,9 @@ final class EarlyPartials {
         new Computed(
             pane,
             pane.getRowCount(),
+            previous == null ? 1 : previous.attemptCount + 1,
             endMillis,
-            segment.isExact() && operator.getExactPanes().containsAll(earlierPanes),
+            isExact,
             operator.getTree().encodeSegments(endMillis, parts));
     return true;
   }
