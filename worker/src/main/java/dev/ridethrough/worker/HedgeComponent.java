@@ -4,6 +4,7 @@ import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.worker.backup.BackupScheduler;
 import dev.ridethrough.worker.backup.StandbyStore;
+import dev.ridethrough.worker.backup.WorkerSpeed;
 
 /**
  * Runs the hedges that {@link HedgePolicy} selects, and measures how late this worker's own seals
@@ -12,7 +13,10 @@ import dev.ridethrough.worker.backup.StandbyStore;
 final class HedgeComponent implements JobComponent {
   private static final long HEDGE_INTERVAL_MILLIS = 5;
   private static final long IDLE_HEDGE_INTERVAL_MILLIS = 90;
-  private static final long EARLY_HEDGE_LEAD_MILLIS = 2_000;
+  private static final long MAX_HEDGE_LEAD_MILLIS = 2_500;
+
+  /** A takeover of a whole pane takes up to this multiple of the aggregation of its own pane. */
+  private static final int TAKEOVER_COST_FACTOR = 4;
 
   private final Clock clock;
   private final AppliedJob applied;
@@ -24,6 +28,7 @@ final class HedgeComponent implements JobComponent {
   private final WorkScheduler scheduler;
   private final BackupScheduler backups;
   private final PeerMonitor peers;
+  private final WorkerSpeed speed;
   private long nextHedgeMillis = Long.MIN_VALUE;
   private long onTimeAtMillis;
   private long overdueMillis;
@@ -39,6 +44,7 @@ final class HedgeComponent implements JobComponent {
     host = context.host();
     this.replay = replay;
     this.peers = peers;
+    speed = context.speed();
     backups = context.backups();
     hedges = new HedgePolicy(context.environment(), peers, context.speed());
     onTimeAtMillis = clock.getMonotonicMillis();
@@ -51,9 +57,9 @@ final class HedgeComponent implements JobComponent {
 
   void runTimer(long nowMillis) {
     if (nowMillis >= nextHedgeMillis) {
-      nextHedgeMillis =
-          nowMillis + (applied.isNearClose() ? HEDGE_INTERVAL_MILLIS : IDLE_HEDGE_INTERVAL_MILLIS);
-      updateHedges(nowMillis);
+      boolean isUrgent = applied.isNearClose() || needsEarlyHedge();
+      nextHedgeMillis = nowMillis + (isUrgent ? HEDGE_INTERVAL_MILLIS : IDLE_HEDGE_INTERVAL_MILLIS);
+      updateHedges(nowMillis, isUrgent);
     }
   }
 
@@ -68,14 +74,14 @@ final class HedgeComponent implements JobComponent {
     return overdueMillis;
   }
 
-  private void updateHedges(long nowMillis) {
+  private void updateHedges(long nowMillis, boolean isUrgent) {
     boolean isOverdue = applied.getJob().isLive() && host.isAnyPrimaryUnsealed(applied.getJob());
     onTimeAtMillis = isOverdue ? onTimeAtMillis : nowMillis;
     overdueMillis = nowMillis - onTimeAtMillis;
     sealMillis = isOverdue ? overdueMillis : applied.isNearClose() ? sealMillis : 0;
     // Many jobs close one after another, so a primary that is late for one is often just busy with
     // others, and hedging them all would take this worker longer than waiting.
-    boolean isEager = (applied.isNearClose() || needsEarlyHedge()) && !scheduler.hasManyTasks();
+    boolean isEager = isUrgent && !scheduler.hasManyTasks();
     replay.recordHedges();
     counters.addHedges(
         host.setHedgedPartitions(
@@ -83,10 +89,17 @@ final class HedgeComponent implements JobComponent {
             hedges.selectPartitions(applied.getJob(), isEager, isOverdue, sealMillis)));
   }
 
-  /** A takeover from a self-contained backup reads a whole pane, so it must start sooner. */
+  /**
+   * Returns whether a takeover that starts now may last until the next window's end. Without a
+   * backup of the open pane, as beside a self-contained backup, it reads that whole pane.
+   */
   private boolean needsEarlyHedge() {
-    return clock.getEpochMillis() + EARLY_HEDGE_LEAD_MILLIS >= applied.getFirstUnfinishedEndMillis()
-        && standbyStore.holdsSelfContainedBackup();
+    long leadMillis = applied.getFirstUnfinishedEndMillis() - clock.getEpochMillis();
+    double ownPaneMillis = speed.getLiveUtilization() * applied.getPlan().paneMillis();
+    return applied.getJob().isLive()
+        && leadMillis <= MAX_HEDGE_LEAD_MILLIS
+        && (leadMillis <= TAKEOVER_COST_FACTOR * ownPaneMillis
+            || standbyStore.holdsSelfContainedBackup());
   }
 
   private boolean dropHedges() {

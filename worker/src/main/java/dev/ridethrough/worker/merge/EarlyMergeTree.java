@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Merges a live job's windows during the watermark delay. The partials of an early close go to each
  * merger and its first alternate, with the sum of their {@link PaneDigest} terms. If the root's sum
  * equals the digest of the close, its merge is exact, and the window needs no partition any more.
+ * By then the root has also built its {@link EarlyResults}.
  *
  * <p>A restored partition sends its approximate partial in the same way, and the root's merge is
  * then approximate. A partition that gets further rows sends its partials again.
@@ -71,6 +72,7 @@ public final class EarlyMergeTree {
   private final SequencedSet<CombinationKey> unsentKeys = new LinkedHashSet<>();
   private final Deque<MergeMessage.EarlyDelivery> deliveries = new ArrayDeque<>();
   private final Map<WindowKey, EarlyWindow> windows = new LinkedHashMap<>();
+  private final EarlyResults results;
   private JobState job;
   private List<OperatorPlan> operators;
   private int planVersion;
@@ -87,6 +89,7 @@ public final class EarlyMergeTree {
     this.memory = memory;
     this.job = job;
     this.operators = operators;
+    results = new EarlyResults(memory);
     alternates = new MergerAlternates(state);
     planVersion = job.getPlan().getVersion();
   }
@@ -133,6 +136,8 @@ public final class EarlyMergeTree {
     }
     combinations.keySet().removeIf(key -> key.window.endMillis <= job.getClosedTimeMillis());
     unsentKeys.retainAll(combinations.keySet());
+    results.dropResults(
+        Math.max(job.getClosedTimeMillis(), finished.findFirstUnfinishedEndMillis()));
     windows
         .keySet()
         .removeIf(
@@ -178,22 +183,34 @@ public final class EarlyMergeTree {
         workCount++;
       }
     }
-    return workCount
-        + StepDeadline.startStep(environment.clock()).repeatAction(this::mergeNextBatch);
+    return workCount > 0
+        ? workCount
+        : StepDeadline.startStep(environment.clock())
+            .repeatAction(
+                () ->
+                    mergeNextBatch()
+                        || results.buildNextResult(job.getPlan(), operators, this::findRootMerge));
+  }
+
+  EarlyResults getResults() {
+    return results;
   }
 
   long getRetainedBytes() {
-    return deliveries.stream().mapToLong(each -> each.batch().countBytes()).sum()
+    return results.getRetainedBytes()
+        + deliveries.stream().mapToLong(each -> each.batch().countBytes()).sum()
         + windows.values().stream().mapToLong(EarlyWindow::getRetainedBytes).sum();
   }
 
   /** Returns false if there was nothing to free. */
   boolean dropWindows() {
-    boolean hasState = !windows.isEmpty() || !deliveries.isEmpty();
+    boolean hasState =
+        results.getRetainedBytes() > 0 || !windows.isEmpty() || !deliveries.isEmpty();
     combinations.clear();
     unsentKeys.clear();
     deliveries.clear();
     windows.clear();
+    results.dropResults(Long.MAX_VALUE);
     return hasState;
   }
 
@@ -212,16 +229,29 @@ public final class EarlyMergeTree {
   private boolean mergeNextBatch() {
     for (Map.Entry<WindowKey, EarlyWindow> entry : windows.entrySet()) {
       EarlyWindow window = entry.getValue();
+      EarlyWindow.Merge previous = window.findMerge();
       if (window.mergeNextBatch()) {
-        if (window.findMerge() instanceof EarlyWindow.Merge merge
-            && job.getMergeTree().getParent(entry.getKey().target) instanceof MergerId parent) {
-          window.removeMerge();
-          forwardMerge(entry.getKey(), parent, merge);
+        if (window.findMerge() instanceof EarlyWindow.Merge merge && !merge.equals(previous)) {
+          WindowKey key = entry.getKey();
+          if (job.getMergeTree().getParent(key.target) instanceof MergerId parent) {
+            window.removeMerge();
+            forwardMerge(key, parent, merge);
+          } else {
+            results.requestResults(operators.get(key.operatorIndex), key.endMillis);
+          }
         }
         return true;
       }
     }
     return false;
+  }
+
+  private @Nullable MergedBatch findRootMerge(OperatorPlan operator, long endMillis) {
+    WindowKey key = new WindowKey(job.getMergeTree().getRoot(), operator.index(), endMillis);
+    return windows.get(key) instanceof EarlyWindow window
+            && window.findMerge() instanceof EarlyWindow.Merge merge
+        ? merge.batch()
+        : null;
   }
 
   private EarlyWindow createWindow(WindowKey key) {

@@ -267,7 +267,14 @@ public final class MergeService {
             key.round,
             key.id.equals(tree.getRoot())
                 ? new ResultPublisher(
-                    environment, controlClient, memory, tables, job, plan, key.round)
+                    environment,
+                    controlClient,
+                    memory,
+                    tables,
+                    earlyTree.getResults(),
+                    job,
+                    plan,
+                    key.round)
                 : null);
     merger.applyPlan(plan, operators, tree);
     merger.dropFinishedWindows(job, operators);

@@ -67,6 +67,7 @@ final class QueryAssembler {
   private final TaskRunner tasks;
   private final JobMemory memory;
   private final CopiedTables tables;
+  private final EarlyResults earlyResults;
 
   private final Map<Integer, Input> inputsByAggregation = new TreeMap<>();
   private final Set<Long> changedApproximateEnds = new TreeSet<>();
@@ -108,24 +109,7 @@ final class QueryAssembler {
       long buildBytes,
       long uncertainBytes) {
     boolean isInline() {
-      return countRows() <= MAX_INLINE_ROW_COUNT
-          && buildBytes + uncertainBytes <= MAX_INLINE_BUILD_BYTES
-          && (query.root().listNodes(PlanNode.Join.class).isEmpty()
-              || countCombinations() <= MAX_INLINE_ROW_COUNT);
-    }
-
-    /** Returns a limit on the combinations of rows that joins test. */
-    private double countCombinations() {
-      return mergers.stream()
-          .mapToDouble(merger -> merger == null ? 1 : merger.countTableRows() + 1)
-          .reduce(1, (left, right) -> left * right);
-    }
-
-    int countRows() {
-      return mergers.stream()
-          .mapToInt(merger -> merger == null ? 0 : merger.countTableRows())
-          .max()
-          .orElse(0);
+      return QueryAssembler.isInline(query, mergers, buildBytes + uncertainBytes);
     }
   }
 
@@ -135,7 +119,9 @@ final class QueryAssembler {
       List<OperatorPlan> operators,
       TaskRunner tasks,
       JobMemory memory,
-      CopiedTables copiedTables) {
+      CopiedTables copiedTables,
+      EarlyResults earlyResults) {
+    this.earlyResults = earlyResults;
     this.memory = memory;
     this.queryIndex = queryIndex;
     this.tasks = tasks;
@@ -265,6 +251,10 @@ final class QueryAssembler {
   /** The pool has room for the window's buildBytes. Its uncertainBytes get half of the rest. */
   private Candidate createCandidate(
       WindowInput window, ResultStatus status, TimeRanges finishedEnds) {
+    if (earlyResults.takeResult(queryIndex, window.endMillis, window.closedAtMillis, window.mergers)
+        instanceof WindowResult result) {
+      return new Candidate(true, 0, () -> result, finishedEnds);
+    }
     long outputBytes =
         Math.min(
             window.uncertainBytes, (memory.getFreeBytes() - computeUnreservedBytes(window)) / 2);
@@ -356,6 +346,28 @@ final class QueryAssembler {
     return !exact && result.status() == ResultStatus.UNAVAILABLE ? null : result;
   }
 
+  /** Returns whether a result is small enough to be built in one step of the event loop. */
+  static boolean isInline(QueryPlan query, List<@Nullable PartialMerger> mergers, long buildBytes) {
+    return countRows(mergers) <= MAX_INLINE_ROW_COUNT
+        && buildBytes <= MAX_INLINE_BUILD_BYTES
+        && (query.root().listNodes(PlanNode.Join.class).isEmpty()
+            || countCombinations(mergers) <= MAX_INLINE_ROW_COUNT);
+  }
+
+  /** Returns a limit on the combinations of rows that joins test. */
+  private static double countCombinations(List<@Nullable PartialMerger> mergers) {
+    return mergers.stream()
+        .mapToDouble(merger -> merger == null ? 1 : merger.countTableRows() + 1)
+        .reduce(1, (left, right) -> left * right);
+  }
+
+  private static int countRows(List<@Nullable PartialMerger> mergers) {
+    return mergers.stream()
+        .mapToInt(merger -> merger == null ? 0 : merger.countTableRows())
+        .max()
+        .orElse(0);
+  }
+
   static List<IntervalTable> buildTables(QueryPlan query, List<@Nullable PartialMerger> mergers) {
     List<IntervalTable> tables = new ArrayList<>();
     for (PlanNode.Exchange exchange : query.listExchanges()) {
@@ -385,7 +397,7 @@ final class QueryAssembler {
         ("the window has %d rows, which need a worker heap of %d MiB, and the worker has %d MiB;"
                 + " the exact result follows once the workers have restarted with a larger -Xmx")
             .formatted(
-                window.countRows(),
+                countRows(window.mergers),
                 Math.ceilDiv(computeRequiredHeapBytes(window, window.uncertainBytes), 1 << 20),
                 tasks.getHeapBytes() >> 20);
     return new WindowResult(

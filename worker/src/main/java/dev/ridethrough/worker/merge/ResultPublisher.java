@@ -56,6 +56,7 @@ final class ResultPublisher {
   private final ControlClient controlClient;
   private final JobMemory memory;
   private final CopiedTables tables;
+  private final EarlyResults earlyResults;
   private final UUID jobId;
   private final RevisionState revisions;
   private final long round;
@@ -79,6 +80,7 @@ final class ResultPublisher {
       ControlClient controlClient,
       JobMemory memory,
       CopiedTables tables,
+      EarlyResults earlyResults,
       JobState job,
       JobPlan plan,
       long round) {
@@ -88,6 +90,7 @@ final class ResultPublisher {
     this.controlClient = controlClient;
     this.memory = memory;
     this.tables = tables;
+    this.earlyResults = earlyResults;
     jobId = job.getId();
     oversizeReporter = new OversizeReporter(environment, controlClient, job, round);
     appender = new ResultAppender(environment, controlClient, latch, jobId);
@@ -102,7 +105,8 @@ final class ResultPublisher {
     assemblers.forEach(assembler -> assembler.applyPlan(plan));
     for (int queryIndex = assemblers.size(); queryIndex < plan.queries().size(); queryIndex++) {
       assemblers.add(
-          new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory, tables));
+          new QueryAssembler(
+              plan, queryIndex, operators, environment.tasks(), memory, tables, earlyResults));
 
       unreportedEnds.add(TimeRanges.EMPTY);
     }

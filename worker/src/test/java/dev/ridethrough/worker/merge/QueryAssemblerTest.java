@@ -10,11 +10,14 @@ import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.worker.WorkerNode;
 import dev.ridethrough.worker.memory.JobMemory;
+import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.table.CopiedTables;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryAssemblerTest {
   private static final String JOB_FILE =
@@ -43,7 +46,8 @@ class QueryAssemblerTest {
             operators,
             worker,
             new JobMemory(worker.getMemoryPool(), "job"),
-            CopiedTables.NONE);
+            CopiedTables.NONE,
+            new EarlyResults(new JobMemory(worker.getMemoryPool(), "job")));
     assembler.addBatch(operators.getFirst(), createBatch(false));
     assertThat(assembler.getRetainedBytes()).isEqualTo(100);
 
@@ -54,6 +58,43 @@ class QueryAssemblerTest {
     assembler.addBatch(operators.getFirst(), createBatch(true));
     assembler.markUsable(1_000);
     assertThat(assembler.getRetainedBytes()).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void usesEarlyResultOnlyForTheMergeThatItWasBuiltFrom(boolean isSameMerge) {
+    var worker =
+        new SimulatedCluster(1).startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    JobPlan plan = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
+    List<OperatorPlan> operators = OperatorPlan.listOperators(plan);
+    JobMemory memory = new JobMemory(worker.getMemoryPool(), "job");
+    EarlyResults earlyResults = new EarlyResults(memory);
+    QueryAssembler assembler =
+        new QueryAssembler(plan, 0, operators, worker, memory, CopiedTables.NONE, earlyResults);
+    MergedBatch earlyMerge = createMerge(plan, operators.getFirst());
+    earlyResults.requestResults(operators.getFirst(), 1_000);
+    earlyResults.buildNextResult(plan, operators, (_, _) -> earlyMerge);
+
+    assembler.addBatch(
+        operators.getFirst(), isSameMerge ? earlyMerge : createMerge(plan, operators.getFirst()));
+    QueryAssembler.Candidate candidate = assembler.pollCandidate();
+
+    var resultBuilder = candidate.resultBuilder();
+    assertThat(resultBuilder.get().closedAtMillis()).isEqualTo(1_500);
+    if (isSameMerge) {
+      assertThat(resultBuilder.get()).isSameAs(resultBuilder.get());
+    } else {
+      assertThat(resultBuilder.get()).isNotSameAs(resultBuilder.get());
+    }
+  }
+
+  private static MergedBatch createMerge(JobPlan plan, OperatorPlan operator) {
+    List<PartialMerger> mergers =
+        operator.reductions().stream().map(each -> new PartialMerger(plan, each)).toList();
+    return new MergedBatch(
+        TimeRanges.of(1, 1_001),
+        true,
+        new TreeMap<>(Map.of(1_000L, new MergedBatch.Window(1_500, mergers))));
   }
 
   private static MergedBatch createBatch(boolean isExact) {
