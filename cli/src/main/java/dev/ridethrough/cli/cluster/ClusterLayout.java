@@ -9,11 +9,15 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds nodes to a descriptor: it names them, deals them to racks and assigns their ports. */
 public final class ClusterLayout {
+  private static final int MAX_THREAD_COUNT = 256;
+
   private final ClusterDescriptor descriptor;
   private final List<NodeEntry> nodes;
   private final Set<Integer> usedPorts = new HashSet<>();
@@ -42,10 +46,27 @@ public final class ClusterLayout {
 
   /** Adds nodes until the role has {@code nodeCount}, each on the lowest ports that are unused. */
   public ClusterLayout growRole(NodeRole role, int nodeCount) {
+    return growRole(role, nodeCount, 1);
+  }
+
+  /** Without {@code threadCount}, the new workers have as many threads as the last one. */
+  ClusterLayout growWorkers(int nodeCount, @Nullable Integer threadCount) {
+    List<NodeEntry> workers = descriptor.listNodes(NodeRole.WORKER);
+    int count =
+        Objects.requireNonNullElse(
+            threadCount, workers.isEmpty() ? 1 : workers.getLast().countThreads());
+    if (count < 1 || count > MAX_THREAD_COUNT) {
+      throw new ConfigurationException(
+          "worker-threads=%d must be from 1 to %d".formatted(count, MAX_THREAD_COUNT));
+    }
+    return growRole(NodeRole.WORKER, nodeCount, count);
+  }
+
+  private ClusterLayout growRole(NodeRole role, int nodeCount, int threadCount) {
     requireAtLeast(role.getCommandName() + "s", nodeCount, 0);
     int port = descriptor.basePort();
     while (countNodes(role) < nodeCount) {
-      NodeEntry node = createNode(role, port++);
+      NodeEntry node = createNode(role, port++).withThreadCount(threadCount);
       if (node.listEndpoints().stream().map(Endpoint::port).noneMatch(usedPorts::contains)) {
         addNode(node);
       }

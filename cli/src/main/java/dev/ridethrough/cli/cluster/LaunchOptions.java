@@ -20,8 +20,21 @@ import picocli.CommandLine.Option;
 final class LaunchOptions {
   private static final int DEFAULT_BASE_PORT = 8100;
 
-  @Option(names = "--workers", paramLabel = "N", description = "Workers to run; may grow later.")
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Worker processes to run; may grow later.")
   private @Nullable Integer workerCount;
+
+  /**
+   * A process compiles its code once for all its workers. The default is 1, because a crash or a
+   * collection stops all of them. See journal/worker-threads.md.
+   */
+  @Option(
+      names = "--worker-threads",
+      paramLabel = "N",
+      description = "Workers in each new worker process; each can use one core. Default: 1.")
+  private @Nullable Integer workerThreadCount;
 
   @Option(names = "--gateways", paramLabel = "N", description = "Gateways to run; may grow later.")
   private @Nullable Integer gatewayCount;
@@ -30,7 +43,9 @@ final class LaunchOptions {
       names = "--base-port",
       paramLabel = "PORT",
       description =
-          "First port. A broker takes three, and any other node two. Default: " + DEFAULT_BASE_PORT)
+          "First port. A broker takes three, any other node two, and each further worker thread"
+              + " one. Default: "
+              + DEFAULT_BASE_PORT)
   private @Nullable Integer basePort;
 
   @Option(names = "--worker-java-options", paramLabel = "OPTIONS", description = "Such as -Xmx2g.")
@@ -77,7 +92,8 @@ final class LaunchOptions {
         new ClusterLayout(cluster)
             .growRole(
                 NodeRole.GATEWAY, Objects.requireNonNullElse(gatewayCount, defaultGatewayCount))
-            .growRole(NodeRole.WORKER, Objects.requireNonNullElse(workerCount, defaultWorkerCount))
+            .growWorkers(
+                Objects.requireNonNullElse(workerCount, defaultWorkerCount), workerThreadCount)
             .buildDescriptor();
     createSettings(cluster.settings().host(), cluster.settings().listenHost())
         .checkKafkaFiles(grown);
@@ -96,6 +112,12 @@ final class LaunchOptions {
     ClusterDescriptor grown = addNodes(cluster, 0, 0);
     warnIfIgnored("gateways", gatewayCount, grown.listNodes(NodeRole.GATEWAY).size());
     warnIfIgnored("workers", workerCount, grown.listNodes(NodeRole.WORKER).size());
+    if (!grown.listNodes(NodeRole.WORKER).isEmpty()) {
+      warnIfIgnored(
+          "worker-threads",
+          workerThreadCount,
+          grown.listNodes(NodeRole.WORKER).getLast().countThreads());
+    }
     if (stored.kafkaConfigFile() != null) {
       System.err.printf(
           "warning: dropped the stored kafka-config=%s, because this cluster has built-in"

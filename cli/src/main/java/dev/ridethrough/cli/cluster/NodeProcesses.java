@@ -239,6 +239,7 @@ final class NodeProcesses {
     command.add(formatDataOption(node));
     addOption(command, "--id", node.id());
     addOption(command, "--rack", node.rack());
+    addOption(command, "--threads", node.threadCount());
     addOption(command, "--listen", node.getEndpoint().withHost(settings.listenHost()));
     addOption(command, "--advertise", node.getEndpoint());
     addOption(command, "--bootstrap-servers", cluster.bootstrapServers());

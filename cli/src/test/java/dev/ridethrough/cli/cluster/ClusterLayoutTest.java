@@ -25,6 +25,22 @@ class ClusterLayoutTest {
   }
 
   @Test
+  void reservesATransportPortForEachWorkerThread() {
+    ClusterDescriptor first =
+        new ClusterLayout(createCluster(3, 1)).growWorkers(2, 4).buildDescriptor();
+    ClusterDescriptor second = new ClusterLayout(first).growWorkers(3, null).buildDescriptor();
+
+    assertThat(second.listNodes(NodeRole.WORKER))
+        .extracting(NodeEntry::countThreads)
+        .containsExactly(1, 4, 4);
+    assertThat(second.nodes().stream().flatMap(node -> node.listEndpoints().stream()))
+        .hasSize(3 * 3 + 3 * 2 + 2 * 5)
+        .doesNotHaveDuplicates();
+    assertThatThrownBy(() -> new ClusterLayout(second).growWorkers(4, 0))
+        .hasMessage("worker-threads=0 must be from 1 to 256");
+  }
+
+  @Test
   void keepsExistingNodesWhenGrowing() {
     ClusterDescriptor small = createCluster(3, 2);
     ClusterDescriptor grown =

@@ -81,7 +81,8 @@ public final class StockKafka implements AutoCloseable {
                   "rack-" + index,
                   process == null ? 0 : process.pid(),
                   URI.create("kafka://" + formatAddress(index)),
-                  directory.resolve(formatId(index)));
+                  directory.resolve(formatId(index)),
+                  1);
             })
         .toList();
   }

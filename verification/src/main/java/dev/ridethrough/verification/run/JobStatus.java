@@ -14,10 +14,14 @@ public record JobStatus(JsonNode json) {
    * Returns whether all recoveries and moves have ended, and {@code workers} share the partitions.
    */
   public boolean isSettled(List<Node> workers) {
-    long fairShare = streamPartitions().count() / workers.size();
+    long fairShare =
+        streamPartitions().count() / workers.stream().mapToInt(Node::threadCount).sum();
     return hasAllStandbys()
         && hasEndedRecoveries()
-        && workers.stream().allMatch(worker -> countPartitions(List.of(worker)) >= fairShare - 1);
+        && workers.stream()
+            .allMatch(
+                worker ->
+                    countPartitions(List.of(worker)) >= (fairShare - 1) * worker.threadCount());
   }
 
   /** Returns whether all recoveries and moves have ended. */
@@ -59,7 +63,8 @@ public record JobStatus(JsonNode json) {
   }
 
   private Stream<JsonNode> streamPartitions(List<Node> workers) {
-    List<String> workerIds = workers.stream().map(Node::id).toList();
+    List<String> workerIds =
+        workers.stream().flatMap(worker -> worker.listMemberIds().stream()).toList();
     return streamPartitions()
         .filter(partition -> workerIds.contains(partition.path("primary").asString("")));
   }

@@ -27,6 +27,9 @@ public final class TestbedOptions {
   @Option(names = "--workers", description = "Number of workers.")
   public int workerCount = 6;
 
+  @Option(names = "--worker-threads", description = "Workers in each of those processes.")
+  public int workerThreadCount = 1;
+
   @Option(names = "--racks", description = "Number of racks.")
   public int rackCount = 3;
 
@@ -99,6 +102,9 @@ public final class TestbedOptions {
     List<String> arguments = new ArrayList<>();
     if (faultTolerance != 1) {
       arguments.add("--fault-tolerance=" + faultTolerance);
+    }
+    if (workerThreadCount != 1) {
+      arguments.add("--worker-threads=" + workerThreadCount);
     }
     if (workerJavaOptions != null) {
       arguments.add("--worker-java-options=" + workerJavaOptions);
