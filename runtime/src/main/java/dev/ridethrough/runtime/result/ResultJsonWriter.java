@@ -1,5 +1,8 @@
 package dev.ridethrough.runtime.result;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.result.ResultStatus;
@@ -7,7 +10,7 @@ import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.codec.GroupHeader;
 import dev.ridethrough.gateway.serving.ResultVersion;
 import dev.ridethrough.gateway.serving.ServedResult;
-import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
@@ -16,12 +19,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.NumberOutput;
 import tools.jackson.core.io.SerializedString;
 import tools.jackson.databind.ObjectWriter;
 
 /**
- * Buffers the elements of one version's JSON. Each is a root value of the generator, so that a
- * caller can begin and end at any row. The caller writes the commas between groups and rows.
+ * Buffers the elements of one version's JSON, so that a caller can begin and end at any row. The
+ * caller writes the commas between groups and rows. Names, punctuation and integers are most of a
+ * large result, and are copied into the buffer; a generator formats all other values.
  */
 public final class ResultJsonWriter implements AutoCloseable {
   /** Ends a group or a result. */
@@ -30,17 +35,18 @@ public final class ResultJsonWriter implements AutoCloseable {
   private static final ObjectWriter WRITER = ApiJson.MAPPER.writer().withRootValueSeparator("");
 
   /** The text between a group's key and its first row, by its status. */
-  private static final Map<ResultStatus, SerializedString> GROUP_INFIXES =
+  private static final Map<ResultStatus, byte[]> GROUP_INFIXES =
       Stream.of(ResultStatus.values())
           .collect(
               Collectors.toUnmodifiableMap(
                   status -> status,
                   status ->
-                      new SerializedString(
-                          ",\"status\":" + WRITER.writeValueAsString(status) + ",\"rows\":[")));
+                      (",\"status\":" + WRITER.writeValueAsString(status) + ",\"rows\":[")
+                          .getBytes(UTF_8)));
 
-  private static final SerializedString GROUP_PREFIX = new SerializedString("{\"key\":");
-  private static final SerializedString SERIALIZED_END = new SerializedString(END);
+  private static final byte[] GROUP_PREFIX = "{\"key\":".getBytes(UTF_8);
+  private static final byte[] END_BYTES = END.getBytes(UTF_8);
+  private static final int MAX_LONG_BYTES = 20;
   private static final int MAX_LONG_DIGITS = 18;
 
   private final ServedResult result;
@@ -48,8 +54,23 @@ public final class ResultJsonWriter implements AutoCloseable {
   private final String windowEnd;
   private final SerializedString[] keyNames;
   private final SerializedString[] rowNames;
-  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-  private final JsonGenerator generator = WRITER.createGenerator(buffer);
+  private final ByteWriter buffer = new ByteWriter();
+  private final byte[] digits = new byte[MAX_LONG_BYTES];
+
+  /** Is flushed before each direct write to {@link #buffer}. */
+  private final JsonGenerator generator =
+      WRITER.createGenerator(
+          new OutputStream() {
+            @Override
+            public void write(int value) {
+              buffer.writeByte(value);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int byteCount) {
+              buffer.writeRawBytes(bytes, offset, byteCount);
+            }
+          });
 
   public ResultJsonWriter(ServedResult result) {
     this.result = result;
@@ -77,25 +98,25 @@ public final class ResultJsonWriter implements AutoCloseable {
     if (reason != null) {
       generator.writeRaw(",\"reason\":").writeString(reason);
     }
-    generator.writeRaw(",\"groups\":[");
+    generator.writeRaw(",\"groups\":[").flush();
     return this;
   }
 
   /** Writes the text before a group's first row. */
   public ResultJsonWriter writeGroupStart(GroupHeader group) {
-    generator.writeRaw(GROUP_PREFIX);
+    writeBytes(GROUP_PREFIX);
     writeObject(keyNames, group.key());
-    generator.writeRaw(GROUP_INFIXES.get(group.status()));
+    writeBytes(GROUP_INFIXES.get(group.status()));
     return this;
   }
 
   public ResultJsonWriter writeRow(WindowResult.Row row) {
-    generator.writeStartObject();
+    buffer.writeByte('{');
     writeValues(rowNames, row.values());
     if (!row.bounds().isEmpty()) {
       writeBounds(row.bounds());
     }
-    generator.writeEndObject();
+    buffer.writeByte('}');
     return this;
   }
 
@@ -104,29 +125,28 @@ public final class ResultJsonWriter implements AutoCloseable {
    */
   public ResultJsonWriter writeRowKey(@Nullable List<@Nullable Object> key, int rowIndex) {
     writeWindowStart();
-    generator.writeRaw(",\"key\":");
+    generator.writeRaw(",\"key\":").flush();
     if (key == null) {
       generator.writeNull();
     } else {
       writeObject(keyNames, key);
     }
-    generator.writeRaw(",\"row\":").writeNumber(rowIndex).writeRaw('}');
+    generator.writeRaw(",\"row\":").writeNumber(rowIndex).writeRaw('}').flush();
     return this;
   }
 
   /** {@code names} are from {@link #encodeNames}. */
   public ResultJsonWriter writeObject(SerializedString[] names, List<@Nullable Object> values) {
-    generator.writeStartObject();
+    buffer.writeByte('{');
     writeValues(names, values);
-    generator.writeEndObject();
+    buffer.writeByte('}');
     return this;
   }
 
   /** Returns the buffered text, and clears the buffer. */
   public byte[] takeBytes() {
-    generator.flush();
     byte[] bytes = buffer.toByteArray();
-    buffer.reset();
+    buffer.clearBytes();
     return bytes;
   }
 
@@ -136,16 +156,16 @@ public final class ResultJsonWriter implements AutoCloseable {
   }
 
   ResultJsonWriter writeComma() {
-    generator.writeRaw(',');
+    buffer.writeByte(',');
     return this;
   }
 
   void writeEnd() {
-    generator.writeRaw(SERIALIZED_END);
+    writeBytes(END_BYTES);
   }
 
   int getSizeBytes() {
-    return buffer.size() + generator.streamWriteOutputBuffered();
+    return buffer.getLength();
   }
 
   public static SerializedString[] encodeNames(List<Column> columns) {
@@ -162,21 +182,22 @@ public final class ResultJsonWriter implements AutoCloseable {
 
   private void writeValues(SerializedString[] names, List<@Nullable Object> values) {
     for (int index = 0; index < names.length; index++) {
-      generator.writeName(names[index]);
+      writeName(names[index], index == 0);
       switch (values.get(index)) {
-        case null -> generator.writeNull();
+        case null -> generator.writeNull().flush();
         case BigDecimal number when number.scale() == 0 && number.precision() <= MAX_LONG_DIGITS ->
-            generator.writeNumber(number.longValue());
-        case BigDecimal number -> generator.writeNumber(number);
-        case Number number -> generator.writeNumber(number.longValue());
-        case Boolean flag -> generator.writeBoolean(flag);
-        case Object textOrInstant -> generator.writeString(textOrInstant.toString());
+            writeLong(number.longValue());
+        case BigDecimal number -> generator.writeNumber(number).flush();
+        case Number number -> writeLong(number.longValue());
+        case Boolean flag -> generator.writeBoolean(flag).flush();
+        case Object textOrInstant -> generator.writeString(textOrInstant.toString()).flush();
       }
     }
   }
 
+  /** A row with bounds has at least one value, so they follow a comma. */
   private void writeBounds(List<WindowResult.@Nullable Bounds> bounds) {
-    generator.writeObjectPropertyStart("bounds");
+    generator.writeRaw(",\"bounds\":").writeStartObject();
     for (int index = 0; index < rowNames.length; index++) {
       WindowResult.Bounds columnBounds = bounds.get(index);
       if (columnBounds != null) {
@@ -185,7 +206,24 @@ public final class ResultJsonWriter implements AutoCloseable {
         generator.writeEndArray();
       }
     }
-    generator.writeEndObject();
+    generator.writeEndObject().flush();
+  }
+
+  private void writeName(SerializedString name, boolean isFirst) {
+    if (!isFirst) {
+      buffer.writeByte(',');
+    }
+    buffer.writeByte('"');
+    writeBytes(name.asQuotedUTF8());
+    buffer.writeByte('"').writeByte(':');
+  }
+
+  private void writeLong(long value) {
+    buffer.writeRawBytes(digits, 0, NumberOutput.outputLong(value, digits, 0));
+  }
+
+  private void writeBytes(byte[] bytes) {
+    buffer.writeRawBytes(bytes, 0, bytes.length);
   }
 
   private static String formatTime(long epochMillis) {

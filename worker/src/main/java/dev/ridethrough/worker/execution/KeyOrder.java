@@ -15,6 +15,11 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record KeyOrder(int[] rows, BitSet groupStarts) {
+  /** From here on, counting sorts from the lowest digit are faster than an in-place radix sort. */
+  private static final int MIN_COUNTING_SORT_ROW_COUNT = 4_096;
+
+  private static final int DIGIT_MASK = (1 << 11) - 1;
+
   /** A range of the order whose rows are equal before one word of one column. */
   private record Run(int start, int end, int columnIndex, int wordIndex) {}
 
@@ -36,7 +41,7 @@ record KeyOrder(int[] rows, BitSet groupStarts) {
         isSorted &= index == run.start || words[index - 1] <= words[index];
       }
       if (!isSorted) {
-        LongArrays.radixSort(words, rows, run.start, run.end);
+        sortRun(words, rows, run.start, run.end);
       }
       int start = run.start;
       for (int end = start + 1; end <= run.end; end++) {
@@ -53,5 +58,42 @@ record KeyOrder(int[] rows, BitSet groupStarts) {
       }
     }
     return new KeyOrder(Arrays.stream(rows).mapToInt(row -> (int) row).toArray(), groupStarts);
+  }
+
+  /** Sorts a range by {@code words}, and equal words by {@code rows}, which are ascending. */
+  private static void sortRun(long[] words, long[] rows, int start, int end) {
+    if (end - start < MIN_COUNTING_SORT_ROW_COUNT) {
+      LongArrays.radixSort(words, rows, start, end);
+      return;
+    }
+    long varyingBits = 0;
+    for (int index = start; index < end; index++) {
+      varyingBits |= words[index] ^ words[start];
+    }
+    long[] sortedWords = new long[end - start];
+    long[] sortedRows = new long[end - start];
+    while (varyingBits != 0) {
+      int shift = Long.numberOfTrailingZeros(varyingBits);
+      varyingBits &= ~((long) DIGIT_MASK << shift);
+      int[] nextIndexes = new int[DIGIT_MASK + 2];
+      for (int index = start; index < end; index++) {
+        nextIndexes[getDigit(words[index], shift) + 1]++;
+      }
+      for (int digit = 1; digit <= DIGIT_MASK; digit++) {
+        nextIndexes[digit] += nextIndexes[digit - 1];
+      }
+      for (int index = start; index < end; index++) {
+        int target = nextIndexes[getDigit(words[index], shift)]++;
+        sortedWords[target] = words[index];
+        sortedRows[target] = rows[index];
+      }
+      System.arraycopy(sortedWords, 0, words, start, end - start);
+      System.arraycopy(sortedRows, 0, rows, start, end - start);
+    }
+  }
+
+  /** Inverts the sign bit, since words are in signed order. */
+  private static int getDigit(long word, int shift) {
+    return (int) ((word ^ Long.MIN_VALUE) >>> shift) & DIGIT_MASK;
   }
 }

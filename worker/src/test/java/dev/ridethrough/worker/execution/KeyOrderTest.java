@@ -11,6 +11,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyOrderTest {
   private static final int ROW_COUNT = 5_000;
@@ -48,6 +50,28 @@ class KeyOrderTest {
                             || comparator.compare(expected.get(index - 1), expected.get(index))
                                 != 0)
                 .toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 55})
+  void ordersManySignedNumbersStably(int shift) {
+    long[] numbers = random.longs(ROW_COUNT).map(number -> number >> shift).toArray();
+
+    KeyOrder order =
+        KeyOrder.sortRows(
+            List.of(
+                ServedColumn.readColumn(
+                    row -> BigDecimal.valueOf(numbers[row]),
+                    ColumnType.of(ColumnType.Kind.BIGINT),
+                    ROW_COUNT)),
+            ROW_COUNT);
+
+    assertThat(IntStream.of(order.rows()).boxed().toList())
+        .isEqualTo(
+            IntStream.range(0, ROW_COUNT)
+                .boxed()
+                .sorted(Comparator.comparingLong(row -> numbers[row]))
+                .toList());
   }
 
   private Object drawText() {
