@@ -59,6 +59,7 @@ final class SurgeScenario extends Scenario {
         CheckedRun run = window.startRun(testbed, "surge_" + mode, profile)) {
       Sample first = monitor.takeSample();
       double logBytes = measureLogBytesPerSpan(cluster, surgeStartMillis);
+      Sample surgeStart = monitor.takeSample();
       NodeLoss rampLoss =
           NodeLoss.injectLoss(
               testbed, run, cluster.listRackWorkers("rack-0"), false, surgeStartMillis + 19_000);
@@ -76,6 +77,11 @@ final class SurgeScenario extends Scenario {
       report.put("log_bytes_per_10s", Math.round(logBytes));
       report.put("backup_bytes_peak_per_10s", Math.round(peakBytes));
       report.put("backup_bytes_peak_percent", computeRatio(100 * peakBytes, logBytes));
+      // The figure above includes the first transfer of the keys, at the start of the job.
+      report.put(
+          "surge_backup_bytes_peak_percent",
+          computeRatio(
+              100 * monitor.findPeakIncrease(Counter.BACKUP_BYTES, SPAN, surgeStart), logBytes));
       cluster.getGateway(0).deleteJob(run.getJobName());
       return report;
     }

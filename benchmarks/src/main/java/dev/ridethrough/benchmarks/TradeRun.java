@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One live job of the trade. Its first long window sends the keys and gives the controller its
- * history, the second has the rehearsals of the first backups that omit values, and the third gives
- * the cost. Racks are lost from the end of that window on.
+ * history, the second has the rehearsals of the first backups that omit values, and a whole period
+ * up to the third's last pane gives the cost. Racks are lost from the end of that window on.
  */
 record TradeRun(Testbed testbed, TestbedOptions options, int coreCount) {
   /** A loss at {@code offsetMillis} after the end of a window. */
@@ -34,18 +34,18 @@ record TradeRun(Testbed testbed, TestbedOptions options, int coreCount) {
 
   private record Loss(Phase phase, long windowEndMillis, @Nullable Long expectedDelayMillis) {}
 
-  /** The first loss follows the last sample of the cost. */
+  /** The first loss is the hardest: silent, and just before the early partials are sent. */
   private static final List<Phase> PHASES =
       List.of(
-          new Phase(450, true, true),
+          new Phase(100, true, true),
           new Phase(-2_000, true, false),
           new Phase(-1_000, false, true),
           new Phase(600, false, false),
-          new Phase(-300, true, true),
+          new Phase(450, true, true),
           new Phase(100, false, false));
 
-  /** The cost is sampled this long after a window's end, when its last checkpoint has been sent. */
-  private static final long SAMPLE_OFFSET_MILLIS = 250;
+  /** The cost is sampled at this time from a window's end, between the backups of two panes. */
+  private static final long SAMPLE_OFFSET_MILLIS = -6_000;
 
   /** The expected delay is requested this long before a loss. */
   private static final long STATUS_LEAD_MILLIS = 150;

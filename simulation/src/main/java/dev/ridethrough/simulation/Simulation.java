@@ -3,6 +3,7 @@ package dev.ridethrough.simulation;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.simulation.check.RunReport;
 import dev.ridethrough.simulation.client.JobDriver;
 import dev.ridethrough.simulation.fault.BrokerFleet;
@@ -13,6 +14,8 @@ import dev.ridethrough.simulation.workload.Draws;
 import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.worker.backup.BackupMessage;
+import dev.ridethrough.worker.backup.policy.BackupThresholds;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -53,18 +56,23 @@ public final class Simulation {
   private final boolean hasTables;
   private final BrokerFleet brokers;
   private final Fleet fleet;
+  private final BackupThresholds backupThresholds;
   private final List<JobDriver> jobs = new ArrayList<>();
 
   private Simulation(
       long seed, LogKind logKind, @Nullable Integer fixedWorkerCount, @Nullable PrintWriter trace) {
     cluster = new SimulatedCluster(seed);
     allowsLateness = allowsLateness(seed);
+    backupThresholds = chooseBackupThresholds(seed);
     hasTables = Math.floorMod(seed, 5) == 3;
     scheduler = cluster.getScheduler();
     random = scheduler.getRandom().split();
     report = new RunReport(scheduler, trace);
     boolean spansFiveRacks = logKind == LogKind.BROKERS && spansFiveRacks(seed);
-    int minRackCount = spansFiveRacks ? BrokerFleet.TWO_FAULT_RACK_COUNT : 1;
+    int minRackCount =
+        spansFiveRacks
+            ? BrokerFleet.TWO_FAULT_RACK_COUNT
+            : backupThresholds.forcesOmission() ? 3 : 1;
     workerCount =
         fixedWorkerCount == null ? Math.max(minRackCount, drawWorkerCount()) : fixedWorkerCount;
     int rackCount = Math.max(workerCount / RACK_SIZE, Math.max(minRackCount, random.nextInt(1, 5)));
@@ -78,10 +86,11 @@ public final class Simulation {
             : new BrokerFleet(
                 cluster,
                 logKind == LogKind.BROKERS ? Draws.drawElement(random, 1, 3, 3, 3, 3, 3, 4, 5) : 0);
-    fleet = new Fleet(cluster, rackCount, random.nextInt(1, 4), workerCount);
+    fleet = new Fleet(cluster, rackCount, random.nextInt(1, 4), workerCount, backupThresholds);
     report.traceEvent(
         () -> "%s in %d racks, brokers=%s".formatted(fleet.listMachines(), rackCount, brokers));
     cluster.getBroker().addAppendListener(this::traceControlRecord);
+    cluster.getNetwork().setSendListener(this::countBackups);
   }
 
   /** Returns whether the jobs of {@code seed} have an allowed lateness. */
@@ -92,6 +101,15 @@ public final class Simulation {
   /** Returns whether the production brokers of {@code seed} run in five racks. */
   private static boolean spansFiveRacks(long seed) {
     return Math.floorMod(seed, 7) == 6;
+  }
+
+  /** In two of 11 seeds, a few keys get the backups that otherwise only large states have. */
+  private static BackupThresholds chooseBackupThresholds(long seed) {
+    return switch (Math.floorMod(seed, 11)) {
+      case 4 -> new BackupThresholds(0, true);
+      case 9 -> new BackupThresholds(4, true);
+      default -> BackupThresholds.DEFAULT;
+    };
   }
 
   /** Runs {@code seed}, with a random number of workers unless {@code workerCount} is given. */
@@ -131,7 +149,9 @@ public final class Simulation {
                 && workerCount >= BrokerFleet.TWO_FAULT_RACK_COUNT
                 && random.nextInt(3) == 0
             ? FaultProfile.createTwoRackProfile()
-            : FaultProfile.drawProfile(random, workerCount < RACK_SIZE, brokers.isReplicated());
+            : backupThresholds.forcesOmission() && random.nextInt(4) > 0
+                ? FaultProfile.createTakeoverProfile()
+                : FaultProfile.drawProfile(random, workerCount < RACK_SIZE, brokers.isReplicated());
 
     report.traceEvent(profile::toString);
     if (profile.scope() != FaultProfile.Scope.EVERYTHING || brokers.toleratesTwoRacks()) {
@@ -157,7 +177,13 @@ public final class Simulation {
   private JobDriver startJob(String name, FaultProfile profile) {
     JobSpec spec =
         JobSpec.drawJob(
-            name, workerCount, profile.holdsReplay(), allowsLateness, hasTables, random);
+            name,
+            workerCount,
+            profile.holdsReplay() || backupThresholds.forcesOmission(),
+            backupThresholds.forcesOmission(),
+            allowsLateness,
+            hasTables,
+            random);
     report.traceEvent(spec::yaml);
     jobs.add(
         new JobDriver(
@@ -169,6 +195,17 @@ public final class Simulation {
                 workerCount,
                 profile.getDelayLimit(spec.throttlesReplay()))));
     return jobs.getLast();
+  }
+
+  private void countBackups(Transport.Channel channel, byte[] bytes) {
+    if (channel == Transport.Channel.BACKUP) {
+      BackupMessage message = BackupMessage.decodeMessage(bytes);
+      if (message.hasSelfContainedBackup()) {
+        report.addCount(RunReport.Counter.SELF_CONTAINED_BACKUP, 1);
+      } else if (message.omitsValues()) {
+        report.addCount(RunReport.Counter.SPARSE_BACKUP, 1);
+      }
+    }
   }
 
   private void traceControlRecord(LogPartition partition, LogRecord record) {

@@ -18,6 +18,8 @@
  *       shortage of worker memory; for one node, two, a rack or all.
  *   <li>Network faults: one-way and two-way partitions; a broken link between two workers; lost,
  *       repeated, reordered and delayed messages.
+ *   <li>Backups: in two of 11 seeds, they omit light members whatever the risk, and are
+ *       self-contained while the standby lacks a few keys.
  *   <li>Checkpoints: in half of the seeds, every few seconds or at every close.
  *   <li>Log faults: outages; a full disk; appends that fail, take effect later or are stored again
  *       long afterwards; stale reads from a deposed leader; a node cut off from appends, reads,

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 
 /** Carries messages between processes, and loses, repeats, delays and blocks them. */
@@ -21,6 +22,7 @@ public final class SimulatedNetwork {
   private final List<BiPredicate<NodeIdentity, NodeIdentity>> partitions = new ArrayList<>();
   private final long[] byteCounts = new long[Channel.values().length];
   private LinkConditions conditions = LinkConditions.HEALTHY;
+  private BiConsumer<Channel, byte[]> sendListener = (_, _) -> {};
 
   SimulatedNetwork(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -40,6 +42,11 @@ public final class SimulatedNetwork {
     return byteCounts[channel.ordinal()];
   }
 
+  /** {@code listener} sees each message that is sent, and must not modify it. */
+  public void setSendListener(BiConsumer<Channel, byte[]> listener) {
+    sendListener = listener;
+  }
+
   void addListener(SimulatedProcess<?> process) {
     listeners.put(process.getIdentity().address(), process);
     refusingAddresses.remove(process.getIdentity().address());
@@ -55,6 +62,7 @@ public final class SimulatedNetwork {
 
   void sendMessage(SimulatedProcess<?> sender, String address, Channel channel, byte[] message) {
     byteCounts[channel.ordinal()] += message.length;
+    sendListener.accept(channel, message);
     scheduler.addToTrace(Arrays.hashCode(message));
     SimulatedProcess<?> receiver = listeners.get(address);
     if (receiver == null

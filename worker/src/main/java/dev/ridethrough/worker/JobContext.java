@@ -47,7 +47,13 @@ record JobContext(
             applied.listOperators());
     StandbyStore standbyStore = new StandbyStore(environment);
     BackupScheduler backups =
-        new BackupScheduler(environment, job, mergeService, speed, worker.backupSessionNumbers());
+        new BackupScheduler(
+            environment,
+            job,
+            mergeService,
+            speed,
+            worker.backupSessionNumbers(),
+            worker.backupThresholds());
     LiveReader live = new LiveReader(environment, job, codec, tables);
     ReplayScheduler replay =
         new ReplayScheduler(

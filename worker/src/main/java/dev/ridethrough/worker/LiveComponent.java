@@ -137,6 +137,9 @@ final class LiveComponent implements JobComponent {
       // Early partials bypass the flow control, and can take half as much as the state.
       if (workCount == 0 && memory.hasRoom(memory.getReservedBytes() / 2)) {
         workCount = measureAggregation(() -> earlyCloser.closeEarly(job, host.listPartitions()));
+        if (workCount > 0) {
+          backups.recordEarlyCloseStep();
+        }
       }
     }
     return workCount;

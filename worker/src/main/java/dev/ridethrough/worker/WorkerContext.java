@@ -3,6 +3,7 @@ package dev.ridethrough.worker;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.worker.backup.policy.BackupThresholds;
 import dev.ridethrough.worker.checkpoint.CheckpointContext;
 import java.util.function.IntSupplier;
 
@@ -18,4 +19,5 @@ record WorkerContext(
     PeerMonitor peerMonitor,
     WorkScheduler scheduler,
     IntSupplier backupSessionNumbers,
+    BackupThresholds backupThresholds,
     CheckpointContext checkpoints) {}

@@ -15,6 +15,7 @@ import dev.ridethrough.core.node.WakingLog;
 import dev.ridethrough.core.status.StatusRelay;
 import dev.ridethrough.worker.backup.BackupMessage;
 import dev.ridethrough.worker.backup.WorkerSpeed;
+import dev.ridethrough.worker.backup.policy.BackupThresholds;
 import dev.ridethrough.worker.checkpoint.CheckpointContext;
 import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
 import dev.ridethrough.worker.memory.HeapMonitor;
@@ -64,6 +65,14 @@ public final class WorkerNode implements Agent {
 
   public WorkerNode(
       NodeEnvironment environment, HeapMonitor heap, CheckpointPolicy checkpointPolicy) {
+    this(environment, heap, checkpointPolicy, BackupThresholds.DEFAULT);
+  }
+
+  public WorkerNode(
+      NodeEnvironment environment,
+      HeapMonitor heap,
+      CheckpointPolicy checkpointPolicy,
+      BackupThresholds backupThresholds) {
     this.environment = environment;
     member = new ClusterMember(environment);
     statusRelay = new StatusRelay(environment);
@@ -87,6 +96,7 @@ public final class WorkerNode implements Agent {
             member.getPeerMonitor(),
             new WorkScheduler(environment.clock()),
             () -> backupSessionCount++,
+            backupThresholds,
             new CheckpointContext(jobEnvironment, member.getControlClient(), checkpointPolicy));
     loadReporter = new LoadReporter(environment, member.getControlClient(), speed);
     MergeRelay.setHandler(environment, this::handleMergeMessage);

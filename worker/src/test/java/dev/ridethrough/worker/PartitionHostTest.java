@@ -27,6 +27,7 @@ import dev.ridethrough.worker.backup.BackupMessage;
 import dev.ridethrough.worker.backup.BackupScheduler;
 import dev.ridethrough.worker.backup.StandbyStore;
 import dev.ridethrough.worker.backup.WorkerSpeed;
+import dev.ridethrough.worker.backup.policy.BackupThresholds;
 import dev.ridethrough.worker.execution.IntervalTable;
 import dev.ridethrough.worker.execution.ResultBuilder;
 import dev.ridethrough.worker.memory.JobMemory;
@@ -114,7 +115,8 @@ class PartitionHostTest {
       WorkerTables tables = new WorkerTables(environment, job);
       live = new LiveReader(environment, job, codec, tables);
       replay = new ReplayScheduler(environment, _ -> 0, job, codec, tables, speed);
-      BackupScheduler backups = new BackupScheduler(environment, job, merges, speed, () -> 0);
+      BackupScheduler backups =
+          new BackupScheduler(environment, job, merges, speed, () -> 0, BackupThresholds.DEFAULT);
       host = new PartitionHost(environment, merges, store, backups, live, replay);
       passedDeadline = new StepDeadline(base.clock(), base.clock().getNanos());
     }

@@ -104,6 +104,11 @@ public record FaultProfile(
     return new FaultProfile(Scope.TWO_RACKS, CRASH_KINDS, false, 2_000, 24_000, 56_000);
   }
 
+  /** Returns crashes of workers while replay is held, so that results come from backups. */
+  public static FaultProfile createTakeoverProfile() {
+    return new FaultProfile(Scope.WORKERS, CRASH_KINDS, true, 3_000, 8_000, 30_000);
+  }
+
   long drawFaultMillis(RandomGenerator random) {
     if (scope == Scope.ONE_LINK || scope == Scope.TWO_RACKS) {
       return maxFaultMillis;

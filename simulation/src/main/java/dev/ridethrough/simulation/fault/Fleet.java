@@ -6,6 +6,7 @@ import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.simulation.workload.Draws;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.worker.WorkerNode;
+import dev.ridethrough.worker.backup.policy.BackupThresholds;
 import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
 import dev.ridethrough.worker.memory.HeapMonitor;
 import java.util.ArrayList;
@@ -23,12 +24,19 @@ public final class Fleet {
   private final SimulatedCluster cluster;
   private final int rackCount;
   private final CheckpointPolicy checkpointPolicy;
+  private final BackupThresholds backupThresholds;
   private final List<Machine<?>> machines = new ArrayList<>();
   private final List<Machine<?>> workers = new ArrayList<>();
   private final List<Machine<GatewayNode>> gateways = new ArrayList<>();
 
-  public Fleet(SimulatedCluster cluster, int rackCount, int gatewayCount, int workerCount) {
+  public Fleet(
+      SimulatedCluster cluster,
+      int rackCount,
+      int gatewayCount,
+      int workerCount,
+      BackupThresholds backupThresholds) {
     this.cluster = cluster;
+    this.backupThresholds = backupThresholds;
     this.rackCount = rackCount;
     CheckpointPolicy drawnPolicy = drawCheckpointPolicy(cluster.getScheduler().getRandom());
     checkpointPolicy =
@@ -74,7 +82,9 @@ public final class Fleet {
             Role.WORKER,
             "worker-" + index,
             getRack(index),
-            environment -> new WorkerNode(environment, HeapMonitor.DISABLED, checkpointPolicy),
+            environment ->
+                new WorkerNode(
+                    environment, HeapMonitor.DISABLED, checkpointPolicy, backupThresholds),
             WorkerNode::getMember));
     machines.add(workers.getLast());
   }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param favorsApproximation whether the job and its input are drawn so that backups are frequent
  *     and lossy
+ * @param favorsOmission whether they are also drawn so that backups can omit values
  * @param bulk whether the input is a fast backfill with thousands of panes, and some windows are
  *     long
  * @param calendarZone if not null, the input is a backfill of several days around a clock change of
@@ -25,6 +26,7 @@ public record JobSpec(
     String name,
     String yaml,
     boolean favorsApproximation,
+    boolean favorsOmission,
     boolean bulk,
     @Nullable ZoneId calendarZone,
     boolean throttlesReplay,
@@ -57,6 +59,7 @@ public record JobSpec(
       String name,
       int workerCount,
       boolean favorsApproximation,
+      boolean favorsOmission,
       boolean allowsLateness,
       boolean hasTables,
       RandomGenerator random) {
@@ -74,7 +77,7 @@ public record JobSpec(
     int producerTimeoutSeconds = Draws.drawElement(random, 1, 3, 10);
     int backupIntervalMillis =
         favorsApproximation ? 250 : Draws.drawElement(random, 200, 1_000, 3_000);
-    String backupMode = drawBackupMode(favorsApproximation, random);
+    String backupMode = favorsOmission ? "adaptive" : drawBackupMode(favorsApproximation, random);
     int fanIn = workerCount > 100 ? 64 : Draws.drawElement(random, 2, 3, 64, 64);
     StringBuilder yaml =
         new StringBuilder(
@@ -109,7 +112,10 @@ public record JobSpec(
           calendarZone == null
               ? WindowShape.drawShape(queryPaneMillis, favorsApproximation, random)
               : WindowShape.drawCalendarShape(calendarZone, random);
-      QuerySpec query = drawQuery(window, hasTables, random);
+      QuerySpec query =
+          favorsOmission && index == 0
+              ? drawMemberQuery(window, random)
+              : drawQuery(window, hasTables, random);
       yaml.append(query.formatYaml("query_" + queries.size()));
       queries.add(query);
     }
@@ -119,6 +125,7 @@ public record JobSpec(
         name,
         yaml.toString(),
         favorsApproximation,
+        favorsOmission,
         bulk,
         calendarZone,
         throttlesReplay,
@@ -151,6 +158,21 @@ public record JobSpec(
     return random.nextBoolean()
         ? "adaptive"
         : Draws.drawElement(random, "full", "none", "fixed_interval", "fixed_divergence");
+  }
+
+  /** Draws a ranking or distinct count of the partition key, whose backups may omit values. */
+  private static QuerySpec drawMemberQuery(WindowShape window, RandomGenerator random) {
+    boolean ranked = random.nextInt(4) > 0;
+    return new QuerySpec(
+        window,
+        false,
+        random.nextBoolean() ? List.of(Field.AREA) : List.of(),
+        List.of(ranked ? Aggregate.SUM : Aggregate.DISTINCT_ITEMS),
+        1,
+        ranked
+            ? new QuerySpec.Ranking(Field.ITEM, random.nextInt(4) > 0, random.nextInt(1, 6))
+            : null,
+        TableJoins.Kind.NONE);
   }
 
   static QuerySpec drawQuery(WindowShape window, boolean hasTables, RandomGenerator random) {

@@ -56,7 +56,10 @@ public final class RowGenerator {
             1_000_000_000L,
             (long) 9e17);
     negativeProbability = Draws.drawElement(random, 0.0, 0.0, 0.1, 0.5);
-    nullProbability = Draws.drawElement(random, 0.0, 0.0, 0.02, 0.3);
+    nullProbability =
+        job.favorsOmission()
+            ? Draws.drawElement(random, 0.0, 0.0, 0.0, 0.01)
+            : Draws.drawElement(random, 0.0, 0.0, 0.02, 0.3);
     strayProbability = Draws.drawElement(random, 0.0, 0.01, 0.05);
     lateProbability =
         job.latenessMillis() == 0 ? 0 : Draws.drawElement(random, 0.003, 0.03, 0.03, 0.4);
@@ -64,8 +67,10 @@ public final class RowGenerator {
     maxJitterMillis = unsorted ? 30_000_000 : Draws.drawElement(random, 1, 200, 2_000);
     // Live, a backfill that turns live, a backfill, and a backfill from the epoch.
     long ageMillis =
-        Draws.drawElement(
-            random, 0L, 0L, 0L, 0L, 0L, 70_000L, 3_600_000L, Scheduler.START_EPOCH_MILLIS);
+        job.favorsOmission()
+            ? 0
+            : Draws.drawElement(
+                random, 0L, 0L, 0L, 0L, 0L, 70_000L, 3_600_000L, Scheduler.START_EPOCH_MILLIS);
     ZoneId zone = job.calendarZone();
     if (zone == null) {
       originMillis = Scheduler.START_EPOCH_MILLIS - (job.bulk() ? BULK_AGE_MILLIS : ageMillis);

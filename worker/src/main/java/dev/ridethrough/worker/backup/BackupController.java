@@ -126,6 +126,19 @@ final class BackupController {
    * @param remainingMillis the event time from now to the end of the next window
    */
   double computeOpenPaneRisk(Load load, long unbackedRows, long remainingMillis) {
+    long minLeadMillis =
+        operator.window().isHopping() ? 0 : load.conditions().earlyCloseLeadMillis();
+    // A backup during the watermark delay would only delay the early partials.
+    boolean isClosingEarly =
+        minLeadMillis > 0 && remainingMillis < 0 && remainingMillis > -watermarkDelayMillis;
+    return isClosingEarly
+        ? 0
+        : computeOpenPaneRisk(load, unbackedRows, remainingMillis, minLeadMillis);
+  }
+
+  /** {@code minLeadMillis} is the least time from a failure that matters to the close. */
+  private double computeOpenPaneRisk(
+      Load load, long unbackedRows, long remainingMillis, long minLeadMillis) {
     double lookaheadMillis =
         BackupScheduler.PLANNING_INTERVAL_MILLIS * load.conditions().eventSpeed();
     double rowCount =
@@ -137,8 +150,8 @@ final class BackupController {
         load,
         rowCount,
         leadMillis <= LAST_OPEN_PANE_BACKUP_LEAD_MILLIS
-            ? 0
-            : leadMillis - BackupScheduler.PLANNING_INTERVAL_MILLIS,
+            ? minLeadMillis
+            : Math.max(minLeadMillis, leadMillis - BackupScheduler.PLANNING_INTERVAL_MILLIS),
         paneMillis > MAX_LIVE_PANE_MILLIS
             ? load.conditions().replayLimitRowsPerSecond()
             : Double.POSITIVE_INFINITY);
@@ -234,7 +247,7 @@ final class BackupController {
       int lossCount,
       @Nullable OmittedKeyStatistics gains,
       @Nullable ScaleHints hints) {
-    if (!operator.errorBudget().allowsError() || getRateRatio(load) >= EXACT_RATE_RATIO) {
+    if (!allowsError(load)) {
       return Completeness.EXACT;
     }
     double share = Math.scalb(1.0, -1 - lossCount);
@@ -249,13 +262,17 @@ final class BackupController {
         hints);
   }
 
+  boolean allowsError(Load load) {
+    return operator.errorBudget().allowsError() && getRateRatio(load) < EXACT_RATE_RATIO;
+  }
+
   double getRateRatio(Load load) {
     return load.rowsPerMilli() * paneMillis / Math.max(1, load.keyCount());
   }
 
   private double computePaneRisk(Load load) {
     long paneRowCount = (long) (load.rowsPerMilli() * paneMillis);
-    return computeOpenPaneRisk(load, paneRowCount, -watermarkDelayMillis);
+    return computeOpenPaneRisk(load, paneRowCount, -watermarkDelayMillis, 0);
   }
 
   private double computeReplayRisk(Load load, long unbackedMillis, long remainingMillis) {

@@ -15,8 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** One update of a standby's copy of a partition. */
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface BackupEntry {
-  /** The next keys of an aggregation's dictionary. */
-  record Keys(int aggregationIndex, byte[] keys) implements BackupEntry {}
+  /**
+   * The next keys of an aggregation's dictionary.
+   *
+   * @param keyCount the number of these keys
+   * @param unsentCount the number of further keys that the primary has
+   */
+  record Keys(int aggregationIndex, int keyCount, int unsentCount, byte[] keys)
+      implements BackupEntry {}
 
   /**
    * The sealed {@code panes} of a slice.
@@ -95,7 +101,9 @@ sealed interface BackupEntry {
   static BackupEntry readFrom(ByteReader reader) {
     int kind = reader.readByte();
     return switch (kind) {
-      case 0 -> new Keys(reader.readVarInt(), reader.readBytes());
+      case 0 ->
+          new Keys(
+              reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readBytes());
       case 1 ->
           new Window(
               reader.readVarInt(),
@@ -124,7 +132,7 @@ sealed interface BackupEntry {
 
   /** Returns about the encoded size, which spares the message's buffer its copies. */
   default int estimateBytes() {
-    return 1024
+    return 128
         + switch (this) {
           case Keys keys -> keys.keys().length;
           case Window window -> window.countBytes();
@@ -142,7 +150,12 @@ sealed interface BackupEntry {
   default void writeTo(ByteWriter writer) {
     switch (this) {
       case Keys keys ->
-          writer.writeByte(0).writeVarLong(keys.aggregationIndex()).writeBytes(keys.keys());
+          writer
+              .writeByte(0)
+              .writeVarLong(keys.aggregationIndex())
+              .writeVarLong(keys.keyCount())
+              .writeVarLong(keys.unsentCount())
+              .writeBytes(keys.keys());
       case Window window -> {
         writer
             .writeByte(1)

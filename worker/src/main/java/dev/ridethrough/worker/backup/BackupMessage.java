@@ -2,8 +2,10 @@ package dev.ridethrough.worker.backup;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.worker.state.approximation.BackupHeader;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * A message on the backup channel: entries from a primary, or a standby's load. A standby's message
@@ -39,6 +41,24 @@ public record BackupMessage(
     int planVersion = reader.readVarInt();
     return new BackupMessage(
         jobId, partition, session, fromStandby, sequence, entries, planVersion);
+  }
+
+  public boolean hasSelfContainedBackup() {
+    return entries.stream()
+        .anyMatch(entry -> entry instanceof BackupEntry.Window window && window.keyPane() != null);
+  }
+
+  public boolean omitsValues() {
+    return entries.stream()
+        .flatMap(
+            entry ->
+                switch (entry) {
+                  case BackupEntry.Window window -> Stream.of(window.segment());
+                  case BackupEntry.OpenPanes open ->
+                      open.panes().stream().flatMap(pane -> pane.segments().stream());
+                  default -> Stream.empty();
+                })
+        .anyMatch(backup -> BackupHeader.fromBackup(backup).omitsValues());
   }
 
   byte[] encodeMessage() {

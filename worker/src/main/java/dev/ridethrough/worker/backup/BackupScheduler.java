@@ -10,6 +10,7 @@ import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.status.OperatorStatus;
 import dev.ridethrough.worker.backup.policy.BackupPolicy;
+import dev.ridethrough.worker.backup.policy.BackupThresholds;
 import dev.ridethrough.worker.merge.FinishedWindows;
 import dev.ridethrough.worker.merge.MergeService;
 import dev.ridethrough.worker.merge.OperatorPlan;
@@ -61,6 +62,7 @@ public final class BackupScheduler {
   private final RecoveryEstimator estimator;
   private final WorkerSpeed speed;
   private final IntSupplier sessionNumbers;
+  private final BackupThresholds thresholds;
   private final BackupCap cap;
   private final boolean capped;
   private final Map<Integer, PartitionBackups> partitions = new TreeMap<>();
@@ -83,7 +85,9 @@ public final class BackupScheduler {
       JobState job,
       MergeService mergeService,
       WorkerSpeed speed,
-      IntSupplier sessionNumbers) {
+      IntSupplier sessionNumbers,
+      BackupThresholds thresholds) {
+    this.thresholds = thresholds;
     this.sessionNumbers = sessionNumbers;
     JobPlan plan = job.getPlan();
     this.environment = environment;
@@ -110,9 +114,12 @@ public final class BackupScheduler {
             runningOperators,
             state,
             mergeService,
-            index -> gainsByOperator.computeIfAbsent(index, _ -> new OmittedKeyStatistics()),
+            index ->
+                gainsByOperator.computeIfAbsent(
+                    index, _ -> new OmittedKeyStatistics(thresholds.forcesOmission())),
             estimateConditions(job, state.getPartition()),
-            sessionNumbers));
+            sessionNumbers,
+            thresholds.maxUnheldKeyCount()));
   }
 
   /** Sends no backup for a moment, as this worker has just taken over a live partition. */
@@ -125,6 +132,11 @@ public final class BackupScheduler {
         environment.clock().getMonotonicMillis()
             + TAKEOVER_DEFERRAL_MILLIS
             + (leadMillis < CLOSE_LEAD_MILLIS ? Math.max(0, leadMillis) : 0);
+  }
+
+  /** Notes that early partials have just been computed or sent. */
+  public void recordEarlyCloseStep() {
+    estimator.recordEarlyCloseStep();
   }
 
   /** Probes the standbys of this worker's partitions, and the primaries that it hedges for. */
@@ -274,6 +286,10 @@ public final class BackupScheduler {
           preparedTask.isDue());
       cap.recordOptionalBytes(preparedTask.isOptional() ? byteCount : 0);
       sentBytes += byteCount;
+      while (byteCount == 0 && preparedTask.equals(tasks.peekFirst())) {
+        // The number of messages of keys was an estimate.
+        tasks.removeFirst();
+      }
       preparedTask = null;
       if (clock.getMonotonicMillis() < nextPlanningMillis) {
         return 1;

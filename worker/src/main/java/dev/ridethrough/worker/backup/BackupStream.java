@@ -36,7 +36,9 @@ final class BackupStream {
   private static final long KEY_MESSAGE_BYTES = 128 << 10;
 
   private static final int MAX_INCREMENT_COUNT = 8;
-  private static final long POSITION_INTERVAL_MILLIS = 2_000;
+
+  /** A message shows the standby that an earlier one is lost, and keeps a reserve's copy. */
+  private static final long POSITION_INTERVAL_MILLIS = 3_500;
 
   private record SliceKey(int operatorIndex, long startMillis, long lastEndMillis) {}
 
@@ -171,8 +173,10 @@ final class BackupStream {
     int fromId = heldKeyCounts[aggregationIndex];
     int toId = fromId + Math.min(messageKeyCount, countUnheldKeys(aggregationIndex));
     byte[] keys = state.listAggregations().get(aggregationIndex).encodeKeys(fromId, toId);
-    pendingEntries.add(new BackupEntry.Keys(aggregationIndex, keys));
     heldKeyCounts[aggregationIndex] = toId;
+    pendingEntries.add(
+        new BackupEntry.Keys(
+            aggregationIndex, toId - fromId, countUnheldKeys(aggregationIndex), keys));
     messageKeyCount =
         Math.clamp(KEY_MESSAGE_BYTES * (toId - fromId) / keys.length, 1, KEYS_PER_MESSAGE);
     return keys.length;

@@ -9,7 +9,10 @@ import dev.ridethrough.worker.state.partition.PartitionState;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Chooses how completely an open-pane backup keeps an open pane of one partition, and encodes it.
@@ -19,6 +22,7 @@ final class OpenPaneEncoder {
   private final BackupPolicy policy;
   private final PartitionState state;
   private final List<OperatorBackups> operators;
+  private final Map<Integer, List<OperatorBackups>> readersByAggregation = new HashMap<>();
 
   OpenPaneEncoder(JobPlan plan, PartitionState state, List<OperatorBackups> operators) {
     this.plan = plan;
@@ -43,7 +47,8 @@ final class OpenPaneEncoder {
     List<byte[]> backups = new ArrayList<>();
     for (AggregationState aggregation : state.listAggregations()) {
       int index = backups.size();
-      List<OperatorBackups> readers = listReaders(index);
+      List<OperatorBackups> readers =
+          readersByAggregation.computeIfAbsent(index, this::listReaders);
       if (readers.isEmpty()) {
         // Its queries were removed, so the segment is empty.
         backups.add(aggregation.encodeBackup(List.of(pane.getSegment(index)), Completeness.EXACT));
@@ -83,26 +88,16 @@ final class OpenPaneEncoder {
                 readers.getFirst().estimateSpanMillis(pane.getRowCount())),
             1,
             plan.paneMillis());
-    List<Completeness> choices =
-        readers.stream()
-            .map(
-                reader ->
-                    reader.chooseCompleteness(
-                        coveredMillis, pane.getLossCount() + 1, allowsOmission))
-            .toList();
-    if (!policy.allowsRounding() || choices.contains(Completeness.EXACT)) {
-      return Completeness.EXACT;
+    Completeness strictest = null;
+    for (OperatorBackups reader : readers) {
+      Completeness choice =
+          reader.chooseCompleteness(coveredMillis, pane.getLossCount() + 1, allowsOmission);
+      if (!policy.allowsRounding() || !choice.allowsError()) {
+        return Completeness.EXACT;
+      }
+      strictest = strictest == null ? choice : strictest.restrictTo(choice);
     }
-    Completeness shortest = choices.getFirst();
-    return new Completeness(
-        choices.stream().flatMap(choice -> choice.reductions().stream()).distinct().toList(),
-        choices.stream().mapToDouble(Completeness::relativeError).min().orElseThrow(),
-        choices.stream().mapToDouble(Completeness::absoluteError).min().orElseThrow(),
-        shortest.fanIn(),
-        coveredMillis,
-        shortest.windowMillis(),
-        shortest.gains(),
-        shortest.hints());
+    return Objects.requireNonNull(strictest);
   }
 
   /** Returns the operators of an aggregation, in order of window size. */

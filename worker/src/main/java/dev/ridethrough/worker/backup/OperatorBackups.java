@@ -51,6 +51,7 @@ final class OperatorBackups {
   private final BackupController controller;
   private final MergeService mergeService;
   private final OmittedKeyStatistics gains;
+  private final boolean allowsOmission;
   private BackupController.Load load;
 
   /** The last key pane with which a self-contained backup would have been too large. */
@@ -76,6 +77,8 @@ final class OperatorBackups {
     this.mergeService = mergeService;
     this.gains = gains;
     load = new BackupController.Load(0, 1, 0, conditions);
+    allowsOmission =
+        OmissionPolicy.allowsOmission(getAggregation().getSchema(), operatorPlan.reductions());
   }
 
   OperatorPlan getPlan() {
@@ -146,7 +149,7 @@ final class OperatorBackups {
   boolean expectsSelfContainedBackups(BackupPolicy policy) {
     long previousPaneMillis =
         state.getPaneLayout().getPaneStart(Math.max(0, getSealedTimeMillis() - 1));
-    return controller.getRateRatio(load) >= 1
+    return (controller.getRateRatio(load) >= 1 || gains.forcesOmission())
         && declinedPaneMillis < previousPaneMillis
         && supportsSelfContainedBackup(policy);
   }
@@ -158,20 +161,30 @@ final class OperatorBackups {
     if (pane == null || declinedPaneMillis == startMillis || !supportsSelfContainedBackup(policy)) {
       return false;
     }
+    if (gains.forcesOmission()) {
+      return true;
+    }
     double phase =
         (double) (eventTimeMillis - startMillis) / state.getPaneLayout().getPaneMillis(startMillis);
     if (phase < LATE_PANE_PHASE && pane.getRowCount() < load.keyCount()) {
       return false;
     }
-    BitVector keys = new BitVector();
     Segment segment = pane.getSegment(getPlan().aggregationIndex());
-    segment.flushRows();
-    segment.collectAggregatedKeys(keys);
-    double absentShare = 1 - (double) keys.countBits() / Math.max(1, load.keyCount());
+    double absentShare = computeAbsentShare(segment);
+    if (phase >= LATE_PANE_PHASE && absentShare > LATE_ABSENT_SHARE && segment.flushRows()) {
+      absentShare = computeAbsentShare(segment);
+    }
     if (phase >= 1 && absentShare > LATE_ABSENT_SHARE) {
       declinedPaneMillis = startMillis;
     }
     return absentShare <= (phase < LATE_PANE_PHASE ? EARLY_ABSENT_SHARE : LATE_ABSENT_SHARE);
+  }
+
+  /** Returns the share of the keys that the aggregated rows of {@code segment} lack. */
+  private double computeAbsentShare(Segment segment) {
+    BitVector keys = new BitVector();
+    segment.collectAggregatedKeys(keys);
+    return 1 - (double) keys.countBits() / Math.max(1, load.keyCount());
   }
 
   /** Adds the slice of the open pane, unless the standby has it or it would be too large. */
@@ -190,7 +203,9 @@ final class OperatorBackups {
                   slice.segments(),
                   chooseSliceCompleteness(policy, slice.panes().sumLengths(), slice.lossCount()),
                   pane.getSegment(getPlan().aggregationIndex()),
-                  (int) (MAX_LISTED_SHARE * load.keyCount()));
+                  gains.forcesOmission()
+                      ? Integer.MAX_VALUE
+                      : (int) (MAX_LISTED_SHARE * load.keyCount()));
           declinedPaneMillis = backup.isEmpty() ? startMillis : declinedPaneMillis;
           return backup
               .map(bytes -> stream.addSelfContainedSlice(getPlan(), slice, pane, bytes))
@@ -201,9 +216,9 @@ final class OperatorBackups {
   /** The slices of a hopping window end before the open pane, so that it cannot hold their keys. */
   private boolean supportsSelfContainedBackup(BackupPolicy policy) {
     return policy.allowsOmission()
+        && allowsOmission
         && !getPlan().window().isHopping()
-        && OmissionPolicy.allowsOmission(
-            getAggregation().getSchema(), chooseCompleteness(1, 0, true));
+        && controller.allowsError(load);
   }
 
   private AggregationState getAggregation() {

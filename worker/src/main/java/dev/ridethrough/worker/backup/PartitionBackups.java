@@ -35,9 +35,6 @@ final class PartitionBackups {
   /** Bounds one planning of an operator, whose new standby may lack thousands of slices. */
   private static final int MAX_PLANNED_SLICES = 64;
 
-  /** A backup waits for the key dictionary while the standby lacks more keys than this. */
-  private static final int MAX_UNHELD_KEYS = BackupStream.KEYS_PER_MESSAGE;
-
   /** A result waits for every partition, so one's keys precede the others' open-pane backups. */
   private static final double NEEDED_KEYS_RISK = Double.MAX_VALUE;
 
@@ -60,6 +57,7 @@ final class PartitionBackups {
   private final List<OperatorBackups> operators = new ArrayList<>();
   private final MergeService mergeService;
   private final IntFunction<OmittedKeyStatistics> gainsByOperator;
+  private final int maxUnheldKeyCount;
   private JobPlan plan;
   private OpenPaneEncoder paneEncoder;
   private final BackupStreams streams;
@@ -84,7 +82,9 @@ final class PartitionBackups {
       MergeService mergeService,
       IntFunction<OmittedKeyStatistics> gainsByOperator,
       RecoveryConditions conditions,
-      IntSupplier sessionNumbers) {
+      IntSupplier sessionNumbers,
+      int maxUnheldKeyCount) {
+    this.maxUnheldKeyCount = maxUnheldKeyCount;
     this.environment = environment;
     streams = new BackupStreams(environment, state, sessionNumbers);
     this.mergeService = mergeService;
@@ -272,7 +272,7 @@ final class PartitionBackups {
     boolean isComplete = true;
     // In a surge, the keys would take the bytes with which all standbys can be protected at once.
     boolean isSelfContained =
-        unheldCount > MAX_UNHELD_KEYS / 4 && operator.expectsSelfContainedBackups(policy);
+        unheldCount > maxUnheldKeyCount / 4 && operator.expectsSelfContainedBackups(policy);
     boolean needsKeys =
         (risk >= 1 && !(isSurge && isSelfContained))
             || operator.dependsOnOpenPaneBackups(isSelfContained, isSurge);
@@ -304,7 +304,7 @@ final class PartitionBackups {
               && !(streams.findReplacedStream(target) instanceof BackupStream replaced
                   && hasKeys(replaced, operator));
     }
-    if (unheldCount > MAX_UNHELD_KEYS / 4 && (needsKeys || operator.expectsBackups())) {
+    if (unheldCount > maxUnheldKeyCount / 4 && (needsKeys || operator.expectsBackups())) {
       double spareRisk = isSelfContained ? 0 : EXPECTED_KEYS_RISK;
       BackupTask task =
           createTask(
@@ -317,8 +317,8 @@ final class PartitionBackups {
     return isComplete;
   }
 
-  private static boolean hasKeys(BackupStream target, OperatorBackups operator) {
-    return target.countUnheldKeys(operator.getPlan().aggregationIndex()) <= MAX_UNHELD_KEYS;
+  private boolean hasKeys(BackupStream target, OperatorBackups operator) {
+    return target.countUnheldKeys(operator.getPlan().aggregationIndex()) <= maxUnheldKeyCount;
   }
 
   private BackupTask createTask(double risk, BackupStream target, Runnable encoder) {

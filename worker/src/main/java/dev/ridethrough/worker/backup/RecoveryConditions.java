@@ -10,6 +10,8 @@ package dev.ridethrough.worker.backup;
  * @param eventSpeed milliseconds of event time in a millisecond of real time; 1 in a live job
  * @param measuredDelayMillis the usual time from a window's end to its result, or 0 if unknown
  * @param live whether windows close by the clock
+ * @param earlyCloseLeadMillis how long before a close the mergers usually have the early partials,
+ *     after which a failure needs no takeover; 0 if they do not
  */
 record RecoveryConditions(
     double spareRowsPerSecond,
@@ -19,7 +21,8 @@ record RecoveryConditions(
     long measuredDelayMillis,
     int mergeLevels,
     int fanIn,
-    boolean live) {
+    boolean live,
+    long earlyCloseLeadMillis) {
   double getReplayRowsPerSecond() {
     return Math.min(spareRowsPerSecond, replayLimitRowsPerSecond);
   }

@@ -29,6 +29,9 @@ final class RecoveryEstimator {
   /** The usual delay is the median of this many, so that one recovery does not move it. */
   private static final int DELAY_SAMPLE_COUNT = 5;
 
+  /** From the last early partial of a worker until the mergers have it. */
+  private static final long EARLY_DELIVERY_MILLIS = 20;
+
   private final NodeEnvironment environment;
   private final WorkerSpeed speed;
 
@@ -39,6 +42,10 @@ final class RecoveryEstimator {
   private final Map<NodeIdentity, Double> reportedUtilizations = new HashMap<>();
   private final Deque<Long> delaySamples = new ArrayDeque<>();
   private long measuredDelayMillis;
+  private long earlyCloseLeadMillis;
+  private long previousEarlyCloseLeadMillis;
+  private long earlyCloseStepMillis;
+  private long closedTimeMillis;
   private long unfinishedEndMillis = Long.MAX_VALUE;
   private long placementVersion;
   private double eventSpeed = 1;
@@ -54,6 +61,10 @@ final class RecoveryEstimator {
     if (placementVersion != job.getPlacement().getVersion()) {
       placementVersion = job.getPlacement().getVersion();
       countTakeovers(job);
+    }
+    if (closedTimeMillis != job.getClosedTimeMillis()) {
+      closedTimeMillis = job.getClosedTimeMillis();
+      updateEarlyCloseLead(job);
     }
     if (job.isLive() && firstUnfinishedEndMillis > unfinishedEndMillis) {
       addDelaySample(environment.clock().getEpochMillis() - unfinishedEndMillis);
@@ -73,6 +84,10 @@ final class RecoveryEstimator {
       sampleTimeMillis = nowMillis;
       sampleClosedTimeMillis = job.getClosedTimeMillis();
     }
+  }
+
+  void recordEarlyCloseStep() {
+    earlyCloseStepMillis = environment.clock().getEpochMillis();
   }
 
   void setUtilization(NodeIdentity standby, double utilization) {
@@ -113,7 +128,19 @@ final class RecoveryEstimator {
         measuredDelayMillis,
         job.getMergeTree().getRoot().level() + 1,
         layout.partitionCount(),
-        job.isLive());
+        job.isLive(),
+        job.isLive() ? earlyCloseLeadMillis : 0);
+  }
+
+  /** The shorter lead of the last two panes counts. A pane without an early close has none. */
+  private void updateEarlyCloseLead(JobState job) {
+    long closeMillis = closedTimeMillis + job.getPlan().source().watermarkDelayMillis();
+    long leadMillis =
+        earlyCloseStepMillis < closedTimeMillis
+            ? 0
+            : Math.max(0, closeMillis - earlyCloseStepMillis - EARLY_DELIVERY_MILLIS);
+    earlyCloseLeadMillis = Math.min(leadMillis, previousEarlyCloseLeadMillis);
+    previousEarlyCloseLeadMillis = leadMillis;
   }
 
   private void countTakeovers(JobState job) {

@@ -5,7 +5,9 @@ import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * indexed. A hedge borrows the decoded form, and the keys that it adds are removed afterwards.
  */
 final class StandbyDictionary {
+  /** One step indexes this many keys, so that the index stays in the cache for most of them. */
+  private static final int KEYS_PER_INDEX_STEP = 262_144;
+
   /** Decodes and indexes {@code entries} in short steps. The list may grow between steps. */
   static final class Decoder {
     final List<AggregationState> aggregations;
@@ -37,20 +42,37 @@ final class StandbyDictionary {
     /** Returns whether it is complete after this step. */
     boolean runStep() {
       if (decodedCount < entries.size()) {
+        if (isIndexed) {
+          reserveKeys();
+        }
+
         BackupEntry.Keys entry = entries.get(decodedCount++);
         AggregationState aggregation = aggregations.get(entry.aggregationIndex());
         aggregation.appendKeys(entry.keys());
         keyCounts[entry.aggregationIndex()] = aggregation.getAggregatedKeyCount();
         isIndexed = false;
       } else {
-        isIndexed =
-            aggregations.stream().allMatch(each -> each.indexKeys(BackupStream.KEYS_PER_MESSAGE));
+        isIndexed = aggregations.stream().allMatch(each -> each.indexKeys(KEYS_PER_INDEX_STEP));
       }
       return isComplete();
+    }
+
+    /** Grows each dictionary once for all entries that are not decoded. */
+    private void reserveKeys() {
+      int[] counts = keyCounts.clone();
+      for (BackupEntry.Keys entry : entries.subList(decodedCount, entries.size())) {
+        // A key takes at least one bit, which bounds the allocation for malformed input.
+        counts[entry.aggregationIndex()] +=
+            (int) Math.min(entry.keyCount(), (long) Byte.SIZE * entry.keys().length);
+      }
+      for (int index = 0; index < counts.length; index++) {
+        aggregations.get(index).getDictionary().getKeyTable().getKeys().reserveRows(counts[index]);
+      }
     }
   }
 
   private final List<BackupEntry.Keys> entries = new ArrayList<>();
+  private final Map<Integer, Integer> unsentCounts = new HashMap<>();
   private @Nullable Decoder decoder;
   private @Nullable Decoder lentDecoder;
   private long encodedBytes;
@@ -58,6 +80,16 @@ final class StandbyDictionary {
   void addKeys(BackupEntry.Keys entry) {
     entries.add(entry);
     encodedBytes += entry.keys().length;
+    unsentCounts.put(entry.aggregationIndex(), entry.unsentCount());
+  }
+
+  /**
+   * Returns whether there are keys to decode in advance. A transfer is decoded at its end, so that
+   * the arrays and the index are allocated and filled once.
+   */
+  boolean awaitsDecoding() {
+    return !isDecoded()
+        && unsentCounts.values().stream().allMatch(count -> count < BackupStream.KEYS_PER_MESSAGE);
   }
 
   boolean isDecoded() {

@@ -72,7 +72,7 @@ public final class StandbyStore {
   public boolean decodeKeys(JobPlan plan, IntPredicate isRunning) {
     for (Map.Entry<Integer, PartitionCopies> entry : copies.entrySet()) {
       for (StandbyCopy copy : entry.getValue().listCopies()) {
-        if (!copy.getDictionary().isDecoded() && !isRunning.test(entry.getKey())) {
+        if (copy.getDictionary().awaitsDecoding() && !isRunning.test(entry.getKey())) {
           copy.getDictionary().continueDecoding(plan, entry.getKey());
           return true;
         }

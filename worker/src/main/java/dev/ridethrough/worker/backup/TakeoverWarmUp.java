@@ -18,8 +18,10 @@ import dev.ridethrough.worker.state.partition.WindowOperator;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -29,11 +31,11 @@ import java.util.stream.Stream;
  * journal/summaries.md.
  */
 public final class TakeoverWarmUp {
-  /** The number for copies that omit values, and again for the others. */
-  private static final int REHEARSAL_COUNT = 6;
+  /** The number for copies that omit values. */
+  private static final int SUMMARY_REHEARSAL_COUNT = 4;
 
-  /** This many of them also build results, which have enough rows to be compiled by then. */
-  private static final int RESULT_COUNT = 2;
+  /** The number for other copies, whose reduction runs at every close. */
+  private static final int DENSE_REHEARSAL_COUNT = 2;
 
   /** A smaller copy is restored quickly even by the interpreter. */
   private static final long MIN_COPY_BYTES = 1 << 20;
@@ -44,9 +46,13 @@ public final class TakeoverWarmUp {
   private static final long INTERVAL_MILLIS = 250;
   private static final long IDLE_INTERVAL_MILLIS = 3_000;
 
+  /** One result of a kind has enough rows for its code to be compiled. */
+  private record ResultKind(List<Reduction> reductions, boolean isExact) {}
+
   private final Clock clock;
   private final StandbyStore store;
   private final Map<Boolean, Integer> countsByOmission = new HashMap<>();
+  private final Set<ResultKind> builtResults = new HashSet<>();
   private long nextRehearsalMillis = Long.MIN_VALUE;
 
   public TakeoverWarmUp(Clock clock, StandbyStore store) {
@@ -63,11 +69,12 @@ public final class TakeoverWarmUp {
     for (int partition : store.listPartitions()) {
       if (store.findCopy(partition) instanceof StandbyCopy copy
           && copy.holdsValues()
-          && countsByOmission.getOrDefault(copy.omitsValues(), 0) < REHEARSAL_COUNT
+          && countsByOmission.getOrDefault(copy.omitsValues(), 0)
+              < (copy.omitsValues() ? SUMMARY_REHEARSAL_COUNT : DENSE_REHEARSAL_COUNT)
           && copy.getDictionary().isDecoded()
           && copy.getRetainedBytes() >= MIN_COPY_BYTES) {
-        int count = countsByOmission.merge(copy.omitsValues(), 1, Integer::sum);
-        reduceCopy(copy, plan, operators, partition, count <= RESULT_COUNT);
+        countsByOmission.merge(copy.omitsValues(), 1, Integer::sum);
+        reduceCopy(copy, plan, operators, partition);
         return true;
       }
     }
@@ -76,11 +83,7 @@ public final class TakeoverWarmUp {
   }
 
   private void reduceCopy(
-      StandbyCopy copy,
-      JobPlan plan,
-      List<OperatorPlan> operators,
-      int partition,
-      boolean buildsResults) {
+      StandbyCopy copy, JobPlan plan, List<OperatorPlan> operators, int partition) {
     PartitionRestore restore =
         copy.beginRestore(
             plan,
@@ -106,9 +109,11 @@ public final class TakeoverWarmUp {
       List<byte[]> partials = state.listAggregations().get(index).encodePartials(reductions, parts);
       for (int queryIndex : operator.getPlan().queryIndexes()) {
         List<Reduction> queryReductions = plan.queries().get(queryIndex).listReductions();
-        if (buildsResults
-            && reductions.containsAll(queryReductions)
-            && partials.stream().allMatch(partial -> partial.length <= MAX_PARTIAL_BYTES)) {
+        if (reductions.containsAll(queryReductions)
+            && partials.stream().allMatch(partial -> partial.length <= MAX_PARTIAL_BYTES)
+            && !parts.stream().allMatch(Segment::isEmpty)
+            && builtResults.add(
+                new ResultKind(queryReductions, parts.stream().allMatch(Segment::isExact)))) {
           buildResult(plan, queryIndex, reduction -> partials.get(reductions.indexOf(reduction)));
         }
       }

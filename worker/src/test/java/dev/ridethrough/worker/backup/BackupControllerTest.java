@@ -134,6 +134,22 @@ class BackupControllerTest {
   }
 
   @Test
+  void needsNoLastOpenPaneBackupWhenEarlyPartialsPrecedeClose() {
+    Load closesEarly =
+        new Load(
+            ROWS_PER_MILLI,
+            1,
+            KEY_COUNT,
+            new RecoveryConditions(4e6, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true, 300));
+
+    assertThat(controller.computeOpenPaneRisk(load, 1_000_000, 0)).isGreaterThan(1);
+    assertThat(controller.computeOpenPaneRisk(closesEarly, 1_000_000, 0)).isLessThan(1);
+    assertThat(controller.computeOpenPaneRisk(closesEarly, 2_000_000, 0)).isGreaterThan(1);
+    assertThat(controller.computeOpenPaneRisk(closesEarly, 2_000_000, -100)).isZero();
+    assertThat(controller.computeOpenPaneRisk(closesEarly, 2_000_000, -600)).isGreaterThan(1);
+  }
+
+  @Test
   void leavesOpenPaneToReplayOnlyWhenItWouldFinishBeforeWindowEnd() {
     Load limited = createLoad(KEY_COUNT, 1_000, 1, 48);
 
@@ -174,7 +190,7 @@ class BackupControllerTest {
             ROWS_PER_MILLI,
             1,
             400_000,
-            new RecoveryConditions(2e6, 4e6, Double.POSITIVE_INFINITY, 1, 750, 1, 48, true));
+            new RecoveryConditions(2e6, 4e6, Double.POSITIVE_INFINITY, 1, 750, 1, 48, true, 0));
 
     // The usual 750 ms, 100 ms for any takeover, and 33 ms to restore the keys.
     assertThat(controller.estimateDelayMillis(measured, 0, 1_000_000, 5_000)).isEqualTo(883);
@@ -198,7 +214,7 @@ class BackupControllerTest {
             ROWS_PER_MILLI,
             1,
             KEY_COUNT,
-            new RecoveryConditions(4e5, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true));
+            new RecoveryConditions(4e5, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true, 0));
 
     assertThat(controller.computeOpenPaneRisk(load, 4_000_000, 3_000)).isLessThan(1);
     assertThat(controller.computeOpenPaneRisk(busyStandby, 4_000_000, 3_000)).isGreaterThan(1);
@@ -238,7 +254,8 @@ class BackupControllerTest {
             0,
             mergeLevels,
             fanIn,
-            true));
+            true,
+            0));
   }
 
   private static Load createBackfillLoad(double replayRowsPerSecond) {
@@ -254,7 +271,8 @@ class BackupControllerTest {
             0,
             1,
             48,
-            false));
+            false,
+            0));
   }
 
   private static BackupController createController(ErrorBudget budget) {

@@ -38,7 +38,8 @@
  *       it, and otherwise in the background.
  *   <li>A tumbling window's sealed panes, or the slides of a hopping window that the standby lacks:
  *       as decided above.
- *   <li>The open panes, with their block IDs: only when reading them again would be too slow.
+ *   <li>The open panes, with their block IDs: only when reading them again would be too slow. A
+ *       failure after the usual time of the early partials does not count.
  *   <li>A <em>self-contained</em> backup of the sealed panes, at about 5% of the dictionary's size:
  *       while the standby lacks the dictionary.
  * </ul>

@@ -34,22 +34,51 @@ public final class BackupEncoder {
   private final BitVector keptSlots;
   private final int[][] shiftsByMeasure;
 
+  /** Chooses what a whole backup of sealed panes keeps. */
+  public static BackupEncoder createForSlice(Snapshot snapshot, Completeness completeness) {
+    OmissionPolicy policy = new OmissionPolicy(snapshot, completeness);
+    List<RankingForecast> forecasts = policy.forecastRankings();
+    return new BackupEncoder(
+        snapshot, completeness, forecasts, policy.selectSlots(forecasts, null), null);
+  }
+
   /**
-   * Chooses what the backup keeps.
+   * Chooses what a backup of an open pane keeps. A large ranking is either a summary or exact.
    *
    * @param changedKeys the keys of an increment of a dense snapshot, or null if it must be whole
    * @param omittableKeys restricts the keys whose values may be omitted, unless it is null
    */
-  public BackupEncoder(
+  public static BackupEncoder createForOpenPane(
       Snapshot snapshot,
       Completeness completeness,
       @Nullable BitVector changedKeys,
       @Nullable BitVector omittableKeys) {
+    OmissionPolicy policy = new OmissionPolicy(snapshot, completeness);
+    boolean isLarge = policy.isLargeRanking();
+    if (!isLarge || policy.expectsOmission(changedKeys, omittableKeys)) {
+      List<RankingForecast> forecasts = policy.forecastRankings();
+      OmissionPolicy.Selection omission = policy.selectSlots(forecasts, omittableKeys);
+      if (!isLarge || omission.slots().countBits() > 0) {
+        return new BackupEncoder(snapshot, completeness, forecasts, omission, changedKeys);
+      }
+    }
+    return new BackupEncoder(
+        snapshot,
+        Completeness.EXACT,
+        List.of(),
+        new OmissionPolicy.Selection(new BitVector(), new long[0]),
+        changedKeys);
+  }
+
+  private BackupEncoder(
+      Snapshot snapshot,
+      Completeness completeness,
+      List<RankingForecast> forecasts,
+      OmissionPolicy.Selection omission,
+      @Nullable BitVector changedKeys) {
     this.snapshot = snapshot;
+    this.omission = omission;
     table = snapshot.table();
-    OmissionPolicy omissionPolicy = new OmissionPolicy(snapshot, completeness);
-    List<RankingForecast> forecasts = omissionPolicy.forecastRankings();
-    omission = omissionPolicy.selectSlots(forecasts, omittableKeys);
     omitsValues = omission.slots().countBits() > 0;
     incremental = changedKeys != null && !omitsValues;
     listedSlots = changedKeys == null || omitsValues ? table.presentSlots() : changedKeys;
@@ -65,7 +94,7 @@ public final class BackupEncoder {
         snapshot.exact()
             && !omitsValues
             && Arrays.stream(shiftsByMeasure).allMatch(shifts -> shifts.length == 0);
-    int expectedBytes = 256 + table.slotCount() / 4 + 3 * keptSlots.countBits();
+    int expectedBytes = 256 + table.slotCount() / 8 + (omitsValues ? 3 : 2) * keptSlots.countBits();
     ByteWriter writer = new ByteWriter(expectedBytes);
     new BackupHeader(exact, incremental, omitsValues, snapshot.empty()).writeTo(writer);
     writeKeys(writer);
@@ -75,6 +104,10 @@ public final class BackupEncoder {
       writeMeasures(writer);
     }
     snapshot.tracker().setOmittedKeys(omission.slots());
+    if (omitsValues) {
+      // No increment can follow a summary.
+      snapshot.tracker().takeChangedKeys(false);
+    }
 
     return writer.toByteArray();
   }
@@ -96,8 +129,8 @@ public final class BackupEncoder {
 
   /** Writes the kept values as consecutive slots. None is NULL. */
   private void writeSummary(ByteWriter writer) {
-    BitmapCodec.writeBits(writer, keptSlots, table.slotCount());
     int[] slots = keptSlots.listIndexes();
+    BitmapCodec.writeSparseBits(writer, slots);
     int[] groups = IntMapping.selectValues(table.groupOfSlot(), slots);
     MeasureColumn[] columns = MeasureColumn.selectSlots(table.measures(), slots);
     for (int index = 0; index < columns.length; index++) {

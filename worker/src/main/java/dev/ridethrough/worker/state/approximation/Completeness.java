@@ -4,8 +4,10 @@ import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.segment.OmittedKeyStatistics;
 import dev.ridethrough.worker.state.segment.Snapshot;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +46,22 @@ public record Completeness(
         hints);
   }
 
-  boolean allowsError() {
+  /** Returns this completeness with the reductions of both, and the smaller errors. */
+  public Completeness restrictTo(Completeness other) {
+    Set<Reduction> union = new LinkedHashSet<>(reductions);
+    union.addAll(other.reductions);
+    return new Completeness(
+        List.copyOf(union),
+        Math.min(relativeError, other.relativeError),
+        Math.min(absoluteError, other.absoluteError),
+        fanIn,
+        coveredMillis,
+        windowMillis,
+        gains,
+        hints);
+  }
+
+  public boolean allowsError() {
     return !reductions.isEmpty() && (relativeError > 0 || absoluteError > 0);
   }
 

@@ -13,25 +13,40 @@ import dev.ridethrough.worker.state.segment.OmittedKeyStatistics;
 import dev.ridethrough.worker.state.segment.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the members whose values a backup omits. A member is <em>light</em> if its magnitude is
  * within a limit, which most members keep to. Light members are omitted from the groups whose
- * cut-off is well above every score that a light member has reached in earlier windows. The limit,
+ * cut-off is above every score that a light member has reached in earlier windows. The limit,
  * against which each omitted value was compared, is the certificate.
  */
 public final class OmissionPolicy {
-  /** The share of the members that should exceed the limit. */
-  private static final double HEAVY_SHARE = 0.04;
+  /**
+   * The share of the members that should exceed the limit at a window's end. It rises with the
+   * square of the remaining fraction, by the second share for a whole window.
+   */
+  private static final double FINAL_HEAVY_SHARE = 0.02;
 
-  private static final int SAMPLE_COUNT = 512;
+  private static final double EARLY_HEAVY_SHARE = 0.5;
+
+  /** The share if omission is forced. */
+  private static final double FORCED_HEAVY_SHARE = 0.3;
+
+  /** The limit is sampled from this many runs of slots, each about as long as a cache line. */
+  private static final int SAMPLE_RUN_COUNT = 128;
+
+  private static final int SAMPLE_RUN_LENGTH = 8;
 
   /** With fewer keys, an open-pane backup's time matters less than its size. */
   private static final int MIN_LARGE_KEY_COUNT = 16_384;
+
+  /** An exact increment is smaller than a summary if at most one key in this many has changed. */
+  private static final int INCREMENT_KEY_RATIO = 32;
 
   /** The highest limit, as a share of the median hinted cut-off for the covered time. */
   private static final double MAX_MEDIAN_SHARE = 1.0 / 3;
@@ -47,8 +62,19 @@ public final class OmissionPolicy {
   /** Fewer groups are unlikely to have most of the members, so they omit nothing. */
   private static final double MIN_OMITTING_SHARE = 0.25;
 
-  /** A final cut-off must exceed the limit by this multiple of the highest score in the history. */
-  private static final double GAIN_MARGIN = 1.3;
+  /**
+   * A final cut-off must exceed this multiple of the highest score in the history. That score comes
+   * from all groups, while those near the threshold have few members. See journal/backup-cost.md.
+   */
+  private static final double GAIN_MARGIN = 1.1;
+
+  /**
+   * Without a history, an optimistic backup omits from this share of the median cut-off on, plus
+   * the second share of it for a whole window that remains.
+   */
+  private static final double OPTIMISTIC_CUT_OFF_SHARE = 0.5;
+
+  private static final double OPTIMISTIC_GAIN_SHARE = 0.7;
 
   /**
    * The outcome.
@@ -63,11 +89,12 @@ public final class OmissionPolicy {
   private final Completeness completeness;
 
   private final boolean canOmit;
+  private final Map<Reduction, Optional<ScaleHints.Estimate>> estimates = new HashMap<>();
 
   /** Whether light members are omitted although no earlier window has shown that this is safe. */
   private final boolean isOptimistic;
 
-  public OmissionPolicy(Snapshot snapshot, Completeness completeness) {
+  OmissionPolicy(Snapshot snapshot, Completeness completeness) {
     this(snapshot, completeness, false);
   }
 
@@ -77,9 +104,10 @@ public final class OmissionPolicy {
     this.completeness = completeness;
     table = snapshot.table();
     canOmit =
-        allowsOmission(snapshot.schema(), completeness)
+        completeness.allowsError()
+            && allowsOmission(snapshot.schema(), completeness.reductions())
             && table.keyIds() == null
-            && (isOptimistic || table.measures().length > 0)
+            && (isOptimistic || isForced() || table.measures().length > 0)
             && hasOnlyPlainValues();
   }
 
@@ -88,14 +116,16 @@ public final class OmissionPolicy {
     return new OmissionPolicy(snapshot, completeness, true);
   }
 
-  /** Returns whether the queries and their budget allow a backup to omit values. */
-  public static boolean allowsOmission(AggregationSchema schema, Completeness completeness) {
-    return completeness.allowsError()
-        && schema.hasMembers()
-        && IntStream.range(0, schema.getMeasureCount()).allMatch(schema::isAdditive)
-        && completeness.reductions().stream()
-            .map(ReductionOperator::createOperator)
-            .allMatch(ReductionOperator::allowsOmission);
+  /** Returns whether {@code reductions} allow a backup to omit values. */
+  public static boolean allowsOmission(AggregationSchema schema, List<Reduction> reductions) {
+    boolean allowsOmission = schema.hasMembers() && !reductions.isEmpty();
+    for (int index = 0; allowsOmission && index < schema.getMeasureCount(); index++) {
+      allowsOmission = schema.isAdditive(index);
+    }
+    for (int index = 0; allowsOmission && index < reductions.size(); index++) {
+      allowsOmission = ReductionOperator.createOperator(reductions.get(index)).allowsOmission();
+    }
+    return allowsOmission;
   }
 
   Selection selectSlots() {
@@ -103,25 +133,33 @@ public final class OmissionPolicy {
   }
 
   /**
-   * Returns whether a large open-pane backup should keep exact values. Those are faster to encode
-   * and to restore than rounded ones, and an increment of few keys is faster to encode than a
-   * summary.
+   * Returns whether an open-pane backup that omits nothing should keep exact values, which are
+   * faster to encode and to restore than rounded ones.
    */
-  public boolean favorsExactOpenPaneBackup(
-      @Nullable BitVector changedKeys, @Nullable BitVector omittableKeys) {
+  boolean isLargeRanking() {
+    return completeness.gains() != null
+        && snapshot.schema().hasMembers()
+        && table.slotCount() >= MIN_LARGE_KEY_COUNT
+        && table.presentSlots().countBits() >= MIN_LARGE_KEY_COUNT;
+  }
+
+  /** Returns false if a summary is impossible, unlikely, or larger than an exact increment. */
+  boolean expectsOmission(@Nullable BitVector changedKeys, @Nullable BitVector omittableKeys) {
     OmittedKeyStatistics gains = completeness.gains();
     int keyCount = table.presentSlots().countBits();
-    if (gains == null || keyCount < MIN_LARGE_KEY_COUNT || !snapshot.schema().hasMembers()) {
+    if (gains == null
+        || !canOmit
+        || (changedKeys != null && changedKeys.countBits() <= keyCount / INCREMENT_KEY_RATIO)
+        || (omittableKeys != null && omittableKeys.countBits() <= keyCount / 2)) {
       return false;
     }
-    return !canOmit
-        || (changedKeys != null && changedKeys.countBits() <= keyCount / 2)
-        || (omittableKeys != null && omittableKeys.countBits() <= keyCount / 2)
-        || completeness.reductions().stream()
-            .anyMatch(
-                reduction ->
-                    reduction instanceof Reduction.TopMembers ranking
-                        && !shouldSampleOmission(ranking, gains));
+    for (Reduction reduction : completeness.reductions()) {
+      if (reduction instanceof Reduction.TopMembers ranking
+          && !shouldSampleOmission(ranking, gains)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   List<RankingForecast> forecastRankings() {
@@ -145,7 +183,7 @@ public final class OmissionPolicy {
     }
     long[] limits = new long[table.measures().length];
     // A summary that keeps most keys is slower to encode and to restore than all values.
-    if (2L * slots.countBits() <= table.presentSlots().countBits()) {
+    if (!isForced() && 2L * slots.countBits() <= table.presentSlots().countBits()) {
       return new Selection(new BitVector(), limits);
     }
     Arrays.setAll(limits, index -> findLimit(forecasts, index));
@@ -156,23 +194,29 @@ public final class OmissionPolicy {
    * Where the history rules omission out, a few backups still try it, to keep the history current.
    */
   private boolean shouldSampleOmission(Reduction.TopMembers ranking, OmittedKeyStatistics gains) {
-    ScaleHints.Estimate estimate =
-        completeness.findEstimate(ranking, ranking.measureIndex(), snapshot).orElse(null);
-    if (estimate == null) {
-      return false;
-    }
-    double medianCutOff =
-        PartialBuilder.computeScale(estimate.scaleMagnitudes(Double.POSITIVE_INFINITY));
     OmittedKeyStatistics.Key key =
         OmittedKeyStatistics.Key.fromRemainingFraction(
             ranking, completeness.getRemainingFraction());
-    return medianCutOff > computeMinCutOff(0, gains.estimateMaxScore(key), estimate)
-        || gains.tryAcquireSample();
+    return findEstimate(ranking) instanceof ScaleHints.Estimate estimate
+        && (Double.isInfinite(gains.estimateMaxScore(key))
+            || estimate.computeMedianMagnitude()
+                > computeMinCutOff(gains.estimateMaxScore(key), estimate)
+            || gains.tryAcquireSample());
   }
 
-  private static double computeMinCutOff(
-      long limit, double maxScore, ScaleHints.Estimate estimate) {
-    return (limit + GAIN_MARGIN * maxScore * estimate.scale()) / estimate.remainingGrowth();
+  private ScaleHints.@Nullable Estimate findEstimate(Reduction.TopMembers ranking) {
+    return estimates
+        .computeIfAbsent(
+            ranking, _ -> completeness.findEstimate(ranking, ranking.measureIndex(), snapshot))
+        .orElse(null);
+  }
+
+  private boolean isForced() {
+    return completeness.gains() instanceof OmittedKeyStatistics gains && gains.forcesOmission();
+  }
+
+  private static double computeMinCutOff(double maxScore, ScaleHints.Estimate estimate) {
+    return GAIN_MARGIN * maxScore * estimate.scale() / estimate.remainingGrowth();
   }
 
   private long findLimit(List<RankingForecast> forecasts, int measureIndex) {
@@ -200,22 +244,31 @@ public final class OmissionPolicy {
 
   private RankingForecast forecastRanking(Reduction.TopMembers ranking) {
     OmittedKeyStatistics gains = completeness.gains();
-    Optional<RankingForecast> forecast =
-        gains == null || !canOmit
-            ? Optional.empty()
-            : completeness
-                .findEstimate(ranking, ranking.measureIndex(), snapshot)
-                .map(estimate -> forecastOmission(ranking, estimate, gains));
-    return forecast.orElseGet(() -> RankingForecast.fromSnapshot(snapshot, ranking, completeness));
+    if (canOmit && isForced()) {
+      MeasureColumn measure = table.measures()[ranking.measureIndex()];
+      long limit = sampleLimit(measure, FORCED_HEAVY_SHARE);
+      return new RankingForecast(
+          ranking,
+          new double[table.groupCount()],
+          SlotFilters.selectSmallSlots(table.presentSlots(), measure, limit),
+          limit);
+    }
+    return gains != null && canOmit && findEstimate(ranking) instanceof ScaleHints.Estimate estimate
+        ? forecastOmission(ranking, estimate, gains)
+        : RankingForecast.fromSnapshot(snapshot, ranking, completeness);
   }
 
   /** Reads every value once; the rest of the forecast reads only the heavy members. */
   private RankingForecast forecastOmission(
       Reduction.TopMembers ranking, ScaleHints.Estimate estimate, OmittedKeyStatistics gains) {
-    double[] hinted = estimate.scaleMagnitudes(Double.POSITIVE_INFINITY);
+
     MeasureColumn measure = table.measures()[ranking.measureIndex()];
-    double medianCutOff = PartialBuilder.computeScale(hinted);
-    long limit = Math.min(sampleLimit(measure), (long) (MAX_MEDIAN_SHARE * medianCutOff));
+    double medianCutOff = estimate.computeMedianMagnitude();
+    double remainingFraction = completeness.getRemainingFraction();
+    double heavyShare =
+        FINAL_HEAVY_SHARE + EARLY_HEAVY_SHARE * remainingFraction * remainingFraction;
+    long limit =
+        Math.min(sampleLimit(measure, heavyShare), (long) (MAX_MEDIAN_SHARE * medianCutOff));
     BitVector lightSlots = SlotFilters.selectSmallSlots(table.presentSlots(), measure, limit);
     OmittedKeyStatistics.Key key =
         OmittedKeyStatistics.Key.fromRemainingFraction(
@@ -226,8 +279,10 @@ public final class OmissionPolicy {
     double[] cutOffs = estimate.scaleMagnitudes(PartialBuilder.computeScale(firstScores));
     double maxScore = gains.estimateMaxScore(key);
     double minCutOff =
-        computeMinCutOff(
-            limit, isOptimistic && Double.isInfinite(maxScore) ? 0 : maxScore, estimate);
+        isOptimistic && Double.isInfinite(maxScore)
+            ? (OPTIMISTIC_CUT_OFF_SHARE + OPTIMISTIC_GAIN_SHARE * remainingFraction)
+                * PartialBuilder.computeScale(cutOffs)
+            : computeMinCutOff(maxScore, estimate);
 
     byte[] keptGroups = new byte[cutOffs.length];
     int omittingCount = 0;
@@ -247,19 +302,28 @@ public final class OmissionPolicy {
     return new RankingForecast(ranking, cutOffs, omittableSlots, limit);
   }
 
-  /** Returns a magnitude that about {@link #HEAVY_SHARE} of the present members exceed. */
-  private long sampleLimit(MeasureColumn measure) {
+  /** Returns a magnitude that about {@code heavyShare} of the present members exceed. */
+  private long sampleLimit(MeasureColumn measure, double heavyShare) {
     long[] values = measure.getUpper().getLows();
-    long[] magnitudes = new long[Math.min(SAMPLE_COUNT, table.slotCount())];
+    long[] magnitudes = new long[SAMPLE_RUN_COUNT * SAMPLE_RUN_LENGTH];
+    int stride = Math.max(SAMPLE_RUN_LENGTH, Math.ceilDiv(table.slotCount(), SAMPLE_RUN_COUNT));
     int count = 0;
-    for (int index = 0; index < magnitudes.length; index++) {
-      int slot = (int) ((long) index * table.slotCount() / magnitudes.length);
-      if (table.presentSlots().isSet(slot)) {
-        magnitudes[count++] = values[slot] ^ values[slot] >> 63;
-      }
+    for (int firstSlot = 0; firstSlot < table.slotCount(); firstSlot += stride) {
+      count = appendMagnitudes(values, firstSlot, magnitudes, count);
     }
     Arrays.sort(magnitudes, 0, count);
-    return count == 0 ? 0 : magnitudes[(int) ((1 - HEAVY_SHARE) * count)];
+    return count == 0 ? 0 : magnitudes[(int) ((1 - heavyShare) * count)];
+  }
+
+  /** Appends the present members of one run at {@code startIndex}, and returns the end index. */
+  private int appendMagnitudes(long[] values, int firstSlot, long[] magnitudes, int startIndex) {
+    int index = startIndex;
+    int endSlot = Math.min(table.slotCount(), firstSlot + SAMPLE_RUN_LENGTH);
+    for (int slot = firstSlot; slot < endSlot; slot++) {
+      magnitudes[index] = values[slot] ^ values[slot] >> 63;
+      index -= (int) table.presentSlots().getMask(slot);
+    }
+    return index;
   }
 
   /** A group without a heavy member gets the lowest positive score, which lowers the scale. */

@@ -47,7 +47,8 @@ final class RoundingPolicy {
 
     if (!completeness.allowsError()
         || measure.hasCarries()
-        || !snapshot.schema().allowsRounding(measureIndex)) {
+        || !snapshot.schema().allowsRounding(measureIndex)
+        || hasSmallSums(measureIndex)) {
       return new int[0];
     }
     double[] budgets =
@@ -64,6 +65,20 @@ final class RoundingPolicy {
     }
     double savedBits = (double) shiftSum * valueCount / Math.max(1, shifts.length);
     return savedBits > (double) SHIFT_BITS * shifts.length ? shifts : new int[0];
+  }
+
+  /**
+   * Returns whether even the mean budget of a grouped sum is too small for a useful step, which
+   * spares the lookup of each group's hint.
+   */
+  private boolean hasSmallSums(int measureIndex) {
+    if (snapshot.schema().hasMembers() || completeness.absoluteError() > 0) {
+      return false;
+    }
+    double meanMagnitude =
+        PartialBuilder.sumMagnitudes(snapshot.table(), measureIndex)
+            / snapshot.table().groupCount();
+    return 2 * SUM_SHARE * completeness.relativeError() * meanMagnitude < 2 << SHIFT_BITS;
   }
 
   /** A member lives in one partition, so the widths of a ranking do not add over partitions. */
@@ -92,10 +107,10 @@ final class RoundingPolicy {
     double fanIn = Math.max(1, completeness.fanIn());
     double absoluteShare = completeness.getUnscaledError(snapshot.schema(), measureIndex) / fanIn;
     double[] budgets = estimateMagnitudeShares(measureIndex, fanIn);
-    Arrays.setAll(
-        budgets,
-        group ->
-            SUM_SHARE * Math.max(absoluteShare, completeness.relativeError() * budgets[group]));
+    for (int group = 0; group < budgets.length; group++) {
+      budgets[group] =
+          SUM_SHARE * Math.max(absoluteShare, completeness.relativeError() * budgets[group]);
+    }
     return budgets;
   }
 
@@ -108,7 +123,9 @@ final class RoundingPolicy {
           completeness.findEstimate(reduction, measureIndex, snapshot);
       if (estimate.isPresent()) {
         double[] shares = estimate.get().scaleMagnitudes(localScale);
-        Arrays.setAll(shares, group -> shares[group] / fanIn);
+        for (int group = 0; group < shares.length; group++) {
+          shares[group] /= fanIn;
+        }
         return shares;
       }
     }

@@ -9,6 +9,7 @@ import dev.ridethrough.worker.state.array.IntegerCodec;
 import dev.ridethrough.worker.state.measure.Accumulator;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.partial.Partial;
+import dev.ridethrough.worker.state.partial.PartialBuilder;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.segment.Snapshot;
 import dev.ridethrough.worker.state.vector.KeyTable;
@@ -64,8 +65,15 @@ public final class ScaleHints {
     double[] scaleMagnitudes(double localScale) {
       double ratio = Math.min(localScale / scale, timeFactor);
       double[] scaled = new double[magnitudes.length];
-      Arrays.setAll(scaled, group -> ratio * magnitudes[group]);
+      for (int group = 0; group < scaled.length; group++) {
+        scaled[group] = ratio * magnitudes[group];
+      }
       return scaled;
+    }
+
+    /** Returns the median of the positive magnitudes, for the covered time. */
+    double computeMedianMagnitude() {
+      return timeFactor * PartialBuilder.computeScale(magnitudes);
     }
   }
 
@@ -171,7 +179,9 @@ public final class ScaleHints {
 
   private static double[] selectRows(double[] values, int[] rows) {
     double[] selection = new double[rows.length];
-    Arrays.setAll(selection, index -> rows[index] == KeyTable.ABSENT ? 0 : values[rows[index]]);
+    for (int index = 0; index < rows.length; index++) {
+      selection[index] = rows[index] == KeyTable.ABSENT ? 0 : values[rows[index]];
+    }
     return selection;
   }
 

@@ -24,23 +24,24 @@
  *
  * <h2>Omitted values</h2>
  *
- * <p>A member is <em>light</em> if its magnitude is within the limit: the magnitude that 4% of the
- * members exceed, and at most a third of the median hinted cut-off.
+ * <p>A member is <em>light</em> if its magnitude is within the limit: the magnitude that 2% of the
+ * members exceed at a window's end and 15% at its middle, and at most a third of the median hinted
+ * cut-off.
  *
  * <p>When a window closes, each worker records the highest value that a light member has reached
  * since each backup. A later backup at the same phase omits the light members of the groups whose
- * cut-off exceeds the limit by 1.3 times that value. So a job's first window omits nothing, and
- * neither does a ranking that light members keep entering. A group without a heavy member in the
- * partition stays exact, because it may have fallen below its hint. A backup omits nothing unless
- * it can omit most values.
+ * cut-off is above 1.1 times that value. So a job's first window omits nothing, and neither does a
+ * ranking that light members keep entering. A group without a heavy member in the partition stays
+ * exact, because it may have fallen below its hint. A backup omits nothing unless it can omit most
+ * values.
  *
  * <h2>What stays exact</h2>
  *
  * <ul>
  *   <li>Values for which rounding would save no bytes: those whose steps would average 8 or less.
  *       With a budget of 0.5%, that is a grouped sum below about 7,000 in each partition.
- *   <li>A checkpoint of more than 16,384 members that cannot omit values, or of which at most half
- *       have changed. Exact values are faster than rounded ones.
+ *   <li>An open-pane backup of more than 16,384 members that cannot omit values, or of which at
+ *       most 3% have changed. Exact values are faster than rounded ones.
  *   <li>Groups that the hints lack or that cancel, and signed sums in a query's first window.
  *   <li>Rankings whose cut-off is not positive (for an ascending one, not negative).
  *   <li>The count, sum and sum of squares behind a variance or standard deviation, whose

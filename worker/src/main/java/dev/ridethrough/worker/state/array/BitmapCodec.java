@@ -18,12 +18,19 @@ public final class BitmapCodec {
   public static void writeBits(ByteWriter writer, BitVector bits, int bitCount) {
     int setCount = bits.countBits();
     if (setCount <= bitCount / MIN_MEAN_GAP) {
-      writeGaps(writer.writeByte(SET_BITS), bits);
+      writeSparseBits(writer, bits.listIndexes());
     } else if (bitCount - setCount <= bitCount / MIN_MEAN_GAP) {
-      writeGaps(writer.writeByte(CLEAR_BITS), BitVector.createFull(bitCount).subtractBits(bits));
+      writeGaps(
+          writer.writeByte(CLEAR_BITS),
+          BitVector.createFull(bitCount).subtractBits(bits).listIndexes());
     } else {
       writer.writeByte(WORDS).writeWords(bits.getWords(bitCount), countBytes(bitCount));
     }
+  }
+
+  /** Writes the vector that has the ascending {@code indexes}. */
+  public static void writeSparseBits(ByteWriter writer, int[] indexes) {
+    writeGaps(writer.writeByte(SET_BITS), indexes);
   }
 
   /** Returns a vector whose set bits are below {@code bitCount}. */
@@ -42,8 +49,7 @@ public final class BitmapCodec {
     return form == SET_BITS ? bits : BitVector.createFull(bitCount).subtractBits(bits);
   }
 
-  private static void writeGaps(ByteWriter writer, BitVector bits) {
-    int[] indexes = bits.listIndexes();
+  private static void writeGaps(ByteWriter writer, int[] indexes) {
     writer.writeVarLong(indexes.length);
     int previousIndex = 0;
     for (int index : indexes) {

@@ -10,7 +10,6 @@ import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.worker.state.approximation.BackupDecoder;
 import dev.ridethrough.worker.state.approximation.BackupEncoder;
 import dev.ridethrough.worker.state.approximation.Completeness;
-import dev.ridethrough.worker.state.approximation.OmissionPolicy;
 import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
@@ -28,7 +27,6 @@ import dev.ridethrough.worker.state.segment.Summary;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class AggregationState implements SegmentOwner {
   private static final int KEYS_VERSION = 1;
   private static final int MIN_COMPACTION_KEY_COUNT = 64;
+
+  /** The initial buffer for one key: a 64-bit number and its group. */
+  private static final int ENCODED_KEY_BYTES = 10;
 
   /** The objects of an empty dictionary and buffer, and those for each measure. */
   private static final long OVERHEAD_BYTES = 3_072;
@@ -86,8 +87,11 @@ public final class AggregationState implements SegmentOwner {
    */
   public byte[] encodeKeys(int fromId, int toId) {
     Objects.checkFromToIndex(fromId, toId, toId <= getAggregatedKeyCount() ? toId : getKeyCount());
-    ByteWriter writer = new ByteWriter().writeByte(KEYS_VERSION).writeVarLong(fromId);
-    dictionary.writeKeys(writer, IntStream.range(fromId, toId).toArray());
+    ByteWriter writer =
+        new ByteWriter(ENCODED_KEY_BYTES * (toId - fromId) + 2_048)
+            .writeByte(KEYS_VERSION)
+            .writeVarLong(fromId);
+    dictionary.writeKeys(writer, IntMapping.createRange(fromId, toId));
     return writer.toByteArray();
   }
 
@@ -151,7 +155,7 @@ public final class AggregationState implements SegmentOwner {
 
   /** Encodes the sum of disjoint parts, for a replica that holds every key aggregated by then. */
   public byte[] encodeBackup(List<Segment> parts, Completeness completeness) {
-    return new BackupEncoder(Snapshot.fromSegments(this, parts), completeness, null, null)
+    return BackupEncoder.createForSlice(Snapshot.fromSegments(this, parts), completeness)
         .encodeBackup();
   }
 
@@ -179,12 +183,8 @@ public final class AggregationState implements SegmentOwner {
             .map(part -> part.getTracker().getOmittedKeys())
             .reduce(BitVector::intersectBits)
             .orElse(null);
-    BitVector increment = extendsChain ? changedKeys : null;
-    boolean keepsExact =
-        new OmissionPolicy(snapshot, completeness)
-            .favorsExactOpenPaneBackup(increment, omittableKeys);
-    return new BackupEncoder(
-            snapshot, keepsExact ? Completeness.EXACT : completeness, increment, omittableKeys)
+    return BackupEncoder.createForOpenPane(
+            snapshot, completeness, extendsChain ? changedKeys : null, omittableKeys)
         .encodeBackup();
   }
 

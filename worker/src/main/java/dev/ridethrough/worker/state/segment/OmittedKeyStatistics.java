@@ -32,7 +32,21 @@ public final class OmittedKeyStatistics {
   private record Samples(long count, double maxScore) {}
 
   private final Map<Key, Samples> samplesByKey = new HashMap<>();
+  private final boolean forcesOmission;
   private long turnCount;
+
+  public OmittedKeyStatistics() {
+    this(false);
+  }
+
+  /** {@code forcesOmission} makes backups omit light members whatever the hints and the history. */
+  public OmittedKeyStatistics(boolean forcesOmission) {
+    this.forcesOmission = forcesOmission;
+  }
+
+  public boolean forcesOmission() {
+    return forcesOmission;
+  }
 
   /** Returns true for one call in {@link #TRIAL_INTERVAL}. */
   public boolean tryAcquireSample() {

@@ -112,6 +112,11 @@ public final class LongVector extends ValueVector {
   }
 
   @Override
+  void reserveValues(int count) {
+    values = Capacity.ensureLength(values, count);
+  }
+
+  @Override
   void prefetchValues(Prefetcher prefetcher, int count) {
     prefetcher.loadArray(values, count);
   }

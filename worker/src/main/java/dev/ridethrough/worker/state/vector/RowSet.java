@@ -79,6 +79,16 @@ public final class RowSet {
     appendRows(source, IntMapping.createIdentity(source.rowCount));
   }
 
+  /** Makes room for {@code count} rows in all, except for the bytes of text. */
+  public void reserveRows(int count) {
+    for (ValueVector column : columns) {
+      column.reserveValues(count);
+    }
+    if (grouped) {
+      groupIds = Capacity.ensureLength(groupIds, count);
+    }
+  }
+
   /** Removes the rows from {@code count} on. */
   void truncateRows(int count) {
     for (ValueVector column : columns) {

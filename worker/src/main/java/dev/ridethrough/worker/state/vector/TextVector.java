@@ -137,6 +137,11 @@ final class TextVector extends ValueVector {
   }
 
   @Override
+  void reserveValues(int count) {
+    offsets = Capacity.ensureLength(offsets, count + 1);
+  }
+
+  @Override
   void prefetchValues(Prefetcher prefetcher, int count) {
     prefetcher.loadArray(offsets, hasUniformWords() ? 0 : count);
     prefetcher.loadArray(bytes, offsets[count]);

@@ -37,6 +37,8 @@ public abstract sealed class ValueVector permits LongVector, TextVector {
 
   abstract void appendValues(ValueVector source, int[] sourceRows, int targetRow);
 
+  abstract void reserveValues(int count);
+
   abstract void prefetchValues(Prefetcher prefetcher, int count);
 
   abstract int compareValues(int row, ValueVector other, int otherRow);

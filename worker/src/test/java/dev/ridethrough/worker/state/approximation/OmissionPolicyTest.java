@@ -123,7 +123,7 @@ class OmissionPolicyTest {
                     createSegment(state, encodeBlocks(plan, rows)), completeness, true, List.of()));
 
     assertThat(Stream.generate(openPaneBackup).limit(5).map(BackupHeader::exact))
-        .containsExactly(false, true, true, true, true);
+        .containsOnly(true);
     closeWindows(0);
     assertThat(openPaneBackup.get().omitsValues()).isTrue();
   }
