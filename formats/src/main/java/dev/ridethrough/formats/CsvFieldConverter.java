@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the CSV settings that rewrite a field before its value is parsed, to one body. */
@@ -17,6 +21,9 @@ final class CsvFieldConverter {
   private final BatchBuilder builder;
   private final String[] timeParts;
   private final @Nullable CurrencyAmounts amounts;
+
+  /** Sorted, so that its comparison ignores the scale. */
+  private final Set<BigDecimal> nullNumbers = new TreeSet<>();
 
   /** The index in {@link #timeParts} of each header field, or -1. */
   private final int[] timePartIndexes;
@@ -29,6 +36,7 @@ final class CsvFieldConverter {
         format.currencySymbol() == null
             ? null
             : new CurrencyAmounts(format.currencySymbol(), format.decimalSeparator());
+    format.nullValues().forEach(value -> parseNumber(value).ifPresent(nullNumbers::add));
     List<String> headerNames = fieldNames.stream().map(ColumnNames::normalizeName).toList();
     List<String> timeNames =
         source.textFormat().eventTimeFields().stream()
@@ -60,14 +68,40 @@ final class CsvFieldConverter {
         || convertsNumbers(column);
   }
 
-  boolean isNullValue(String text) {
-    return source.textFormat().nullValues().contains(text);
+  /** A numeric column compares by value, since pandas and spreadsheets write -999 as -999.0. */
+  boolean isNullValue(int column, String text) {
+    return source.textFormat().nullValues().contains(text)
+        || (!nullNumbers.isEmpty()
+            && holdsNumbers(column)
+            && parseNumber(text).filter(nullNumbers::contains).isPresent());
+  }
+
+  private Optional<BigDecimal> parseNumber(String text) {
+    if (text.length() > MAX_AMOUNT_LENGTH) {
+      return Optional.empty();
+    }
+    try {
+      char separator = source.textFormat().decimalSeparator();
+      return Optional.of(new BigDecimal(removeCurrency(text).strip().replace(separator, '.')));
+    } catch (NumberFormatException _) {
+      return Optional.empty();
+    }
+  }
+
+  private String removeCurrency(String text) {
+    // CurrencyAmounts takes quadratic time, and no number is this long.
+    return amounts == null || text.length() > MAX_AMOUNT_LENGTH
+        ? text
+        : amounts.extractNumber(text.strip());
+  }
+
+  private boolean holdsNumbers(int column) {
+    return column != ColumnNames.UNDECLARED && source.columns().get(column).type().holdsNumbers();
   }
 
   boolean convertsNumbers(int column) {
     return (source.textFormat().decimalSeparator() == ',' || amounts != null)
-        && column != ColumnNames.UNDECLARED
-        && source.columns().get(column).type().holdsNumbers();
+        && holdsNumbers(column);
   }
 
   /** Stores {@code text} if the field is part of the event time. */
@@ -81,11 +115,7 @@ final class CsvFieldConverter {
    * Appends a number with a decimal comma or a currency, and returns the record's error, if any.
    */
   @Nullable String appendNumber(int column, String text) {
-    // CurrencyAmounts takes quadratic time, and no number is this long.
-    String number =
-        amounts == null || text.length() > MAX_AMOUNT_LENGTH
-            ? text
-            : amounts.extractNumber(text.strip());
+    String number = removeCurrency(text);
     if (source.textFormat().decimalSeparator() == '.') {
       return appendValue(column, number);
     }

@@ -214,7 +214,7 @@ final class CsvParser {
     } else if (error == null) {
       String text =
           Utf8.decodeText(fields.getValueBytes(), fields.getValueStart(), fields.getValueEnd());
-      boolean isNull = fieldConverter.isNullValue(text);
+      boolean isNull = fieldConverter.isNullValue(column, text);
       fieldConverter.storeTimePart(fieldIndex, isNull ? "" : text);
       if (column == ColumnNames.UNDECLARED) {
         return end;

@@ -19,7 +19,8 @@ final class CurrencyAmounts {
     // Without a fraction, 1,234 may be a decimal comma that the job has not declared.
     groupedNumber =
         Pattern.compile(
-            "[+-]?\\d{1,3}(?:%s\\d{3}){1,8}[%s]\\d+".formatted(groupSeparator, decimalSeparator));
+            "[+-]?\\d{1,3}(?:(?:%1$s\\d{3}){1,8}[%2$s]\\d+|(?:%1$s\\d{3}){2,8})"
+                .formatted(groupSeparator, decimalSeparator));
   }
 
   /** Returns the signed number in {@code text}, or {@code text} if it lacks the symbol. */

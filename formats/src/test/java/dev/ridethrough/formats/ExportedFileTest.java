@@ -33,6 +33,7 @@ class ExportedFileTest {
           $   | . | $-1.05      | -105
           $   | . | ($1.05)     | -105
           $   | . | $1,234.50   | 123450
+          $   | . | $1,234,567  | 123456700
           $   | . | 7           | 700
           €   | , | -1.234,50 € | -123450
           EUR | , | 0,5EUR      | 50
@@ -68,6 +69,46 @@ class ExportedFileTest {
         .containsExactly(
             Arrays.asList(1L, TIME_MILLIS, null, null, null, null),
             List.of(1L, TIME_MILLIS, -2001L, 200L, "??", 1L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          -999   | . | -999.0
+          -999.0 | . | -999
+          -999   | . | -9.99E+02
+          -999   | . | ($999.00)
+          -999   | , | -999,00
+          -99,9  | , | -99,90
+          """)
+  void readsNumericNullValueInAnyNotation(String nullValue, char decimalSeparator, String price) {
+    var format =
+        new TextFormat(
+            ',',
+            null,
+            null,
+            decimalSeparator,
+            List.of(),
+            List.of(),
+            List.of(nullValue),
+            "$",
+            false,
+            null);
+
+    assertThat(listValidRows(parsePrice(format, price)))
+        .containsExactly(Arrays.asList(1L, TIME_MILLIS, 2L, null, "$a", 1L));
+  }
+
+  @Test
+  void comparesNullValuesOfTextByTheirCharacters() {
+    var format =
+        new TextFormat(
+            ',', null, null, '.', List.of(), List.of(), List.of("-9"), null, false, null);
+
+    assertThat(listValidRows(parseCsv(format, HEADER + "1,1800000000000,-9.0,-9.01,-9.0,t")))
+        .containsExactly(Arrays.asList(1L, TIME_MILLIS, null, -901L, "-9.0", 1L));
   }
 
   @ParameterizedTest
