@@ -1,5 +1,6 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.TablePlan;
 import java.util.List;
 
 /**
@@ -20,8 +21,15 @@ public record JobDefinition(String sourceText, DefinitionValue root, List<String
               .formatted(text.length(), Limits.MAX_FILE_LENGTH));
     }
     return SqlScript.isScript(text)
-        ? ScriptTranslator.translateScript(text)
+        ? ScriptTranslator.translateScript(text, List.of())
         : new JobDefinition(text, YamlValue.parseDocument(text), List.of());
+  }
+
+  /** Returns this definition as an update of a job that has {@code runningTables}. */
+  JobDefinition withRunningTables(List<TablePlan> runningTables) {
+    return root instanceof ScriptValue
+        ? ScriptTranslator.translateScript(sourceText, runningTables)
+        : this;
   }
 
   /** Returns this definition, or if it is a script without a name, one that also sets the name. */

@@ -1,5 +1,6 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ final class ScriptTranslator {
             .toList();
   }
 
-  static JobDefinition translateScript(String text) {
+  static JobDefinition translateScript(String text, List<TablePlan> runningTables) {
     SqlScript script = SqlScript.parseScript(text);
     if (script.queries().isEmpty() || script.queries().size() > Limits.MAX_QUERY_COUNT) {
       throw new JobFileException(
@@ -46,16 +47,16 @@ final class ScriptTranslator {
               .formatted(Limits.MAX_QUERY_COUNT, script.queries().size()));
     }
     ScriptTranslator translator = new ScriptTranslator(script);
-    translator.putSections();
+    translator.putSections(runningTables);
     return new JobDefinition(text, translator.root, List.copyOf(translator.warnings));
   }
 
-  private void putSections() {
+  private void putSections(List<TablePlan> runningTables) {
     ScriptTable sourceTable = findSource();
     ScriptValue source = root.openSection("source", sourceTable.getLineNumber());
     boolean isInstant = putSource(source, sourceTable);
     script.tables().values().stream()
-        .filter(table -> !table.equals(sourceTable) && isUsed(table, "JOIN|,|FROM"))
+        .filter(table -> !table.equals(sourceTable) && isTable(table, runningTables))
         .forEach(this::putTable);
     List<ScriptValue> queries = script.queries().stream().map(this::putQuery).toList();
     script.queries().forEach(this::putSink);
@@ -89,8 +90,28 @@ final class ScriptTranslator {
     }
   }
 
+  /**
+   * A declared table keeps its rows while no query joins it. A new one with a connector may be an
+   * unused target, so it waits for its first join.
+   */
+  private boolean isTable(ScriptTable table, List<TablePlan> runningTables) {
+    boolean isRunning = TablePlan.findIndex(runningTables, table.getName()) >= 0;
+    if (isRunning && isTarget(table)) {
+      throw table.createError("the running job stores its rows, so a query cannot insert into it");
+    }
+    return isRunning
+        || isUsed(table, "JOIN|,|FROM")
+        || (!isTarget(table)
+            && table.getPrimaryKey().size() == 1
+            && table.findOption("connector").isEmpty());
+  }
+
+  private boolean isTarget(ScriptTable table) {
+    return script.queries().stream().anyMatch(query -> query.name().equals(table.getName()));
+  }
+
   private boolean isUsed(ScriptTable table, String keywordPattern) {
-    return script.queries().stream().noneMatch(query -> query.name().equals(table.getName()))
+    return !isTarget(table)
         && usedQueries.stream()
             .anyMatch(query -> query.followsKeyword(table.getName(), keywordPattern));
   }

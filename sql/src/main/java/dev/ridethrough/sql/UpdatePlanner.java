@@ -77,7 +77,11 @@ public final class UpdatePlanner {
       JobPlan current,
       JobDefinition definition,
       Set<String> discardedNames) {
-    return new UpdatePlanner(currentDefinition, current, definition, discardedNames)
+    return new UpdatePlanner(
+            currentDefinition.withRunningTables(current.tables()),
+            current,
+            definition.withRunningTables(current.tables()),
+            discardedNames)
         .planUpdate(definition.sourceText(), new TreeSet<>(discardedNames));
   }
 

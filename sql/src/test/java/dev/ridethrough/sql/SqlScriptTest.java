@@ -8,11 +8,13 @@ import dev.ridethrough.core.plan.JobPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlScriptTest {
   private static final String HEADER =
@@ -176,6 +178,59 @@ class SqlScriptTest {
                 .changes())
         .extracting(JobChange::subject)
         .containsExactly("customers");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " WITH ('connector' = 'upsert-kafka', 'topic' = 'countries')"})
+  void keepsADeclaredTableWhoseLastJoinAnUpdateRemoves(String options) {
+    String script =
+        HEADER
+            + "CREATE TABLE countries (code STRING PRIMARY KEY, region INT)%s; INSERT INTO sums %s;"
+                .formatted(options, SUMS);
+    String joining =
+        script
+            + "INSERT INTO regions SELECT region, COUNT(*) FROM %s JOIN countries ON country = code GROUP BY window_end, region;"
+                .formatted(WINDOW);
+    JobPlan plan = planJob(joining);
+
+    assertThat(UpdatePlanner.planUpdate(joining, plan, script, Set.of()).plan().tables())
+        .hasSize(1)
+        .isEqualTo(plan.tables());
+    assertThat(planJob(script).tables()).hasSize(options.isEmpty() ? 1 : 0);
+  }
+
+  @Test
+  void writesEachKafkaTableToItsTopicAlsoAfterItsQueryIsRemoved() {
+    String insert =
+        "CREATE TABLE %1$s (s TIMESTAMP, e TIMESTAMP, c STRING, r DOUBLE) WITH ('connector' ="
+            + " 'kafka', 'topic' = 'to-%1$s', 'format' = 'json'); INSERT INTO %1$s "
+            + SUMS
+            + ";";
+    String script = HEADER + insert.formatted("a") + "INSERT INTO unwritten " + SUMS + ";";
+    JobPlan plan = planJob(script + insert.formatted("b"));
+
+    assertThat(plan.hasRowSink()).isTrue();
+    assertThat(plan.resultSink().queryTopics()).isEqualTo(Map.of("a", "to-a", "b", "to-b"));
+    assertThat(
+            UpdatePlanner.planUpdate(script + insert.formatted("b"), plan, script, Set.of())
+                .plan()
+                .resultSink())
+        .isEqualTo(plan.resultSink());
+    assertThat(
+            UpdatePlanner.planUpdate(script + insert.formatted("b"), plan, script, Set.of("b"))
+                .plan()
+                .resultSink()
+                .listTopics())
+        .containsExactly("to-a");
+    assertThatThrownBy(
+            () ->
+                planJob(
+                    script
+                        + insert
+                            .formatted("b")
+                            .replace(
+                                "'format' = 'json'", "'properties.bootstrap.servers' = 'other:1'")))
+        .hasMessageContaining("need the same 'properties.bootstrap.servers'");
   }
 
   @Test
