@@ -61,6 +61,9 @@ final class CheckpointFixture {
           sql: >
             SELECT window_end, COUNT(DISTINCT item) AS item_count, COUNT(*) AS row_count
             FROM TABLE(%s) GROUP BY window_start, window_end
+      """;
+  private static final String MINUTE_QUERY =
+      """
         minutes:
           sql: >
             SELECT window_end, MAX(item) AS max_item
@@ -81,11 +84,23 @@ final class CheckpointFixture {
 
   /** Each of {@code sourceSettings} is a line of the job file's source section. */
   CheckpointFixture(CheckpointPolicy policy, String window, String... sourceSettings) {
+    this(formatJobFile(window, sourceSettings) + MINUTE_QUERY, policy);
+  }
+
+  private CheckpointFixture(String jobFile, CheckpointPolicy policy) {
     this.policy = policy;
     startWorkers();
-    job =
-        CountingJob.submitJobFile(
-            scheduler, gateway, JOB_FILE.formatted(String.join("\n  ", sourceSettings), window));
+    job = CountingJob.submitJobFile(scheduler, gateway, jobFile);
+  }
+
+  /** Creates the job without its query of one minute. */
+  static CheckpointFixture createWithOneQuery(
+      CheckpointPolicy policy, String window, String... sourceSettings) {
+    return new CheckpointFixture(formatJobFile(window, sourceSettings), policy);
+  }
+
+  private static String formatJobFile(String window, String... sourceSettings) {
+    return JOB_FILE.formatted(String.join("\n  ", sourceSettings), window);
   }
 
   /** Returns the SQL of a window function whose intervals are {@code minutes}. */

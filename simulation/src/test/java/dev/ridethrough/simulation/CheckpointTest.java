@@ -42,6 +42,29 @@ final class CheckpointTest {
     fixture.assertCounts(20, ITEM_COUNT, 20 * ITEM_COUNT);
   }
 
+  static Stream<String> streamLongPaneWindows() {
+    return Stream.of(
+        formatWindow("TUMBLE", 1_440),
+        formatWindow("HOP", 720, 1_440),
+        formatWindow("CUMULATE", 720, 1_440));
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamLongPaneWindows")
+  void trimsInsideALongPaneAndStillCountsItsOlderRows(String window) {
+    CheckpointFixture fixture =
+        CheckpointFixture.createWithOneQuery(EAGER_POLICY, window, "partitions: 3");
+    fixture.runUntilMinute(13, ITEM_COUNT);
+    assertThat(fixture.findOldestInputMinute()).isBetween(10L, 13L);
+
+    fixture.postRows(1, 100, 2);
+    fixture.killWorkers();
+    fixture.startWorkers();
+    fixture.postRows(2, 101, 2);
+    fixture.closeUntilMinute(1_440);
+    fixture.assertCounts(1_440, ITEM_COUNT + 3, 13 * ITEM_COUNT + 4);
+  }
+
   @Test
   void restoresStateOfManyChunks() {
     CheckpointFixture fixture = new CheckpointFixture(EAGER_POLICY, TUMBLING_WINDOW, ONE_PARTITION);

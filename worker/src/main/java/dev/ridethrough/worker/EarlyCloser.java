@@ -70,7 +70,7 @@ final class EarlyCloser {
     boolean isInputComplete =
         clock.getEpochMillis() - paneEndMillis
             >= Math.max(expectedDelayMillis, arrivalDelayMillis) + MARGIN_MILLIS;
-    if (!isInputComplete || job.getPlan().source().lateness() != null) {
+    if (!isInputComplete || job.getPlan().hasLateBlocks()) {
       return 0;
     }
     for (PartitionState state : partitions) {

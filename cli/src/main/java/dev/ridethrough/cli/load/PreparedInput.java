@@ -79,7 +79,7 @@ public final class PreparedInput implements Closeable {
   public PreparedInput(
       JobPlan submittedPlan, JobPlan plan, Path temporaryDirectory, boolean isDryRun) {
     this.temporaryDirectory = temporaryDirectory;
-    submittedPanes = submittedPlan.createPaneLayout();
+    submittedPanes = submittedPlan.createUnsplitPaneLayout();
     this.submittedPlan = submittedPlan;
     this.plan = plan;
     validator = new RecordValidator(plan, isDryRun);
@@ -319,7 +319,8 @@ public final class PreparedInput implements Closeable {
    * Returns whether no batch of {@code group} can close a window of another, by the current plan.
    */
   boolean isWithinOnePane(List<Batch> group) {
-    return plan.getPaneStart(group.getLast().records().getLast().timeMillis())
+    return plan.createUnsplitPaneLayout()
+            .getPaneStart(group.getLast().records().getLast().timeMillis())
         <= group.getFirst().records().getFirst().timeMillis();
   }
 

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.PartitionLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,7 +64,7 @@ public final class BlockEncoder {
    * rejected in {@code batch}, so read its rejections after this call.
    *
    * @param admittedUntilMillis rows with a larger event time are left out
-   * @param includesPane is given a pane's start, and returns false to leave the pane out
+   * @param includesPane is given an unsplit pane's start, and returns false to leave the pane out
    * @param late its rows share blocks, which precede the others of their arrival pane
    */
   public List<EncodedBlock> encodeBlocks(
@@ -108,6 +109,7 @@ public final class BlockEncoder {
     private final @Nullable LateRange late;
 
     private final RowSizes sizes;
+    private final ValueRange batchTimes;
     private final boolean admitsAllRows;
     private final RowOrder order;
     private final BlockWriter writer;
@@ -130,7 +132,8 @@ public final class BlockEncoder {
       sizes = new RowSizes(plan, epoch, batch);
       sizes.rejectOversizedRows(times);
       List<ColumnVector> columns = sizes.listColumns();
-      admitsAllRows = batch.computeEventTimeRange().maximum() <= admittedUntilMillis;
+      batchTimes = batch.computeEventTimeRange();
+      admitsAllRows = batchTimes.maximum() <= admittedUntilMillis;
       order = RowOrder.sortRows(plan, batch, late);
       if (fitsInCache()) {
         // The request has waited for its admission, and has probably moved to another core.
@@ -142,9 +145,12 @@ public final class BlockEncoder {
 
     List<EncodedBlock> encodePanes(LongPredicate includesPane) {
       int[] rows = order.rows();
+      PaneLayout unsplitPanes = plan.createUnsplitPaneLayout();
+      // The rows that an attempt rejects as late count too, so that all attempts choose one pane.
+      long firstPaneMillis = plan.getPaneStart(batchTimes.minimum());
       int index = 0;
       for (int paneEnd : order.paneEnds()) {
-        long paneStartMillis = plan.getPaneStart(batch.getEventTimeMillis(rows[index]));
+        long paneStartMillis = unsplitPanes.getPaneStart(batch.getEventTimeMillis(rows[index]));
         if (paneStartMillis <= admittedUntilMillis && includesPane.test(paneStartMillis)) {
           while (index < paneEnd) {
             // A late block's ID must differ from that of the batch's block in the arrival pane.
@@ -152,7 +158,11 @@ public final class BlockEncoder {
                 late != null && late.containsTime(paneStartMillis)
                     ? encodeLogPartition(
                         late.arrivalPaneMillis(), ~late.fromMillis(), index, paneEnd)
-                    : encodeLogPartition(paneStartMillis, paneStartMillis, index, paneEnd);
+                    : encodeLogPartition(
+                        Math.max(paneStartMillis, firstPaneMillis),
+                        paneStartMillis,
+                        index,
+                        paneEnd);
           }
         }
         index = paneEnd;
@@ -214,7 +224,7 @@ public final class BlockEncoder {
                 part.paneStartMillis(),
                 encodings.get(index),
                 part.rows().length,
-                batch.getEventTimeMillis(part.rows()[0]) < part.paneStartMillis()));
+                late != null && late.containsTime(batch.getEventTimeMillis(part.rows()[0]))));
       }
       parts.clear();
       pendingRowCount = 0;

@@ -3,8 +3,8 @@ package dev.ridethrough.core.block;
 import dev.ridethrough.core.time.LatePosition;
 
 /**
- * The event times whose panes have closed, and whose rows are still accepted. Such rows are stored
- * in the <em>arrival pane</em>, the oldest open pane.
+ * The event times whose unsplit panes have closed, at least in part, and whose rows are still
+ * accepted. Such rows are stored in the <em>arrival pane</em>, the oldest open pane.
  *
  * @param position orders these rows among all late rows of the job
  */

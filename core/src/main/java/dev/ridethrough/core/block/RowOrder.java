@@ -7,8 +7,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The valid rows of a batch, sorted by pane, then partition, then row index. The panes of a {@link
- * LateRange} count as one.
+ * The valid rows of a batch, sorted by unsplit pane, then partition, then row index. The panes of a
+ * {@link LateRange} count as one.
  *
  * @param partitions the partition of each row of the batch, by row index
  * @param paneEnds for each pane that has rows, the index in {@code rows} after its last row
@@ -24,7 +24,7 @@ record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
             ? sortByBucket(partitions, partitionCount)
             : sortByBucket(batch.listValidRows(), partitions, new int[partitionCount]);
     ValueRange times = batch.computeEventTimeRange();
-    PaneLayout panes = plan.createPaneLayout();
+    PaneLayout panes = plan.createUnsplitPaneLayout();
     if (byPartition.length > 0 && times.maximum() < panes.getPaneEnd(times.minimum())) {
       return new RowOrder(byPartition, partitions, new int[] {byPartition.length});
     }

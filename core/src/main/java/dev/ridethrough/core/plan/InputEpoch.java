@@ -1,5 +1,6 @@
 package dev.ridethrough.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param parserVersion the rules that decide whether a record is valid
  * @param optionalColumns see {@link SourcePlan#optionalColumns}
  * @param roundedColumns see {@link #listRoundedColumns}; null in a plan before format version 4
+ * @param splitPaneMillis null unless the panes also end at its multiples; see {@link PaneSplitting}
  */
 public record InputEpoch(
     int planVersion,
@@ -25,7 +27,8 @@ public record InputEpoch(
     int derivedColumnCount,
     Integer parserVersion,
     List<String> optionalColumns,
-    @Nullable List<String> roundedColumns) {
+    @Nullable List<String> roundedColumns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long splitPaneMillis) {
   /** The rules of the plans before format version 4. Their next update replaces them. */
   public static final int RELEASED_PARSER_VERSION = 1;
 
@@ -52,6 +55,21 @@ public record InputEpoch(
         derivedColumnCount,
         parserVersion,
         optionalColumns,
-        names);
+        names,
+        splitPaneMillis);
+  }
+
+  public InputEpoch withSplitPaneMillis(@Nullable Long millis) {
+    return new InputEpoch(
+        planVersion,
+        fromMillis,
+        paneMillis,
+        queryIndexes,
+        sourceColumnCount,
+        derivedColumnCount,
+        parserVersion,
+        optionalColumns,
+        roundedColumns,
+        millis);
   }
 }

@@ -196,6 +196,32 @@ public record JobPlan(
     return endMillis;
   }
 
+  /** Returns the latest time at or before {@code timeMillis} at which panes may close, or 0. */
+  public long getLastCloseTime(long timeMillis) {
+    return Math.max(
+        getLastWindowEnd(timeMillis), PaneSplitting.findLastSplit(history.epochs(), timeMillis));
+  }
+
+  /** Returns the time before which a close at {@code closeMillis} makes rows late. */
+  public long findLateLimitMillis(long closeMillis) {
+    return hasSplitPanes() ? getLastWindowEnd(closeMillis) : closeMillis;
+  }
+
+  /** See {@link PaneSplitting}. */
+  public boolean hasSplitPanes() {
+    for (InputEpoch epoch : history.epochs()) {
+      if (epoch.splitPaneMillis() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a row may be stored after its pane has closed. */
+  public boolean hasLateBlocks() {
+    return source.allowsLateness() || hasSplitPanes();
+  }
+
   /** Returns the time by which every published window that contains {@code timeMillis} ends. */
   public long findLastActiveEnd(long timeMillis) {
     long endMillis = timeMillis + 1;
@@ -226,7 +252,8 @@ public record JobPlan(
    * Returns {@link #paneMillis} as of an event time. It differs before and soon after an update.
    */
   public long estimatePaneMillis(long timeMillis) {
-    return findEpoch(timeMillis).paneMillis();
+    InputEpoch epoch = findEpoch(timeMillis);
+    return Objects.requireNonNullElse(epoch.splitPaneMillis(), epoch.paneMillis());
   }
 
   /** Returns the epoch of a row with that event time. */
@@ -239,11 +266,24 @@ public record JobPlan(
   }
 
   public PaneLayout createPaneLayout() {
+    return createPaneLayout(true);
+  }
+
+  /** Returns the panes that the windows alone require; see {@link PaneSplitting}. */
+  public PaneLayout createUnsplitPaneLayout() {
+    return createPaneLayout(false);
+  }
+
+  private PaneLayout createPaneLayout(boolean isSplit) {
     PaneLayout panes = null;
     for (InputEpoch epoch : history.epochs()) {
       List<QueryPlan> epochQueries = epoch.queryIndexes().stream().map(queries::get).toList();
       List<WindowSpec> windows = PaneLayout.fromQueries(epoch.paneMillis(), epochQueries).windows();
-      panes = new PaneLayout(windows, epoch.fromMillis(), panes);
+      panes =
+          new PaneLayout(
+              isSplit ? PaneSplitting.addSplitWindow(windows, epoch) : windows,
+              epoch.fromMillis(),
+              panes);
     }
     return Objects.requireNonNull(panes);
   }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A proposed version of a job. The job's ledger accepts it if {@code plan} has the current version,
@@ -64,10 +65,13 @@ public record JobUpdate(
     if (updates.size() > MAX_LISTED_UPDATE_COUNT) {
       updates.removeFirst();
     }
+    InputEpoch lastEpoch = current.history().epochs().getLast();
     boolean changesInput =
         !lifetimes.equals(current.history().lifetimes())
             || plan.source().columns().size() > current.source().columns().size()
-            || !parserVersion.equals(current.history().epochs().getLast().parserVersion())
+            || !parserVersion.equals(lastEpoch.parserVersion())
+            || !Objects.equals(
+                lastEpoch.splitPaneMillis(), chooseSplitMillis(lastEpoch.paneMillis()))
             || !plan.source().textFormat().equals(current.source().textFormat())
             || !plan.source().optionalColumns().equals(current.source().optionalColumns());
     LatenessPlan lateness =
@@ -121,16 +125,26 @@ public record JobUpdate(
             .filter(index -> lifetimes.get(index).findInputEndMillis() > fromMillis)
             .boxed()
             .toList();
+    long paneMillis =
+        PaneLayout.computePaneMillis(queryIndexes.stream().map(plan.queries()::get).toList());
     return new InputEpoch(
         version,
         fromMillis,
-        PaneLayout.computePaneMillis(queryIndexes.stream().map(plan.queries()::get).toList()),
+        paneMillis,
         queryIndexes,
         plan.source().columns().size(),
         plan.derivedColumns().size(),
         parserVersion,
         plan.source().optionalColumns(),
-        plan.source().textFormat().roundedColumns());
+        plan.source().textFormat().roundedColumns(),
+        chooseSplitMillis(paneMillis));
+  }
+
+  private @Nullable Long chooseSplitMillis(long paneMillis) {
+    return PaneSplitting.chooseSplitMillis(
+        paneMillis,
+        plan.source().maxLogBytes(),
+        plan.history().epochs().getLast().splitPaneMillis());
   }
 
   private List<PlanHistory.PreviousBudget> listPreviousBudgets(JobPlan current, Position position) {

@@ -47,9 +47,16 @@ public record PlanHistory(
                 derivedColumnCount,
                 parserVersion,
                 source.optionalColumns(),
-                source.textFormat().roundedColumns())),
+                source.textFormat().roundedColumns(),
+                parserVersion == InputEpoch.RELEASED_PARSER_VERSION
+                    ? null
+                    : PaneSplitting.chooseSplitMillis(paneMillis, source.maxLogBytes(), null))),
         List.of(),
         List.of());
+  }
+
+  public PlanHistory withEpochs(List<InputEpoch> newEpochs) {
+    return new PlanHistory(lifetimes, newEpochs, previousBudgets, updates);
   }
 
   /**

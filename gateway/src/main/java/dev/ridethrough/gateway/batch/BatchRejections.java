@@ -34,7 +34,7 @@ public record BatchRejections(List<Long> recordCounts, LatePanes latePanes) {
     }
     long[] recordCounts = new long[COUNTER_COUNT];
     LatePanes latePanes = new LatePanes();
-    PaneLayout panes = plan.createPaneLayout();
+    PaneLayout panes = plan.createUnsplitPaneLayout();
     Long2LongMap countsByPaneStart = new Long2LongOpenHashMap();
     for (RejectionRuns.Run run : reply.listRuns()) {
       recordCounts[getCounterIndex(run.reason(), reply.isUnconfirmed())] +=

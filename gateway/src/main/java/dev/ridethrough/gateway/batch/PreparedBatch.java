@@ -239,7 +239,7 @@ public record PreparedBatch(
     if (late == null) {
       return TimeRanges.EMPTY;
     }
-    PaneLayout panes = admission.plan().createPaneLayout();
+    PaneLayout panes = admission.plan().createUnsplitPaneLayout();
     LongSet paneStarts = new LongOpenHashSet();
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (late.containsTime(rows.getEventTimeMillis(row)) && !rows.isRejected(row)) {
@@ -254,8 +254,9 @@ public record PreparedBatch(
     return TimeRanges.EMPTY.addRanges(new TimeRanges(ranges)).limitRangeCount(MAX_PANE_RANGE_COUNT);
   }
 
+  /** A range extends to the end of an unsplit pane, since a block has rows up to there. */
   public TimeRanges computeStoredPanes() {
-    PaneLayout panes = admission.plan().createPaneLayout();
+    PaneLayout panes = admission.plan().createUnsplitPaneLayout();
     List<TimeRange> ranges = new ArrayList<>();
     for (EncodedBlock block : blocks) {
       long startMillis = block.paneStartMillis();

@@ -147,7 +147,7 @@ public final class AdmissionTable {
     return drainedPosition.timeMillis() >= reader.getState().getClosingMillis()
         ? drainedPosition
         : LatePosition.fromTime(
-            reader.getState().getPlan().getLastWindowEnd(drainedPosition.timeMillis()));
+            reader.getState().getPlan().getLastCloseTime(drainedPosition.timeMillis()));
   }
 
   public void checkSlowAttempts() {
@@ -265,7 +265,10 @@ public final class AdmissionTable {
     long closingMillis = state.getClosingMillis();
     return firstMillis <= extent.maxTimeMillis() && firstMillis < closingMillis
         ? new LateRange(
-            state.getAdmittedFromMillis(), closingMillis, closingMillis, state.getPosition())
+            state.getAdmittedFromMillis(),
+            state.getPlan().createUnsplitPaneLayout().getPaneEnd(closingMillis - 1),
+            closingMillis,
+            state.getPosition())
         : null;
   }
 

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *       #MIN_BATCH_COUNT} latest.
  *   <li><em>Required</em>, after that and until its panes are final, unless admitting the repeat as
  *       a new batch gives the same response and results. That holds for a fully accepted batch of
- *       one pane in a job without lateness: it yields the same blocks, which workers count once.
+ *       one pane in a job without late blocks: it yields the same blocks, which workers count once.
  *       Such batches therefore cost no memory, however long their pane is.
  *   <li><em>Expired</em>, after that. Only {@link BatchSetBounds} remain. The late rows of a batch
  *       within them are reported as unconfirmed.
@@ -340,7 +340,7 @@ public final class ResponseTable {
     boolean isReproducible =
         endMillis == 0
             || (response.acceptsAllRows()
-                && !plan.source().allowsLateness()
+                && !plan.hasLateBlocks()
                 && !commit.storedBefore(plan.getLastWindowEnd(endMillis - 1)));
     return isReproducible ? 0 : endMillis;
   }

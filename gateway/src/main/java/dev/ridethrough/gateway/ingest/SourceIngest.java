@@ -118,7 +118,7 @@ public final class SourceIngest {
         isPaused,
         source.hasEnded(),
         state.findEndpointError(EndpointRole.SOURCE) != null,
-        state.getClosingMillis(),
+        state.getPlan().findLateLimitMillis(state.getClosingMillis()),
         job.findNonFinalStartMillis(),
         ingest.getLedger().estimateClockMillis());
   }

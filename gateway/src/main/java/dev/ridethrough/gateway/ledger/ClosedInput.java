@@ -3,6 +3,8 @@ package dev.ridethrough.gateway.ledger;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.control.LateArrival;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.entry.LedgerCommand;
@@ -69,10 +71,15 @@ public record ClosedInput(
             writer.writeVarLong(close.timeMillis()).writeSignedVarLong(close.closedAtMillis()));
   }
 
-  ClosedInput addPanes(LedgerCommand.Commit commit) {
+  ClosedInput addPanes(LedgerCommand.Commit commit, JobPlan plan) {
     TimeRanges panes = commit.storedPanes();
+    LateArrival late = commit.lateArrival();
     TimeRanges onTimeSpans =
-        commit.lateArrival() == null
+        late == null
+                || late.panes()
+                    .containsAny(
+                        TimeRanges.of(
+                            plan.findLateLimitMillis(late.position().timeMillis()), Long.MAX_VALUE))
             ? panes
             : commit.blocks().rangesBySeries().keySet().stream()
                 .filter(series -> !series.isLate())

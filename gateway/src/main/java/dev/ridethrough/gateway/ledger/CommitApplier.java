@@ -64,7 +64,7 @@ final class CommitApplier {
     state
         .getResponses()
         .addCommit(commit, commit.computeAcceptedRange(state.getClosedMillis()), state.getPlan());
-    state.setClosedInput(state.getClosedInput().addPanes(commit));
+    state.setClosedInput(state.getClosedInput().addPanes(commit, state.getPlan()));
     // The releases without claims kept no loads, so the table would have only a part of one.
     if (commit.claim() != null) {
       state.getLoads().addCommit(commit);

@@ -110,7 +110,7 @@ final class EntryApplier {
 
   void updateClosingTime() {
     state.advanceClosingTime(
-        state.getPlan().getLastWindowEnd(state.getWatermark().getTimeMillis()));
+        state.getPlan().getLastCloseTime(state.getWatermark().getTimeMillis()));
   }
 
   /** Removes what has expired, and closes the panes and positions that all writers have drained. */
@@ -123,7 +123,7 @@ final class EntryApplier {
         .removeExpired(state.getFinalMillis(), state.getTime().getActiveMillis());
     LatePosition drainedPosition =
         state.getWriters().applyEntry(entry, previousPosition, state.getPosition());
-    long closableMillis = state.getPlan().getLastWindowEnd(drainedPosition.timeMillis());
+    long closableMillis = state.getPlan().getLastCloseTime(drainedPosition.timeMillis());
     if (closableMillis > state.getClosedMillis()) {
       state.getManifests().addClose(state.getClosedMillis(), closableMillis);
       Seal close = new Seal(closableMillis, state.getTime().getAppendTimeMillis());
@@ -137,7 +137,7 @@ final class EntryApplier {
 
   void forceClose(long timeMillis) {
     state.getWatermark().advanceWatermark(new AdvanceWatermark(timeMillis, false));
-    state.advanceClosingTime(state.getPlan().getLastWindowEnd(timeMillis));
+    state.advanceClosingTime(state.getPlan().getLastCloseTime(timeMillis));
   }
 
   private void releasePanes(long timeMillis) {

@@ -62,12 +62,16 @@ public final class LateInputTable {
     this.watermark = watermark;
   }
 
-  /** Starts a new table in a running job. No row before {@code closingMillis} is admitted. */
+  /** Starts a new table in a running job. It admits no row of a window that is closing. */
   void startAfterClose(long closingMillis, long closedMillis) {
-    current = new Boundary(LatePosition.fromTime(closingMillis), closingMillis, false);
+    current =
+        new Boundary(
+            LatePosition.fromTime(closingMillis),
+            planState.getPlan().findLateLimitMillis(closingMillis),
+            false);
     unsealedBoundaries.add(current);
     sealedPosition = LatePosition.fromTime(closedMillis);
-    finalMillis = closedMillis;
+    finalMillis = planState.getPlan().findLateLimitMillis(closedMillis);
   }
 
   void readFrom(ByteReader reader) {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A pane is open, then closing, then closed. It is <em>closing</em> once the watermark has
  * passed it: gateways admit no more rows for it, but still commit those in flight. It is
  * <em>closed</em> once they have, or have timed out: later commits do not acknowledge its rows, and
- * it may be sealed. Both times are window ends, so a row is late exactly if it is earlier. With
- * allowed lateness, a {@link LateInputTable} accepts some of those rows.
+ * it may be sealed. A row is late exactly if it is earlier than the last window end up to that
+ * time. With allowed lateness, a {@link LateInputTable} accepts some of those rows.
  */
 public final class LedgerState {
   private final LedgerTime time = new LedgerTime();
@@ -101,12 +101,16 @@ public final class LedgerState {
 
   /** Returns the window end before which gateways admit no row. */
   public long getAdmittedFromMillis() {
-    return lateInput == null ? closingMillis : lateInput.getAdmittedFromMillis();
+    return lateInput == null
+        ? getPlan().findLateLimitMillis(closingMillis)
+        : lateInput.getAdmittedFromMillis();
   }
 
   /** Returns the window end before which no later commit acknowledges a row. */
   public long getFinalMillis() {
-    return lateInput == null ? getClosedMillis() : lateInput.getFinalMillis();
+    return lateInput == null
+        ? getPlan().findLateLimitMillis(getClosedMillis())
+        : lateInput.getFinalMillis();
   }
 
   public ClosedInput getClosedInput() {

@@ -119,7 +119,7 @@ public final class PlanState {
     if (ledger.getWatermark().isLive()) {
       reachedMillis = Math.max(reachedMillis, clockMillis + LIVE_MARGIN_MILLIS);
     }
-    return reachedMillis == 0 ? 0 : plan.createPaneLayout().getPaneEnd(reachedMillis - 1);
+    return reachedMillis == 0 ? 0 : plan.createUnsplitPaneLayout().getPaneEnd(reachedMillis - 1);
   }
 
   /** Returns the longest open interval between two panes with rows; 0 in a live job. */

@@ -3,6 +3,7 @@ package dev.ridethrough.gateway.ledger;
 import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.table.TableRecord;
 import dev.ridethrough.core.table.TableShards;
@@ -92,10 +93,15 @@ public final class TableVersions {
   }
 
   /** The same for the rows of {@code blocks}. */
-  public long findRequiredVersion(BlockSet blocks) {
-    return blocks.sequencesBySeries().isEmpty()
-        ? 0
-        : findRequiredVersion(blocks.sequencesBySeries().lastKey().endMillis());
+  public long findRequiredVersion(BlockSet blocks, JobPlan plan) {
+    if (blocks.sequencesBySeries().isEmpty()) {
+      return 0;
+    }
+    long endMillis = blocks.sequencesBySeries().lastKey().endMillis();
+    return findRequiredVersion(
+        plan.hasSplitPanes()
+            ? plan.createUnsplitPaneLayout().getPaneEnd(endMillis - 1)
+            : endMillis);
   }
 
   /**

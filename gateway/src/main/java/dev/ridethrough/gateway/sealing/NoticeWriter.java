@@ -88,7 +88,8 @@ public final class NoticeWriter {
           Topics.getInput(jobId, logPartition),
           blocks.sequencesBySeries().lastKey().endMillis() - 1,
           InputRecordCodec.encodeNotice(
-              new CommitNotice(blocks, state.getTables().findRequiredVersion(blocks))),
+              new CommitNotice(
+                  blocks, state.getTables().findRequiredVersion(blocks, state.getPlan()))),
           Log.AppendMode.BATCHED,
           Callback.of(_ -> {}, _ -> changed.forEach(series -> addChange(logPartition, series))));
     }

@@ -127,7 +127,8 @@ public final class RevisionSealer {
           Topics.getInput(job.getId(), index),
           position.getEndMillis() - 1,
           InputRecordCodec.encodeRevisionManifest(
-              manifest.withTableVersion(state.getTables().findRequiredVersion(manifest.blocks()))),
+              manifest.withTableVersion(
+                  state.getTables().findRequiredVersion(manifest.blocks(), state.getPlan()))),
           Log.AppendMode.BATCHED,
           Callback.ignoreOutcome());
     }

@@ -266,7 +266,7 @@ public final class Sealer {
       manifest =
           manifest.withVersions(
               state.getPlan().getVersion(),
-              state.getTables().findRequiredVersion(manifest.blocks()));
+              state.getTables().findRequiredVersion(manifest.blocks(), state.getPlan()));
       for (Manifest part : manifest.splitBySize()) {
         appendCount +=
             FragmentAppender.appendRecord(

@@ -223,14 +223,14 @@ public final class SourceWatermark {
   private Significance computeSignificance(SourceReport report) {
     IdleTime idleTime = report.idleTime();
     return new Significance(
-        findWindowEnd(report.computeWatermark(delayMillis)),
-        findWindowEnd(report.times().reachedMillis() - delayMillis),
-        findWindowEnd(report.times().maxInlierTimeMillis() - delayMillis),
+        findCloseTime(report.computeWatermark(delayMillis)),
+        findCloseTime(report.times().reachedMillis() - delayMillis),
+        findCloseTime(report.times().maxInlierTimeMillis() - delayMillis),
         idleTime != null,
         idleTime != null && idleTime.isClock());
   }
 
-  private long findWindowEnd(long timeMillis) {
-    return plan.getLastWindowEnd(Math.max(0, timeMillis));
+  private long findCloseTime(long timeMillis) {
+    return plan.getLastCloseTime(Math.max(0, timeMillis));
   }
 }

@@ -94,7 +94,10 @@ public final class JobWatermark {
   /** Returns whether the job is a backfill, and the first of {@code panes} is long overdue. */
   boolean hasBackfillPane(TimeRanges panes) {
     long endMillis =
-        planSupplier.get().createPaneLayout().getPaneEnd(panes.ranges().getFirst().startMillis());
+        planSupplier
+            .get()
+            .createUnsplitPaneLayout()
+            .getPaneEnd(panes.ranges().getFirst().startMillis());
     return !isLive
         && endMillis + getDelayMillis()
             < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;

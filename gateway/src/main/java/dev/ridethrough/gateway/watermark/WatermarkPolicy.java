@@ -194,7 +194,7 @@ public final class WatermarkPolicy {
   private long roundWatermark(long timeMillis) {
     JobPlan plan = planSupplier.get();
     LatenessPlan lateness = plan.source().lateness();
-    long endMillis = plan.getLastWindowEnd(timeMillis);
+    long endMillis = plan.getLastCloseTime(timeMillis);
     if (lateness == null) {
       return endMillis;
     }

@@ -34,6 +34,7 @@ class ResponseTableTest {
         columns: {id: BIGINT, ts: TIMESTAMP}
         partition_key: id
         event_time: ts
+        max_log_size: 8TiB
       queries:
         daily:
           sql: >
@@ -45,6 +46,7 @@ class ResponseTableTest {
 
   private final LedgerTime time = new LedgerTime();
   private ResponseTable table = new ResponseTable(time);
+  private JobPlan plan = PLAN;
 
   /** Also the sequence and the event time of the next batch. */
   private long nextBatchId;
@@ -64,7 +66,7 @@ class ResponseTableTest {
   }
 
   @Test
-  void needsConstantMemoryForFullyAcceptedBatchesOfADailyPane() {
+  void needsConstantMemoryForFullyAcceptedBatchesOfAnUnsplitDailyPane() {
     long[] heapBytes = new long[60];
     for (int minute = 0; minute < heapBytes.length; minute++) {
       addBatches("a", VALID, 6_000);
@@ -74,6 +76,22 @@ class ResponseTableTest {
 
     assertThat(heapBytes[59]).isEqualTo(heapBytes[15]);
     assertThat(restoreSnapshot()).isLessThan(100_000);
+  }
+
+  @Test
+  void keepsResponsesOfASplitPaneAndRefusesALateRepeatOfAnEvictedOne() {
+    plan = JobPlanner.planJob(JOB_TEXT.replace("8TiB", "64GiB"), new ClusterSize(1, 1));
+    addBatches("a", VALID, 10_000);
+    advanceMinutes(12, 0);
+    restoreSnapshot();
+    assertThat(table.findResponse(0L)).isNotNull();
+
+    table.limitRequiredBytes(0);
+
+    assertThat(
+            table.mayConflictWithEvictedBatch(
+                createRequest("a", 0), new BatchExtent(0, 0), plan, true))
+        .isTrue();
   }
 
   @Test
@@ -142,7 +160,7 @@ class ResponseTableTest {
               null,
               new ResponseClaim(validity, 0L, batchId, false)),
           AcceptedRange.ALL,
-          PLAN);
+          plan);
     }
   }
 

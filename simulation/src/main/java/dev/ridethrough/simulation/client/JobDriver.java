@@ -2,6 +2,7 @@ package dev.ridethrough.simulation.client;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.simulation.check.DelayLimit;
 import dev.ridethrough.simulation.check.RunReport;
@@ -10,6 +11,7 @@ import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +38,9 @@ public final class JobDriver {
 
   public JobDriver(Setup setup) {
     this.setup = setup;
-    plan = JobPlanner.planJob(setup.spec().yaml(), new ClusterSize(3, setup.workerCount()));
+    plan =
+        splitPanes(
+            JobPlanner.planJob(setup.spec().yaml(), new ClusterSize(3, setup.workerCount())));
     context = createContext();
     submitJob();
     if (setup.cluster().getScheduler().drawBoolean(0.2)) {
@@ -70,6 +74,18 @@ public final class JobDriver {
       return abandoned ? null : plan.name() + " has not been created";
     }
     return session.continueShutdown();
+  }
+
+  /** Splits the panes of a quarter of the jobs, which the planner does only with longer ones. */
+  private JobPlan splitPanes(JobPlan planned) {
+    // The text decides, so that the seed keeps its other choices.
+    int choice = Math.floorMod(setup.spec().yaml().hashCode(), 8);
+    if (choice > 1) {
+      return planned;
+    }
+    InputEpoch epoch =
+        planned.history().epochs().getFirst().withSplitPaneMillis(choice == 0 ? 250L : 700L);
+    return planned.withHistory(planned.history().withEpochs(List.of(epoch)));
   }
 
   private ClientContext createContext() {

@@ -53,7 +53,7 @@ final class LateRows {
     buffers.forEach(
         (key, buffer) ->
             buffer
-                .createBlocks(owner.getPaneLayout())
+                .createBlocks(owner.createUnsplitPaneLayout())
                 .forEach(block -> addRows(key.position, block)));
     if (buffers.keySet().stream().anyMatch(key -> key.position.step() > 0)) {
       mergeSteps();

@@ -262,6 +262,10 @@ public final class PartitionState {
     return joiner.apply(block, partition);
   }
 
+  PaneLayout createUnsplitPaneLayout() {
+    return plan.createUnsplitPaneLayout();
+  }
+
   List<TimeRanges> listAggregatedTimes() {
     return compactor.listAggregatedTimes();
   }
