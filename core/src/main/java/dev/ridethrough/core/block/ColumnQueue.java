@@ -16,6 +16,9 @@ import java.util.List;
  * the order of appending. Only strings with a {@link TextPattern} are unpacked at once.
  */
 public final class ColumnQueue {
+  /** The bytes that may be read after the end of a value in {@link #getTextBytes}. */
+  public static final int TEXT_PADDING_BYTES = 64;
+
   /** A header has a slice's base value, then its bit position, row count and bit width. */
   private static final int HEADER_LENGTH = 2;
 
@@ -53,9 +56,11 @@ public final class ColumnQueue {
       textOffsets.add(textBytes.getLength());
       minTextLengths.add(source.minTextLength());
       source.copyText(firstRow, firstRow + count, textBytes);
-      textBytes.ensureRemaining(Long.BYTES);
     } else {
       appendValues(source.values(), firstRow, count, 0);
+    }
+    if (text) {
+      textBytes.ensureRemaining(TEXT_PADDING_BYTES);
     }
     if (source.nullFlags() != null) {
       for (int index = 0; index < count; index++) {
@@ -98,7 +103,7 @@ public final class ColumnQueue {
   }
 
   /**
-   * Returns the array that holds the VARCHAR values adjacently, and at least eight further bytes.
+   * Returns the array that holds the VARCHAR values adjacently, and their padding.
    * It must not be modified.
    */
   public byte[] getTextBytes() {

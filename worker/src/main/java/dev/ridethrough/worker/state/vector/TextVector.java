@@ -21,20 +21,26 @@ import java.util.Arrays;
  *
  * <p>Values of up to 64 bytes are hashed and compared in chunks of two words, without a branch on
  * their length, which would be mispredicted. Every row of a batch takes as many chunks as the
- * longest, and a word that would pass the value's end overlaps the previous one instead. See {@code
- * journal/text-keys.md}.
+ * longest, and a mask clears the bytes after its end. See {@code journal/text-keys.md}.
  */
 final class TextVector extends ValueVector {
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int CHUNK_BYTES = 2 * Long.BYTES;
-  private static final int MAX_CHUNKED_BYTES = 4 * CHUNK_BYTES;
+  private static final int MAX_CHUNKED_BYTES = ColumnQueue.TEXT_PADDING_BYTES;
   private static final long FIRST_SEED = 0x9FB21C651E98DF25L;
   private static final long SECOND_SEED = 0xE7037ED1A0B428DBL;
 
-  /** Has a whole word after the last row. */
-  private byte[] bytes = new byte[Long.BYTES];
+  /** The mask of a value starts at {@code MAX_CHUNKED_BYTES - length}. */
+  private static final byte[] MASKS = new byte[2 * MAX_CHUNKED_BYTES];
+
+  static {
+    Arrays.fill(MASKS, 0, MAX_CHUNKED_BYTES, (byte) -1);
+  }
+
+  /** Has {@link #MAX_CHUNKED_BYTES} after the last row. */
+  private byte[] bytes = new byte[MAX_CHUNKED_BYTES];
 
   private int[] offsets = {0};
 
@@ -75,13 +81,30 @@ final class TextVector extends ValueVector {
     byte[] source = bytes;
     int[] starts = offsets;
     int longestBytes = findMaxLength(firstRow, count);
+    // The hash must not depend on the batch, so a chunk that no row reaches counts as zeros.
+    long skippedHash = 0;
+    for (int offset = CHUNK_BYTES; offset < MAX_CHUNKED_BYTES; offset += CHUNK_BYTES) {
+      skippedHash += offset >= longestBytes ? multiplyWords(0, 0, offset) : 0;
+    }
     for (int index = 0; index < count; index++) {
       int start = starts[firstRow + index];
       int length = starts[firstRow + index + 1] - start;
-      long hash =
-          length <= MAX_CHUNKED_BYTES
-              ? hashChunks(source, start, length, longestBytes)
-              : HASHER.hashBytesToLong(source, start, length);
+      long hash;
+      if (length > MAX_CHUNKED_BYTES) {
+        hash = HASHER.hashBytesToLong(source, start, length);
+      } else {
+        int maskStart = MAX_CHUNKED_BYTES - length;
+        hash = skippedHash + length + hashChunk(source, start, maskStart, 0);
+        if (longestBytes > CHUNK_BYTES) {
+          hash += hashChunk(source, start, maskStart, CHUNK_BYTES);
+        }
+        if (longestBytes > 2 * CHUNK_BYTES) {
+          hash += hashChunk(source, start, maskStart, 2 * CHUNK_BYTES);
+        }
+        if (longestBytes > 3 * CHUNK_BYTES) {
+          hash += hashChunk(source, start, maskStart, 3 * CHUNK_BYTES);
+        }
+      }
       hashes[index] = KeyTable.mixHash(hashes[index], hash);
     }
   }
@@ -93,9 +116,9 @@ final class TextVector extends ValueVector {
       rejectDifferentWords(text, count, ids);
       return;
     }
+    int longestBytes = Math.min(maxLength, text.findMaxLength(0, count));
     locateCandidates(text, count, ids);
-    touchCandidates(text, count);
-    int longestBytes = text.findMaxLength(0, count);
+    touchCandidates(count, Math.clamp(longestBytes - 1, 0, MAX_CHUNKED_BYTES - 1));
     byte[] keyBytes = bytes;
     byte[] probeBytes = text.bytes;
     int[] keyStarts = candidateStarts;
@@ -104,11 +127,25 @@ final class TextVector extends ValueVector {
       int keyStart = keyStarts[row];
       int start = probeStarts[row];
       int length = probeStarts[row + 1] - start;
-      if (keyStart < 0
-          || (length <= MAX_CHUNKED_BYTES
-              ? compareChunks(keyBytes, keyStart, probeBytes, start, length, longestBytes) != 0
-              : !Arrays.equals(
-                  keyBytes, keyStart, keyStart + length, probeBytes, start, start + length))) {
+      long bits;
+      if (keyStart < 0) {
+        bits = 1;
+      } else if (length > MAX_CHUNKED_BYTES) {
+        bits = Arrays.mismatch(keyBytes, keyStart, keyStart + length, probeBytes, start, start + length) + 1;
+      } else {
+        int maskStart = MAX_CHUNKED_BYTES - length;
+        bits = compareChunk(keyBytes, keyStart, probeBytes, start, maskStart, 0);
+        if (longestBytes > CHUNK_BYTES) {
+          bits |= compareChunk(keyBytes, keyStart, probeBytes, start, maskStart, CHUNK_BYTES);
+        }
+        if (longestBytes > 2 * CHUNK_BYTES) {
+          bits |= compareChunk(keyBytes, keyStart, probeBytes, start, maskStart, 2 * CHUNK_BYTES);
+        }
+        if (longestBytes > 3 * CHUNK_BYTES) {
+          bits |= compareChunk(keyBytes, keyStart, probeBytes, start, maskStart, 3 * CHUNK_BYTES);
+        }
+      }
+      if (bits != 0) {
         ids[row] = KeyTable.ABSENT;
       }
     }
@@ -129,7 +166,7 @@ final class TextVector extends ValueVector {
     for (int row : sourceRows) {
       byteCount = Math.addExact(byteCount, ((TextVector) source).getLength(row));
     }
-    bytes = Capacity.ensureLength(bytes, Math.addExact(byteCount, Long.BYTES));
+    bytes = Capacity.ensureLength(bytes, Math.addExact(byteCount, MAX_CHUNKED_BYTES));
     offsets = Capacity.ensureLength(offsets, targetRow + sourceRows.length + 1);
     for (int index = 0; index < sourceRows.length; index++) {
       appendValue(source, sourceRows[index], targetRow + index);
@@ -144,7 +181,7 @@ final class TextVector extends ValueVector {
   @Override
   void prefetchValues(Prefetcher prefetcher, int count) {
     prefetcher.loadArray(offsets, hasUniformWords() ? 0 : count);
-    prefetcher.loadArray(bytes, offsets[count]);
+    prefetcher.loadArray(bytes, hasUniformWords() ? offsets[count] : 0);
   }
 
   @Override
@@ -175,7 +212,7 @@ final class TextVector extends ValueVector {
   @Override
   void readValues(ByteReader reader, int count) {
     byte[] values = reader.readBytes();
-    bytes = Arrays.copyOf(values, values.length + Long.BYTES);
+    bytes = Arrays.copyOf(values, values.length + MAX_CHUNKED_BYTES);
     int[] lengths =
         IntegerCodec.narrowValues(PackedChunks.readLongs(reader, count), values.length + 1);
     offsets = new int[count + 1];
@@ -232,13 +269,13 @@ final class TextVector extends ValueVector {
   }
 
   /** Loads both ends of each candidate in a loop short enough for the cache misses to overlap. */
-  private void touchCandidates(TextVector probes, int count) {
+  private void touchCandidates(int count, int lastOffset) {
     byte[] source = bytes;
     int[] starts = candidateStarts;
     int sum = 0;
     for (int row = 0; row < count; row++) {
       if (starts[row] >= 0) {
-        sum += source[starts[row]] + source[starts[row] + probes.getLength(row)];
+        sum += source[starts[row]] + source[starts[row] + lastOffset];
       }
     }
     checksum += sum;
@@ -253,36 +290,11 @@ final class TextVector extends ValueVector {
     return length;
   }
 
-  /** The hash does not depend on {@code longestBytes}, which is at least {@code length}. */
-  private static long hashChunks(byte[] source, int start, int length, int longestBytes) {
-    int lastOffset = Math.max(length - Long.BYTES, 0);
-    long mask = computeWordMask(length);
-    long hash =
-        length
-            + multiplyWords(
-                getWord(source, start) & mask,
-                getWord(source, start + Math.min(Long.BYTES, lastOffset)) & mask,
-                0);
-    if (longestBytes > CHUNK_BYTES) {
-      hash += hashChunk(source, start, length, CHUNK_BYTES);
-    }
-    if (longestBytes > 2 * CHUNK_BYTES) {
-      hash += hashChunk(source, start, length, 2 * CHUNK_BYTES);
-    }
-    if (longestBytes > 3 * CHUNK_BYTES) {
-      hash += hashChunk(source, start, length, 3 * CHUNK_BYTES);
-    }
-    return hash;
-  }
-
-  /** Returns 0 if the value ends by {@code offset}. */
-  private static long hashChunk(byte[] source, int start, int length, int offset) {
-    int lastOffset = Math.max(length - Long.BYTES, 0);
-    return (offset - length) >> 31
-        & multiplyWords(
-            getWord(source, start + Math.min(offset, lastOffset)),
-            getWord(source, start + Math.min(offset + Long.BYTES, lastOffset)),
-            offset);
+  private static long hashChunk(byte[] source, int start, int maskStart, int offset) {
+    return multiplyWords(
+        getWord(source, start + offset) & getWord(MASKS, maskStart + offset),
+        getWord(source, start + offset + Long.BYTES) & getWord(MASKS, maskStart + offset + Long.BYTES),
+        offset);
   }
 
   private static long multiplyWords(long firstWord, long secondWord, int offset) {
@@ -291,35 +303,12 @@ final class TextVector extends ValueVector {
     return left * right ^ Math.multiplyHigh(left, right);
   }
 
-  /** Returns 0 if the two values of {@code length} bytes are equal. */
-  private static long compareChunks(
-      byte[] left, int leftStart, byte[] right, int rightStart, int length, int longestBytes) {
-    int lastOffset = Math.max(length - Long.BYTES, 0);
-    long bits = compareChunk(left, leftStart, right, rightStart, 0, lastOffset);
-    if (longestBytes > CHUNK_BYTES) {
-      bits |= compareChunk(left, leftStart, right, rightStart, CHUNK_BYTES, lastOffset);
-    }
-    if (longestBytes > 2 * CHUNK_BYTES) {
-      bits |= compareChunk(left, leftStart, right, rightStart, 2 * CHUNK_BYTES, lastOffset);
-    }
-    if (longestBytes > 3 * CHUNK_BYTES) {
-      bits |= compareChunk(left, leftStart, right, rightStart, 3 * CHUNK_BYTES, lastOffset);
-    }
-    return bits & computeWordMask(length);
-  }
-
+  /** Returns 0 if the values are equal in the chunk at {@code offset}. */
   private static long compareChunk(
-      byte[] left, int leftStart, byte[] right, int rightStart, int offset, int lastOffset) {
-    int first = Math.min(offset, lastOffset);
-    int second = Math.min(offset + Long.BYTES, lastOffset);
-    return (getWord(left, leftStart + first) ^ getWord(right, rightStart + first))
-        | (getWord(left, leftStart + second) ^ getWord(right, rightStart + second));
-  }
-
-  /** Returns the bits of a value's first word that belong to it. */
-  private static long computeWordMask(int length) {
-    int halfBitCount = Math.min(length, Long.BYTES) * Byte.SIZE / 2;
-    return ~(-1L << halfBitCount << halfBitCount);
+      byte[] left, int leftStart, byte[] right, int rightStart, int maskStart, int offset) {
+    int next = offset + Long.BYTES;
+    return ((getWord(left, leftStart + offset) ^ getWord(right, rightStart + offset)) & getWord(MASKS, maskStart + offset))
+        | ((getWord(left, leftStart + next) ^ getWord(right, rightStart + next)) & getWord(MASKS, maskStart + next));
   }
 
   private static long getWord(byte[] source, int offset) {
@@ -336,7 +325,7 @@ final class TextVector extends ValueVector {
   }
 
   private void appendBytes(byte[] source, int sourceOffset, int byteCount, int targetOffset) {
-    bytes = Capacity.ensureLength(bytes, Math.addExact(targetOffset, byteCount + Long.BYTES));
+    bytes = Capacity.ensureLength(bytes, Math.addExact(targetOffset, byteCount + MAX_CHUNKED_BYTES));
     System.arraycopy(source, sourceOffset, bytes, targetOffset, byteCount);
   }
 }
