@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks.flink;
 
+import java.util.ArrayList;
 import static dev.ridethrough.benchmarks.flink.BaselineReadings.PARTITION_COUNT;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.BACKFILL_START_MILLIS;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.GRIDWELL_SHAPE;
@@ -46,6 +47,9 @@ final class RidethroughRun implements EngineRun {
   private static final long WARM_UP_START_MILLIS =
       BACKFILL_START_MILLIS - BaselineReadings.PERIOD_MILLIS;
 
+  /** These have 2.4 billion readings. Flink's job folds over 3 billion before it is measured. */
+  private static final int WARM_UP_DRAIN_COUNT = 4;
+
   private record Drain(double cpuSeconds, long durationMillis) {}
 
   private final ComparisonOptions options;
@@ -62,35 +66,39 @@ final class RidethroughRun implements EngineRun {
     this.options = options;
     this.readings = readings;
     this.expected = expected;
-    // A worker aggregates on one thread, so the drain needs 8 workers to fill Flink's 8 CPUs. They
-    // are
-    // stopped during the fill, which must not count as a failure.
+    // Four processes with two threads each fill 8 CPUs, as Flink's four TaskManagers with two slots
+    // do. They are stopped during the fill, which must not count as a failure.
     cluster =
         comparison == VersusFlinkCommand.Comparison.WORKER_CPU
             ? options.startCluster(
-                8, List.of("--worker-java-options=-Dridethrough.min-failure-timeout=10m"))
+                4, List.of("--worker-threads=2", "--worker-java-options=-Dridethrough.min-failure-timeout=10m"))
             : options.startCluster(4, List.of());
     workers = cluster.listNodes(Role.WORKER);
   }
 
   /**
-   * Measures the second of two drains. The first is the warm-up at saturation that Flink's job has
-   * before it is measured, and is reported as a detail.
+   * Measures the last drain. The others are the warm-up at saturation that Flink's job has before
+   * it is measured, and the first two are reported as details.
    */
   @Override
   public Measurement measureDrain() {
     long windowMillis = GRIDWELL_SHAPE.longWindowMillis();
-    long endMillis = BACKFILL_START_MILLIS + 2 * windowMillis;
+    long endMillis = BACKFILL_START_MILLIS + (WARM_UP_DRAIN_COUNT + 1) * windowMillis;
     long readingCount = readings.countReadings(windowMillis);
     try (ResultRecorder results = submitJob(GRIDWELL_SHAPE)) {
       runWarmUp(results, BatchFormat.ARROW);
-      Drain firstDrain = drainWindow(results, BACKFILL_START_MILLIS);
+      List<Drain> warmUpDrains = new ArrayList<>();
+      for (int index = 0; index < WARM_UP_DRAIN_COUNT; index++) {
+        warmUpDrains.add(drainWindow(results, BACKFILL_START_MILLIS + index * windowMillis));
+      }
       long firstBackupBytes = sumWorkerMetric("backup_bytes");
-      Drain drain = drainWindow(results, BACKFILL_START_MILLIS + windowMillis);
+      Drain drain = drainWindow(results, endMillis - windowMillis);
       Map<String, Long> details =
           Map.of(
               "first_drain_readings_per_cpu_second",
-              Math.round(readingCount / firstDrain.cpuSeconds()),
+              Math.round(readingCount / warmUpDrains.get(0).cpuSeconds()),
+              "second_drain_readings_per_cpu_second",
+              Math.round(readingCount / warmUpDrains.get(1).cpuSeconds()),
               "readings_per_second",
               1000 * readingCount / drain.durationMillis(),
               "backup_bytes",
@@ -189,7 +197,7 @@ final class RidethroughRun implements EngineRun {
   private ResultRecorder submitJob(JobShape shape) {
     JobOptions job = new JobOptions();
     job.longWindow = Duration.ofMillis(shape.longWindowMillis());
-    job.settings.put("source.log_partitions", Integer.toString(workers.size()));
+    job.settings.put("source.log_partitions", Integer.toString(workers.stream().mapToInt(Node::threadCount).sum()));
     job.settings.put("source.watermark_delay", ComparisonOptions.WATERMARK_DELAY_MILLIS + "ms");
     ApiClient gateway = cluster.getGateway(0);
     gateway.submitJob(job.formatYaml(JOB_NAME, ReadingSchema.INTEGER_IDS)).requireStatus(201);
