@@ -23,3 +23,17 @@ For uneven keys, comparing is 37% of the stage and hashing 20%, mostly bounds ch
 | No pass that touches the candidates | 74 against 70 |
 
 Not tried: masked loads of the Vector API, which is not final, and shipping the gateway's hash of the partition key, at four bytes a row. Comparing fingerprints instead of keys would make exact results probabilistic.
+
+## Masks instead of overlapping words
+
+Each word's offset was clamped to the value's end, which took a comparison and a bounds check of its own. Words are now loaded at fixed offsets, and a mask from a table of 128 bytes clears what follows the value.
+Arrays of text have 64 bytes of padding for that. A quiet 32-core AMD VM ran the variants in turn in one JVM, on 1.1M keys in 6 partitions. Each figure is the median of 12 panes, in ns a row; 64-bit integers take 18.
+
+| variant | 12 to 46 bytes | 17 bytes | 36 bytes |
+| --- | --- | --- | --- |
+| before | 71.0 | 44.2 | 67.9 |
+| masks | 64.5 | 43.6 | 65.9 |
+| masks, and no sequential prefetch of keys of varying length (kept) | 62.6 | | |
+| masks, and no pass that touches the candidates | 73.6 | | |
+| masks, and neither of the two | 97.1 | | |
+| the masked comparison for keys of one length too | | 50.0 | 73.1 |

@@ -1,6 +1,5 @@
 package dev.ridethrough.benchmarks.flink;
 
-import java.util.ArrayList;
 import static dev.ridethrough.benchmarks.flink.BaselineReadings.PARTITION_COUNT;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.BACKFILL_START_MILLIS;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.GRIDWELL_SHAPE;
@@ -27,6 +26,7 @@ import dev.ridethrough.verification.run.JobStatus;
 import dev.ridethrough.verification.run.Progress;
 import dev.ridethrough.verification.run.Testbed;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +71,10 @@ final class RidethroughRun implements EngineRun {
     cluster =
         comparison == VersusFlinkCommand.Comparison.WORKER_CPU
             ? options.startCluster(
-                4, List.of("--worker-threads=2", "--worker-java-options=-Dridethrough.min-failure-timeout=10m"))
+                4,
+                List.of(
+                    "--worker-threads=2",
+                    "--worker-java-options=-Dridethrough.min-failure-timeout=10m"))
             : options.startCluster(4, List.of());
     workers = cluster.listNodes(Role.WORKER);
   }
@@ -197,7 +200,9 @@ final class RidethroughRun implements EngineRun {
   private ResultRecorder submitJob(JobShape shape) {
     JobOptions job = new JobOptions();
     job.longWindow = Duration.ofMillis(shape.longWindowMillis());
-    job.settings.put("source.log_partitions", Integer.toString(workers.stream().mapToInt(Node::threadCount).sum()));
+    job.settings.put(
+        "source.log_partitions",
+        Integer.toString(workers.stream().mapToInt(Node::threadCount).sum()));
     job.settings.put("source.watermark_delay", ComparisonOptions.WATERMARK_DELAY_MILLIS + "ms");
     ApiClient gateway = cluster.getGateway(0);
     gateway.submitJob(job.formatYaml(JOB_NAME, ReadingSchema.INTEGER_IDS)).requireStatus(201);

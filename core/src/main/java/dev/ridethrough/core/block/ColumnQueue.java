@@ -103,8 +103,8 @@ public final class ColumnQueue {
   }
 
   /**
-   * Returns the array that holds the VARCHAR values adjacently, and their padding.
-   * It must not be modified.
+   * Returns the array that holds the VARCHAR values adjacently, and their padding. It must not be
+   * modified.
    */
   public byte[] getTextBytes() {
     return textBytes.getBuffer();

@@ -131,7 +131,10 @@ final class TextVector extends ValueVector {
       if (keyStart < 0) {
         bits = 1;
       } else if (length > MAX_CHUNKED_BYTES) {
-        bits = Arrays.mismatch(keyBytes, keyStart, keyStart + length, probeBytes, start, start + length) + 1;
+        bits =
+            Arrays.mismatch(
+                    keyBytes, keyStart, keyStart + length, probeBytes, start, start + length)
+                + 1;
       } else {
         int maskStart = MAX_CHUNKED_BYTES - length;
         bits = compareChunk(keyBytes, keyStart, probeBytes, start, maskStart, 0);
@@ -293,7 +296,8 @@ final class TextVector extends ValueVector {
   private static long hashChunk(byte[] source, int start, int maskStart, int offset) {
     return multiplyWords(
         getWord(source, start + offset) & getWord(MASKS, maskStart + offset),
-        getWord(source, start + offset + Long.BYTES) & getWord(MASKS, maskStart + offset + Long.BYTES),
+        getWord(source, start + offset + Long.BYTES)
+            & getWord(MASKS, maskStart + offset + Long.BYTES),
         offset);
   }
 
@@ -307,8 +311,10 @@ final class TextVector extends ValueVector {
   private static long compareChunk(
       byte[] left, int leftStart, byte[] right, int rightStart, int maskStart, int offset) {
     int next = offset + Long.BYTES;
-    return ((getWord(left, leftStart + offset) ^ getWord(right, rightStart + offset)) & getWord(MASKS, maskStart + offset))
-        | ((getWord(left, leftStart + next) ^ getWord(right, rightStart + next)) & getWord(MASKS, maskStart + next));
+    return ((getWord(left, leftStart + offset) ^ getWord(right, rightStart + offset))
+            & getWord(MASKS, maskStart + offset))
+        | ((getWord(left, leftStart + next) ^ getWord(right, rightStart + next))
+            & getWord(MASKS, maskStart + next));
   }
 
   private static long getWord(byte[] source, int offset) {
@@ -325,7 +331,8 @@ final class TextVector extends ValueVector {
   }
 
   private void appendBytes(byte[] source, int sourceOffset, int byteCount, int targetOffset) {
-    bytes = Capacity.ensureLength(bytes, Math.addExact(targetOffset, byteCount + MAX_CHUNKED_BYTES));
+    bytes =
+        Capacity.ensureLength(bytes, Math.addExact(targetOffset, byteCount + MAX_CHUNKED_BYTES));
     System.arraycopy(source, sourceOffset, bytes, targetOffset, byteCount);
   }
 }
