@@ -73,4 +73,9 @@ public final class StoreServer implements Agent {
     coordinator.confirmMetadata();
     return store.doWork() + client.doWork();
   }
+
+  @Override
+  public long getIdleIntervalMillis() {
+    return store.getIdleIntervalMillis();
+  }
 }

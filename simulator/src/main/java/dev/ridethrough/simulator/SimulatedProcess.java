@@ -46,6 +46,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private final A agent;
   private boolean alive = true;
   private boolean stepScheduled;
+  private long idleStepMicros = Long.MAX_VALUE;
   private long resumeMicros;
   private long backgroundTaskCount;
   private long inputRecordNanos = MESSAGE_NANOS;
@@ -72,8 +73,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
           throw new IllegalStateException(
               "a job failed on " + identity.id() + ": " + failure, failure);
         });
-    scheduler.scheduleMicros(
-        scheduler.getRandom().nextLong(IDLE_INTERVAL_MICROS), this::runIdleStep);
+    scheduleIdleStep(scheduler.getRandom().nextLong(IDLE_INTERVAL_MICROS));
   }
 
   private NodeEnvironment createEnvironment(Log nodeLog) {
@@ -234,10 +234,20 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     return alive && scheduler.getNowMicros() >= resumeMicros;
   }
 
-  private void runIdleStep() {
-    if (alive) {
+  /** Does nothing if an earlier idle step is scheduled. */
+  private void scheduleIdleStep(long delayMicros) {
+    long dueMicros = scheduler.getNowMicros() + delayMicros;
+    if (dueMicros < idleStepMicros) {
+      idleStepMicros = dueMicros;
+      scheduler.scheduleMicros(delayMicros, () -> runIdleStep(dueMicros));
+    }
+  }
+
+  private void runIdleStep(long dueMicros) {
+    if (alive && dueMicros == idleStepMicros) {
       runStep();
-      scheduler.scheduleMicros(agent.getIdleIntervalMillis() * 1_000, this::runIdleStep);
+      idleStepMicros = Long.MAX_VALUE;
+      scheduleIdleStep(agent.getIdleIntervalMillis() * 1_000);
     }
   }
 
@@ -262,6 +272,8 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     }
     if (isRunning() && runDutyCycle() > 0) {
       requestStep(BUSY_INTERVAL_MICROS);
+    } else if (isRunning()) {
+      scheduleIdleStep(agent.getIdleIntervalMillis() * 1_000);
     }
     if (memory.getReservedBytes() > heapBytes) {
       throw new IllegalStateException(

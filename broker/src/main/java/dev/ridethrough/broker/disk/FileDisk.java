@@ -1,5 +1,7 @@
 package dev.ridethrough.broker.disk;
 
+import java.util.ArrayList;
+
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -77,40 +79,67 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void writeBuffers(String name, long position, List<ByteBuffer> sources)
       throws IOException {
     try (FileChannel channel = FileChannel.open(directory.resolve(name), WRITE, CREATE)) {
-      ByteBuffer buffer = WRITE_BUFFER.get().clear();
-      // Aligned writes let the page cache allocate large pages.
-      buffer.limit(buffer.capacity() - (int) (position % buffer.capacity()));
-      long nextPosition = position;
-      for (ByteBuffer source : sources) {
-        while (source.hasRemaining()) {
-          int byteCount = Math.min(source.remaining(), buffer.remaining());
-          buffer.put(source.slice(source.position(), byteCount));
-          source.position(source.position() + byteCount);
-          if (!buffer.hasRemaining()) {
-            nextPosition = flushBuffer(channel, nextPosition, buffer);
-          }
-        }
-      }
-      flushBuffer(channel, nextPosition, buffer);
+      writeToChannel(channel, position, sources);
     }
   }
 
-  /** Writes and clears {@code buffer}, and returns the position after it. */
-  private static long flushBuffer(FileChannel channel, long position, ByteBuffer buffer)
-      throws IOException {
-    int byteCount = buffer.flip().limit();
-    while (buffer.hasRemaining()) {
-      channel.write(buffer, position + buffer.position());
+  @Override
+  public void writeAndSync(String name, long position, List<ByteBuffer> sources) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name), WRITE, CREATE)) {
+      writeToChannel(channel, position, sources);
+      syncChannel(name, channel);
     }
-    buffer.clear();
-    return position + byteCount;
+  }
+
+  /** Passes direct sources to the kernel as they are, and copies the others in chunks. */
+  private static void writeToChannel(FileChannel channel, long position, List<ByteBuffer> sources) throws IOException {
+    channel.position(position);
+    ByteBuffer chunk = WRITE_BUFFER.get().clear();
+    List<ByteBuffer> vector = new ArrayList<>();
+    int copiedIndex = 0;
+    for (ByteBuffer source : sources) {
+      if (source.isDirect()) {
+        vector.add(chunk.slice(copiedIndex, chunk.position() - copiedIndex));
+        vector.add(source);
+        copiedIndex = chunk.position();
+        continue;
+      }
+      while (source.hasRemaining()) {
+        int byteCount = Math.min(source.remaining(), chunk.remaining());
+        chunk.put(source.slice(source.position(), byteCount));
+        source.position(source.position() + byteCount);
+        if (!chunk.hasRemaining()) {
+          vector.add(chunk.position(copiedIndex));
+          writeVector(channel, vector);
+          chunk.clear();
+          copiedIndex = 0;
+        }
+      }
+    }
+    vector.add(chunk.flip().position(copiedIndex));
+    writeVector(channel, vector);
+  }
+
+  /** Writes all buffers of {@code vector}, and clears it. */
+  private static void writeVector(FileChannel channel, List<ByteBuffer> vector) throws IOException {
+    ByteBuffer[] buffers = vector.toArray(ByteBuffer[]::new);
+    vector.clear();
+    for (int index = 0; index < buffers.length; index++) {
+      while (buffers[index].hasRemaining()) {
+        channel.write(buffers, index, buffers.length - index);
+      }
+    }
   }
 
   @Override
   public void syncFile(String name) throws IOException {
     try (FileChannel channel = FileChannel.open(directory.resolve(name), WRITE)) {
-      channel.force(false);
+      syncChannel(name, channel);
     }
+  }
+
+  private void syncChannel(String name, FileChannel channel) throws IOException {
+    channel.force(false);
     if (!syncedEntries.contains(name)) {
       syncDirectory(directory);
       syncedEntries.add(name);

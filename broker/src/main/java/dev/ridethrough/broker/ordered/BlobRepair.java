@@ -98,6 +98,9 @@ final class BlobRepair {
     while (copies.size() < MAX_BACKGROUND_COPIES && !missingBlobs.isEmpty()) {
       copies.putIfAbsent(missingBlobs.remove(), new Copy());
     }
+    if (copies.isEmpty()) {
+      return;
+    }
     // A blob that nobody supplies makes way for the others, until the next sweep.
     copies
         .entrySet()

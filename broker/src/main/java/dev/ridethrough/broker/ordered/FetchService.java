@@ -49,6 +49,7 @@ final class FetchService {
   private @Nullable BlobId decodedChunkId;
   private List<StoredRecord> decodedChunk = List.of();
   private long expiryMillis = Long.MIN_VALUE;
+  private boolean hasDeferredPass;
 
   FetchService(ServerContext context, BlobStore blobs, BlobRepair repair) {
     this.context = context;
@@ -92,6 +93,7 @@ final class FetchService {
       readersByTopic.values().forEach(readers -> readers.readerCount /= 2);
     }
     int remainingCount = 0;
+    hasDeferredPass = false;
     for (TopicReaders readers : readersByTopic.values()) {
       if (readers.isChanged
           && readers.uncheckedFetches.isEmpty()
@@ -102,10 +104,18 @@ final class FetchService {
         readers.replyCount = 0;
         readers.passMillis = nowMillis;
       }
-      answerReaders(readers);
-      remainingCount += readers.uncheckedFetches.size();
+      if (!readers.uncheckedFetches.isEmpty()) {
+        answerReaders(readers);
+        remainingCount += readers.uncheckedFetches.size();
+      }
+      hasDeferredPass |= readers.isChanged;
     }
     return remainingCount;
+  }
+
+  /** Returns whether readers of a changed topic wait for the end of its rate limit. */
+  boolean hasDeferredPass() {
+    return hasDeferredPass;
   }
 
   private static long getPauseMillis(TopicReaders readers) {

@@ -169,6 +169,13 @@ public final class OrderedServer implements Agent {
     return remainingCount;
   }
 
+  @Override
+  public long getIdleIntervalMillis() {
+    return fetches.hasDeferredPass()
+        ? Math.min(IDLE_INTERVAL_MILLIS, raft.getIdleIntervalMillis())
+        : raft.getIdleIntervalMillis();
+  }
+
   private void logMissingRacks() {
     if (!hasLoggedMissingRacks
         && statuses.getRedundancy().faultTolerance().target() < config.faultTolerance()

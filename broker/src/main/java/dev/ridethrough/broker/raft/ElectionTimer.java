@@ -1,5 +1,7 @@
 package dev.ridethrough.broker.raft;
 
+import dev.ridethrough.core.node.Agent;
+
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
@@ -15,7 +17,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Decides when a member suspects its leader, starts a pre-vote, or steps down. MicroRaft decides
- * every vote, so nothing here affects safety. Times are {@link PeerTable#getActiveMillis active}.
+ * every vote. {@link RecoveryFence} relies on this class starting no election of several voters without a pre-vote. Times are {@link PeerTable#getActiveMillis active}.
  */
 final class ElectionTimer {
   private static final long MIN_LEADER_TIMEOUT_MILLIS = 150;
@@ -62,6 +64,14 @@ final class ElectionTimer {
 
   private long getLeaderTimeoutMillis() {
     return MIN_LEADER_TIMEOUT_MILLIS + TIMEOUT_STEP_MILLIS * Math.max(0, recentTermCount - 1);
+  }
+
+  /** While the leader's heartbeats arrive, a follower needs no other wake-up. */
+  long getIdleIntervalMillis(RaftState state) {
+    long nowMillis = peers.getActiveMillis();
+    return state.leader() == null
+        ? Math.clamp(grants.getReleaseMillis() - nowMillis, 1, Agent.IDLE_INTERVAL_MILLIS)
+        : Math.clamp(contactMillis + getLeaderTimeoutMillis() - nowMillis, 1, PeerTable.MAX_IDLE_INTERVAL_MILLIS);
   }
 
   void recordLeaderContact() {

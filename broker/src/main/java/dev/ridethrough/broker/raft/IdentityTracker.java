@@ -28,6 +28,12 @@ final class IdentityTracker {
     identity = latest;
   }
 
+  boolean isOutdated(Members latestMembers) {
+    return identity.clusterId() == 0
+        || identity.clusterId() != getClusterId()
+        || identity.members().index() != latestMembers.index();
+  }
+
   boolean isStored() {
     return isStored || state.getClusterId() != 0;
   }

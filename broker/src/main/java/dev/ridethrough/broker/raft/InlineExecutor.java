@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InlineExecutor implements RaftNodeExecutor {
   /** The library retransmits after 4 to 8 of these rounds. */
-  private static final long RETRANSMISSION_ROUND_MILLIS = 40;
+  private static final long RETRANSMISSION_ROUND_MILLIS = HeartbeatSender.INTERVAL_MILLIS;
 
   private final Clock clock;
   private final Queue<Runnable> tasks = new ArrayDeque<>();

@@ -21,6 +21,7 @@ final class JournalFiles {
 
   private final @Nullable Disk witness;
   private long fileNumber;
+  private String fileName = "";
   private long position;
   private long fileBytes;
   private boolean isDamaged;
@@ -93,9 +94,9 @@ final class JournalFiles {
   /** Writes and syncs {@code frame}. After a failure, the next frame must start a file. */
   void writeFrame(Disk disk, JournalFrame frame, boolean startsFile, boolean isCurrent)
       throws IOException {
-    String name = formatName(startsFile ? fileNumber + 1 : fileNumber);
     if (startsFile) {
-      disk.deleteFile(name);
+      fileName = formatName(fileNumber + 1);
+      disk.deleteFile(fileName);
       position = 0;
       fileBytes = 0;
     }
@@ -104,8 +105,7 @@ final class JournalFiles {
         position + bytes.length > fileBytes
             ? Arrays.copyOf(bytes, bytes.length + PADDING_BYTES)
             : bytes;
-    disk.writeBytes(name, position, ByteBuffer.wrap(padded));
-    disk.syncFile(name);
+    disk.writeAndSync(fileName, position, List.of(ByteBuffer.wrap(padded)));
     fileBytes = Math.max(fileBytes, position + padded.length);
     position += bytes.length;
     if (witness != null) {

@@ -29,6 +29,7 @@ final class PeerLink {
   private static final int RAFT_MESSAGE = 0;
   private static final int REPORT = 1;
   private static final int LEADER_SYNC = 2;
+  private static final int HEARTBEAT = 3;
 
   interface Receiver {
     /** Reports a process that has not heard of this one, or that this one has not heard of. */
@@ -45,7 +46,9 @@ final class PeerLink {
 
     void handleRaftMessage(RaftMessage message);
 
-    /** See {@link FollowerCommit}. */
+    void handleHeartbeat(String address, int term);
+
+/** See {@link FollowerCommit}. */
     void handleLeaderSync(String address, LogPosition position);
   }
 
@@ -65,6 +68,12 @@ final class PeerLink {
     ByteWriter writer = startMessage(address).writeByte(REPORT);
     REPORTS.writeValue(writer, report);
     SAMPLES.writeValue(writer, sample);
+    transport.sendMessage(address, Transport.Channel.RAFT, writer.toByteArray());
+  }
+
+  /** Tells a follower that this process leads in {@code term}. It gets no response. */
+  void sendHeartbeat(String address, int term) {
+    ByteWriter writer = startMessage(address).writeByte(HEARTBEAT).writeVarLong(term);
     transport.sendMessage(address, Transport.Channel.RAFT, writer.toByteArray());
   }
 
@@ -113,6 +122,8 @@ final class PeerLink {
       }
       if (targetIncarnation != incarnation) {
         receiver.handleNewPeer(address);
+      } else if (type == HEARTBEAT) {
+        receiver.handleHeartbeat(address, reader.readVarInt());
       } else if (type == LEADER_SYNC) {
         receiver.handleLeaderSync(address, POSITIONS.readValue(reader));
       } else if (type == REPORT) {

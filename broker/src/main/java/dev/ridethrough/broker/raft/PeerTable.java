@@ -1,5 +1,9 @@
 package dev.ridethrough.broker.raft;
 
+import io.microraft.RaftRole;
+import java.util.Comparator;
+import java.util.function.Function;
+
 import dev.ridethrough.core.node.Agent;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +15,9 @@ import java.util.TreeMap;
  * this process's own pauses, so that a starved broker does not blame its peers.
  */
 public final class PeerTable {
-  private static final long MAX_STEP_MILLIS = 2 * Agent.IDLE_INTERVAL_MILLIS;
+  static final long MAX_IDLE_INTERVAL_MILLIS = HeartbeatSender.INTERVAL_MILLIS + 10;
+
+  private static final long MAX_STEP_MILLIS = MAX_IDLE_INTERVAL_MILLIS + 5;
   private static final long LIVENESS_TIMEOUT_MILLIS = 2_000;
 
   private record Receipt(long clusterId, long incarnation, PeerReport report, long activeMillis) {}
@@ -69,6 +75,17 @@ public final class PeerTable {
     return receipts.keySet().stream()
         .filter(address -> hasReportedWithin(address, LIVENESS_TIMEOUT_MILLIS))
         .toList();
+  }
+
+  /** Returns the live peer that reports to lead in the highest term from {@code minTerm} on. */
+  Optional<String> findReportedLeader(int minTerm) {
+    Function<String, PeerReport> reports = address -> findReport(address).orElseThrow();
+    return listLiveAddresses().stream()
+        .filter(
+            address ->
+                reports.apply(address).role() == RaftRole.LEADER
+                    && reports.apply(address).term() >= minTerm)
+        .max(Comparator.comparing(reports.andThen(PeerReport::term)));
   }
 
   /** Returns the latest committed configuration of any peer, or {@code own} if none is later. */

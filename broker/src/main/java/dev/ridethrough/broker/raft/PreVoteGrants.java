@@ -37,6 +37,10 @@ final class PreVoteGrants {
     return releaseMillis != Long.MAX_VALUE;
   }
 
+  long getReleaseMillis() {
+    return releaseMillis;
+  }
+
   void startPreVote(long nowMillis) {
     abandonPreVote();
     isCollecting = true;

@@ -91,8 +91,9 @@ final class RaftJournal implements RaftStore {
     storedPosition = position;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   void setIdentity(ClusterIdentity latest) {
-    isChanged |= !latest.equals(identity);
+    isChanged |= latest != identity && !latest.equals(identity);
     identity = latest;
   }
 
@@ -166,7 +167,7 @@ final class RaftJournal implements RaftStore {
         state.term(),
         state.votedEndpoint() == null ? null : MemberEndpoint.getAddress(state.votedEndpoint()),
         state.commitIndex(),
-        Members.fromGroup(state.initialMembers()),
+        lastFrame == null ? Members.fromGroup(state.initialMembers()) : lastFrame.initialMembers(),
         startsFile && log.snapshotIndex() > 0
             ? (SnapshotChunk) ((List<?>) log.snapshotEntry().getOperation()).getFirst()
             : null,

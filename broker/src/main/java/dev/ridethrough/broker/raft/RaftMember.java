@@ -66,6 +66,7 @@ final class RaftMember implements io.microraft.transport.Transport {
   private final FailureLatch failures = new FailureLatch();
   private final AppendPipeline pipeline = new AppendPipeline();
   private final FollowerCommit followerCommit = new FollowerCommit();
+  private final HeartbeatSender heartbeats;
   private final RaftNodeImpl node;
   private final RaftState state;
   private final Map<RaftEndpoint, Long> nextSnapshotSendMillis = new HashMap<>();
@@ -86,6 +87,7 @@ final class RaftMember implements io.microraft.transport.Transport {
             restored.sequence(),
             this::handleSync);
     executor = new InlineExecutor(context.clock());
+    heartbeats = new HeartbeatSender(context.link());
     timer = new ElectionTimer(context.peers(), context.random(), restored.term());
     StateMachineAdapter machine =
         new StateMachineAdapter(context.state(), context.random(), failures);
@@ -234,11 +236,19 @@ final class RaftMember implements io.microraft.transport.Transport {
     checkFailure();
     if (fence.isAdmitted()) {
       if (state.role() == RaftRole.LEADER) {
-        pipeline.sendEntries(node, context.clock().getMonotonicMillis());
+        long nowMillis = context.clock().getMonotonicMillis();
+        pipeline.sendEntries(node, nowMillis);
+        heartbeats.sendDueHeartbeats(state, nowMillis);
       }
       journal.setIdentity(context.identity().getIdentity());
       journal.writeChanges(state, fence.isCurrent());
     }
+  }
+
+  long getIdleIntervalMillis() {
+    return state.role() == RaftRole.LEADER
+        ? heartbeats.getIdleIntervalMillis()
+        : timer.getIdleIntervalMillis(state);
   }
 
   /** A leader only appends, so a frame of its own term holds a prefix of its log. */
@@ -307,6 +317,12 @@ final class RaftMember implements io.microraft.transport.Transport {
       } else if (report.role() != RaftRole.CANDIDATE) {
         timer.suspectLeader(node);
       }
+    }
+  }
+
+  void handleHeartbeat(String address, int term) {
+    if (isFollowing(address) && term >= state.term()) {
+      timer.recordLeaderContact();
     }
   }
 
@@ -420,7 +436,9 @@ final class RaftMember implements io.microraft.transport.Transport {
     if (isRetransmitting) {
       pipeline.forgetRequests(target);
     }
-    return pipeline.prepareRequest(target, request, context.clock().getMonotonicMillis());
+    long nowMillis = context.clock().getMonotonicMillis();
+    heartbeats.recordAppendRequest(target, nowMillis);
+    return pipeline.prepareRequest(target, request, nowMillis);
   }
 
   private void sendWhenDurable(RaftEndpoint target, RaftMessage message) {

@@ -1,5 +1,7 @@
 package dev.ridethrough.broker.raft;
 
+import dev.ridethrough.core.node.Agent;
+
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Disk;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
-  private static final long HEARTBEAT_INTERVAL_MILLIS = 35;
+  
   private static final long VOTER_REPORT_INTERVAL_MILLIS = 100;
   private static final long REPORT_INTERVAL_MILLIS = 500;
 
@@ -150,12 +152,16 @@ public final class RaftReplica {
     if (member != null) {
       member.checkTimers(nowMillis);
     }
-    findLeaderAddress().ifPresent(this::updateIdentity);
+    if (nowMillis >= discoveryMillis || !hasKnownLeader || identity.isOutdated(getMembers())) {
+      findLeaderAddress().ifPresent(this::updateIdentity);
+    }
     if (member == null && hasKnownLeader && !getMembers().hasMember(config.address())) {
       identity.writeWithoutLog(context, restoredTerm, nowMillis);
     }
     sendReports(fence, nowMillis);
   }
+
+  
 
   /** A broker on an empty disk joins the cluster of the first leader that it hears from. */
   private void updateIdentity(String leaderAddress) {
@@ -182,6 +188,11 @@ public final class RaftReplica {
     }
   }
 
+  /** Returns how long after the latest step {@link #checkTimers} is due. */
+  public long getIdleIntervalMillis() {
+    return member == null ? Agent.IDLE_INTERVAL_MILLIS : member.getIdleIntervalMillis();
+  }
+
   private void sendReports(RecoveryFence recoveryFence, long nowMillis) {
     boolean isLeader = member != null && member.getState().role() == RaftRole.LEADER;
     if (isLeader != wasLeader) {
@@ -198,12 +209,11 @@ public final class RaftReplica {
       if (nowMillis >= entry.getValue()) {
         report = report == null ? createReport(recoveryFence) : report;
         Members members = report.effectiveMembers();
-        long memberIntervalMillis =
-            isLeader ? HEARTBEAT_INTERVAL_MILLIS : VOTER_REPORT_INTERVAL_MILLIS;
+        
         entry.setValue(
             nowMillis
                 + (members.hasMember(entry.getKey())
-                    ? memberIntervalMillis
+                    ? VOTER_REPORT_INTERVAL_MILLIS
                     : REPORT_INTERVAL_MILLIS));
         context
             .link()
@@ -344,13 +354,7 @@ public final class RaftReplica {
     if (leader != null) {
       return Optional.of(MemberEndpoint.getAddress(leader));
     }
-    Function<String, PeerReport> reports = address -> peers.findReport(address).orElseThrow();
-    return peers.listLiveAddresses().stream()
-        .filter(
-            address ->
-                reports.apply(address).role() == RaftRole.LEADER
-                    && reports.apply(address).term() >= getTerm())
-        .max(Comparator.comparing(reports.andThen(PeerReport::term)));
+    return peers.findReportedLeader(getTerm());
   }
 
   /** Returns a log index that covers every entry committed before the leader's latest report. */
@@ -467,6 +471,13 @@ public final class RaftReplica {
       return new IllegalStateException(
           "the data directory is older than the voters %s; delete it, and list those in --bootstrap-servers"
               .formatted(report.committedMembers().voters()));
+    }
+
+    @Override
+    public void handleHeartbeat(String address, int term) {
+      if (member != null && !histories.hasDiverged(address)) {
+        member.handleHeartbeat(address, term);
+      }
     }
 
     @Override

@@ -41,6 +41,9 @@ public final class BlockStore implements Agent {
   /** Trimming is repeated, because a scan or a late copy can bring trimmed entries back. */
   private static final long TRIM_INTERVAL_MILLIS = 5_000;
 
+  /** The precision of the timers that have no deadline of their own. */
+  private static final long MAX_IDLE_INTERVAL_MILLIS = 100;
+
   /**
    * The settings of a store.
    *
@@ -160,6 +163,14 @@ public final class BlockStore implements Agent {
       outbox.flushMessages();
     }
     return untrimmedPartitions.size();
+  }
+
+  @Override
+  public long getIdleIntervalMillis() {
+    long deadlineMillis =
+        segments.isLoaded() ? Math.min(Math.min(subscriptions.getDeadlineMillis(), inventories.getDeadlineMillis()), Math.min(repair.getDeadlineMillis(), cleaner.getDeadlineMillis())) : Long.MAX_VALUE;
+    long nowMillis = clock.getMonotonicMillis();
+    return Math.clamp(deadlineMillis, nowMillis + 1, nowMillis + MAX_IDLE_INTERVAL_MILLIS) - nowMillis;
   }
 
   private void trimPartitions(long nowMillis) {

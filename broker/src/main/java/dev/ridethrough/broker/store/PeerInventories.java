@@ -139,6 +139,10 @@ final class PeerInventories {
     return missingIds.values().stream().mapToLong(EntryIds::countEntries).sum();
   }
 
+  long getDeadlineMillis() {
+    return metadata.getVersion() == 0 ? Long.MAX_VALUE : nextRoundMillis;
+  }
+
   void doWork(long nowMillis) {
     if (nowMillis < nextRoundMillis || metadata.getVersion() == 0) {
       return;

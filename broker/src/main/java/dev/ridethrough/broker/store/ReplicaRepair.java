@@ -70,6 +70,10 @@ final class ReplicaRepair {
     mayLackEntries = true;
   }
 
+  long getDeadlineMillis() {
+    return mayLackEntries ? nextFetchMillis : Long.MAX_VALUE;
+  }
+
   void doWork(PeerInventories inventories, long nowMillis) {
     if (!mayLackEntries || nowMillis < nextFetchMillis) {
       return;

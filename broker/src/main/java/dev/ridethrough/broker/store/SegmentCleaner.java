@@ -44,6 +44,7 @@ final class SegmentCleaner {
   private long recentSegmentCount;
   private long nextStepMillis = Long.MIN_VALUE;
   private long stepStartMillis;
+  private boolean isPausing;
 
   SegmentCleaner(
       Clock clock, DiskQueue queue, SegmentTable segments, SegmentWriter writer, EntryIndex index) {
@@ -55,11 +56,17 @@ final class SegmentCleaner {
     reader = new EntryReader(queue, index);
   }
 
+  /** Returns when the pause after a deletion or a compaction ends. */
+  long getDeadlineMillis() {
+    return isPausing ? nextStepMillis : Long.MAX_VALUE;
+  }
+
   void doWork(long nowMillis) {
     if (nowMillis < nextStepMillis) {
       return;
     }
     stepStartMillis = nowMillis;
+    isPausing = false;
     nextStepMillis = nowMillis + IDLE_MILLIS;
     StoreSegment sparseSegment = null;
     List<StoreSegment> deadSegments = new ArrayList<>();
@@ -132,6 +139,7 @@ final class SegmentCleaner {
 
   private void finishStep() {
     long nowMillis = clock.getMonotonicMillis();
+    isPausing = true;
     nextStepMillis = nowMillis + Math.max(MIN_PAUSE_MILLIS, nowMillis - stepStartMillis);
   }
 }

@@ -88,9 +88,7 @@ record SegmentFile(long number, long marker, int version) {
       sources.add(ByteBuffer.wrap(markerBytes));
       sources.add(entry.wrapBytes());
     }
-    String name = getName();
-    disk.writeBuffers(name, position, sources);
-    disk.syncFile(name);
+    disk.writeAndSync(getName(), position, sources);
   }
 
   /** Returns the entries at {@code locations} that are intact. */

@@ -205,6 +205,14 @@ final class SubscriptionTable implements EntryIndex.Listener {
     }
   }
 
+  /** Returns when the next offer or lingering push is due. */
+  long getDeadlineMillis() {
+    long offerMillis = lingeringOffers.isEmpty() ? Long.MAX_VALUE : lingeringOffers.getFirst().offerMillis;
+    return Math.min(
+        dueOffers.isEmpty() ? offerMillis : nextOfferMillis,
+        lingeringPushes.isEmpty() ? Long.MAX_VALUE : lingeringPushes.getFirst().pushMillis);
+  }
+
   private void pushFromMemory(Subscription subscription) {
     while (subscription.canPush()) {
       List<Entry> entries = new ArrayList<>();

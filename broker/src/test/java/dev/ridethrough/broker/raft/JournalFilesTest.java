@@ -1,5 +1,7 @@
 package dev.ridethrough.broker.raft;
 
+import java.lang.reflect.InvocationHandler;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -24,7 +26,10 @@ class JournalFilesTest {
         Proxy.newProxyInstance(
             Disk.class.getClassLoader(),
             new Class<?>[] {Disk.class},
-            (_, method, arguments) -> {
+            (proxy, method, arguments) -> {
+              if (method.isDefault()) {
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+              }
               if (method.getName().equals("syncFile")
                   && unwrittenFiles.add((String) arguments[0])) {
                 throw new IOException("Input/output error");

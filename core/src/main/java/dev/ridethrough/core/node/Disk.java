@@ -39,6 +39,12 @@ public interface Disk {
   /** Makes the file's content, size and directory entry durable. */
   void syncFile(String name) throws IOException;
 
+  /** Has the effect of {@link #writeBuffers} and then {@link #syncFile}. */
+  default void writeAndSync(String name, long position, List<ByteBuffer> sources) throws IOException {
+    writeBuffers(name, position, sources);
+    syncFile(name);
+  }
+
   /** Gives a file an unused name. A power loss may undo that until the file is synced. */
   void renameFile(String name, String newName) throws IOException;
 

@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.broker;
 
+import dev.ridethrough.core.node.Agent;
+
 import dev.ridethrough.broker.StoreServer;
 import dev.ridethrough.broker.disk.FileDisk;
 import dev.ridethrough.broker.disk.PrivateDirectories;
@@ -92,10 +94,19 @@ public final class BrokerServer {
         createStore(new LoopTransport(transport, storeLoop, senderFilter), orderedServer);
     raftLoop.startAgent(orderedServer);
     storeLoop.startAgent(
-        () -> {
-          metadata = store.getMetadata();
-          storeSummary = store.getSummary();
-          return store.doWork();
+        new Agent() {
+          @Override
+          public int doWork() {
+            int workCount = store.doWork();
+            metadata = store.getMetadata();
+            storeSummary = store.getSummary();
+            return workCount;
+          }
+
+          @Override
+          public long getIdleIntervalMillis() {
+            return store.getIdleIntervalMillis();
+          }
         });
 
     Supplier<BrokerStatus> statusSupplier =

@@ -44,6 +44,11 @@ final class BrokerMachine {
     public int doWork() {
       return ordered.doWork() + store.doWork();
     }
+
+    @Override
+    public long getIdleIntervalMillis() {
+      return Math.min(ordered.getIdleIntervalMillis(), store.getIdleIntervalMillis());
+    }
   }
 
   private final SimulatedCluster cluster;
