@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Confines the messages of block stores to one cluster, since topic IDs are unique only there. The
@@ -24,9 +25,28 @@ record ClusterTransport(
         new Handler() {
           @Override
           public void handleMessage(String senderAddress, byte[] message) {
-            if (admitsMessage(message)) {
+            if (admitsMessage(ByteBuffer.wrap(message))) {
               handler.handleMessage(senderAddress, message);
             }
+          }
+
+          @Override
+          public @Nullable ByteBuffer allocateMessage(int byteCount) {
+            return handler.allocateMessage(byteCount);
+          }
+
+          @Override
+          public void handleBuffer(String senderAddress, ByteBuffer message) {
+            if (admitsMessage(message)) {
+              handler.handleBuffer(senderAddress, message);
+            } else {
+              handler.releaseMessage(message);
+            }
+          }
+
+          @Override
+          public void releaseMessage(ByteBuffer message) {
+            handler.releaseMessage(message);
           }
 
           @Override
@@ -41,15 +61,15 @@ record ClusterTransport(
         });
   }
 
-  private boolean admitsMessage(byte[] message) {
+  private boolean admitsMessage(ByteBuffer message) {
     long clusterId = clusterIdSupplier.getAsLong();
     if (clusterId == 0) {
       return !requiresClusterId;
     }
-    if (message.length < Long.BYTES) {
+    if (message.remaining() < Long.BYTES) {
       return false;
     }
-    long senderClusterId = ByteBuffer.wrap(message).getLong(message.length - Long.BYTES);
+    long senderClusterId = message.getLong(message.limit() - Long.BYTES);
     return senderClusterId == 0 || senderClusterId == clusterId;
   }
 

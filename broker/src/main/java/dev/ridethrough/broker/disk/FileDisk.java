@@ -1,7 +1,5 @@
 package dev.ridethrough.broker.disk;
 
-import java.util.ArrayList;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -12,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,7 +83,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public void writeAndSync(String name, long position, List<ByteBuffer> sources) throws IOException {
+  public void writeAndSync(String name, long position, List<ByteBuffer> sources)
+      throws IOException {
     try (FileChannel channel = FileChannel.open(directory.resolve(name), WRITE, CREATE)) {
       writeToChannel(channel, position, sources);
       syncChannel(name, channel);
@@ -92,7 +92,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   /** Passes direct sources to the kernel as they are, and copies the others in chunks. */
-  private static void writeToChannel(FileChannel channel, long position, List<ByteBuffer> sources) throws IOException {
+  private static void writeToChannel(FileChannel channel, long position, List<ByteBuffer> sources)
+      throws IOException {
     channel.position(position);
     ByteBuffer chunk = WRITE_BUFFER.get().clear();
     List<ByteBuffer> vector = new ArrayList<>();

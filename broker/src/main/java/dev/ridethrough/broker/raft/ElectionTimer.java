@@ -1,7 +1,6 @@
 package dev.ridethrough.broker.raft;
 
 import dev.ridethrough.core.node.Agent;
-
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
@@ -17,7 +16,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Decides when a member suspects its leader, starts a pre-vote, or steps down. MicroRaft decides
- * every vote. {@link RecoveryFence} relies on this class starting no election of several voters without a pre-vote. Times are {@link PeerTable#getActiveMillis active}.
+ * every vote. {@link RecoveryFence} relies on this class starting no election of several voters
+ * without a pre-vote. Times are {@link PeerTable#getActiveMillis active}.
  */
 final class ElectionTimer {
   private static final long MIN_LEADER_TIMEOUT_MILLIS = 150;
@@ -71,7 +71,10 @@ final class ElectionTimer {
     long nowMillis = peers.getActiveMillis();
     return state.leader() == null
         ? Math.clamp(grants.getReleaseMillis() - nowMillis, 1, Agent.IDLE_INTERVAL_MILLIS)
-        : Math.clamp(contactMillis + getLeaderTimeoutMillis() - nowMillis, 1, PeerTable.MAX_IDLE_INTERVAL_MILLIS);
+        : Math.clamp(
+            contactMillis + getLeaderTimeoutMillis() - nowMillis,
+            1,
+            PeerTable.MAX_IDLE_INTERVAL_MILLIS);
   }
 
   void recordLeaderContact() {

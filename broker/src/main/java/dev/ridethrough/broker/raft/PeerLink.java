@@ -48,7 +48,7 @@ final class PeerLink {
 
     void handleHeartbeat(String address, int term);
 
-/** See {@link FollowerCommit}. */
+    /** See {@link FollowerCommit}. */
     void handleLeaderSync(String address, LogPosition position);
   }
 

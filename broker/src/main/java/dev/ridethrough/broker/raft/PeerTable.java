@@ -2,13 +2,11 @@ package dev.ridethrough.broker.raft;
 
 import io.microraft.RaftRole;
 import java.util.Comparator;
-import java.util.function.Function;
-
-import dev.ridethrough.core.node.Agent;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * The latest reports of the other brokers. Their age is measured in active time, which leaves out

@@ -1,7 +1,6 @@
 package dev.ridethrough.broker.raft;
 
 import dev.ridethrough.core.node.Agent;
-
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Disk;
@@ -12,7 +11,6 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftGroupMembers;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
-  
+
   private static final long VOTER_REPORT_INTERVAL_MILLIS = 100;
   private static final long REPORT_INTERVAL_MILLIS = 500;
 
@@ -161,8 +158,6 @@ public final class RaftReplica {
     sendReports(fence, nowMillis);
   }
 
-  
-
   /** A broker on an empty disk joins the cluster of the first leader that it hears from. */
   private void updateIdentity(String leaderAddress) {
     hasKnownLeader = true;
@@ -209,7 +204,7 @@ public final class RaftReplica {
       if (nowMillis >= entry.getValue()) {
         report = report == null ? createReport(recoveryFence) : report;
         Members members = report.effectiveMembers();
-        
+
         entry.setValue(
             nowMillis
                 + (members.hasMember(entry.getKey())

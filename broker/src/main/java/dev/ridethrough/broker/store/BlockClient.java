@@ -136,7 +136,8 @@ public final class BlockClient implements Agent {
   }
 
   private void handleMessages(String address, byte[] bytes) {
-    for (StoreMessage message : MessageCodec.decodeMessages(address, bytes)) {
+    for (StoreMessage message :
+        MessageCodec.decodeMessages(address, SharedBuffer.wrapArray(bytes))) {
       switch (message) {
         case AppendReply reply -> appender.handleReply(address, reply, clock.getMonotonicMillis());
         case Offer offer -> cursors.handleOffer(address, offer);

@@ -68,6 +68,7 @@ public final class BlockStore implements Agent {
   private final OffsetClock offsetClock;
   private final MetadataView metadata;
   private final Outbox outbox;
+  private final BufferPool pool;
   private final EntryIndex index;
   private final SegmentTable segments;
   private final SegmentWriter writer;
@@ -99,6 +100,7 @@ public final class BlockStore implements Agent {
     offsetClock = new OffsetClock(clock);
     metadata = new MetadataView(environment.metadata());
     outbox = new Outbox(environment.transport());
+    pool = new BufferPool(environment.memory());
     index = new EntryIndex(environment.memory());
     DiskQueue maintenanceQueue = queueFactory.apply("store-maintenance");
     DiskQueue replayQueue = queueFactory.apply("store-replay");
@@ -108,19 +110,30 @@ public final class BlockStore implements Agent {
             config, queueFactory.apply("store-write"), segments, index, environment.memory());
     positionMarkers = new RaftPositionMarkerWriter(segments, writer, coordinator);
     scrubber = new Scrubber(maintenanceQueue, segments, writer, index);
-    cleaner = new SegmentCleaner(clock, maintenanceQueue, segments, writer, index);
+    cleaner = new SegmentCleaner(clock, maintenanceQueue, segments, writer, index, pool);
     subscriptions =
-        new SubscriptionTable(index, outbox, queueFactory.apply("store-live"), replayQueue);
+        new SubscriptionTable(
+            index,
+            outbox,
+            new EntryReader(queueFactory.apply("store-live"), index, pool),
+            new EntryReader(replayQueue, index, pool));
     inventories =
         new PeerInventories(config.brokerId(), metadata, index, writer, outbox, coordinator);
     catchUp =
         new CatchUpMonitor(config.brokerId(), metadata, inventories, writer, index, coordinator);
     redundancy = new RedundancyMonitor(config.brokerId(), metadata, index);
-    repair = new ReplicaRepair(environment, metadata, index, writer, replayQueue, outbox);
+    repair =
+        new ReplicaRepair(
+            environment,
+            metadata,
+            index,
+            writer,
+            new EntryReader(replayQueue, index, pool),
+            outbox);
     index.setListener(subscriptions);
     for (Channel channel :
         List.of(Channel.STORE_APPEND, Channel.STORE_REQUEST, Channel.STORE_REPAIR)) {
-      environment.transport().setHandler(channel, this::handleMessages);
+      environment.transport().setHandler(channel, new PooledReceiver(pool, this::handleMessages));
     }
     segments.startLoading();
   }
@@ -132,6 +145,10 @@ public final class BlockStore implements Agent {
         index.getStoredBytes(),
         repair.getRepairedEntryCount(),
         index.getCorruptEntryCount());
+  }
+
+  int countUsedBuffers() {
+    return pool.countUsedBuffers();
   }
 
   public StoreSummary getSummary() {
@@ -168,9 +185,14 @@ public final class BlockStore implements Agent {
   @Override
   public long getIdleIntervalMillis() {
     long deadlineMillis =
-        segments.isLoaded() ? Math.min(Math.min(subscriptions.getDeadlineMillis(), inventories.getDeadlineMillis()), Math.min(repair.getDeadlineMillis(), cleaner.getDeadlineMillis())) : Long.MAX_VALUE;
+        segments.isLoaded()
+            ? Math.min(
+                Math.min(subscriptions.getDeadlineMillis(), inventories.getDeadlineMillis()),
+                Math.min(repair.getDeadlineMillis(), cleaner.getDeadlineMillis()))
+            : Long.MAX_VALUE;
     long nowMillis = clock.getMonotonicMillis();
-    return Math.clamp(deadlineMillis, nowMillis + 1, nowMillis + MAX_IDLE_INTERVAL_MILLIS) - nowMillis;
+    return Math.clamp(deadlineMillis, nowMillis + 1, nowMillis + MAX_IDLE_INTERVAL_MILLIS)
+        - nowMillis;
   }
 
   private void trimPartitions(long nowMillis) {
@@ -191,8 +213,8 @@ public final class BlockStore implements Agent {
     return !untrimmedPartitions.isEmpty();
   }
 
-  private void handleMessages(String address, byte[] bytes) {
-    for (StoreMessage message : MessageCodec.decodeMessages(address, bytes)) {
+  private void handleMessages(String address, SharedBuffer buffer) {
+    for (StoreMessage message : MessageCodec.decodeMessages(address, buffer)) {
       if (message instanceof Append append) {
         handleAppend(address, append);
       } else if (segments.isLoaded()) {

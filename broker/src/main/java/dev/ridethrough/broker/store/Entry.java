@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * bytes go to the stores, to their disks and to the readers: the header, then each record's
  * timestamp, length and value, then a CRC32C of all that.
  */
-@SuppressWarnings("ArrayRecordComponent")
-record Entry(EntryHeader header, byte[] buffer, int startIndex) {
+record Entry(EntryHeader header, SharedBuffer buffer, int startIndex) {
   static final int OVERHEAD_BYTES = EntryHeader.BYTES + Integer.BYTES;
   static final int RECORD_OVERHEAD_BYTES = Long.BYTES + Integer.BYTES;
   static final int MAX_BYTES = OVERHEAD_BYTES + RECORD_OVERHEAD_BYTES + Log.MAX_RECORD_BYTES;
@@ -24,37 +23,20 @@ record Entry(EntryHeader header, byte[] buffer, int startIndex) {
   /**
    * Returns the entry at {@code startIndex}, unverified, or null if it would pass {@code endIndex}.
    */
-  static @Nullable Entry findEntry(byte[] buffer, int startIndex, int endIndex) {
+  static @Nullable Entry findEntry(SharedBuffer buffer, int startIndex, int endIndex) {
     if (endIndex - startIndex < OVERHEAD_BYTES) {
       return null;
     }
-    EntryHeader header =
-        EntryHeader.readFrom(ByteBuffer.wrap(buffer, startIndex, EntryHeader.BYTES));
+    EntryHeader header = EntryHeader.readFrom(buffer.sliceBytes(startIndex, EntryHeader.BYTES));
     return header.byteCount() < OVERHEAD_BYTES
             || header.byteCount() > Math.min(MAX_BYTES, endIndex - startIndex)
         ? null
         : new Entry(header, buffer, startIndex);
   }
 
-  static void writeEntry(EntryHeader header, List<PendingRecord> records, MessageParts target) {
+  static int computeChecksum(ByteBuffer bytes) {
     CRC32C checksum = new CRC32C();
-    Consumer<byte[]> writer =
-        bytes -> {
-          checksum.update(bytes);
-          target.addBytes(bytes, 0, bytes.length);
-        };
-    writer.accept(header.writeTo(ByteBuffer.allocate(EntryHeader.BYTES)).array());
-    for (PendingRecord record : records) {
-      ByteBuffer prefix = ByteBuffer.allocate(RECORD_OVERHEAD_BYTES);
-      writer.accept(prefix.putLong(record.timestampMillis()).putInt(record.value().length).array());
-      writer.accept(record.value());
-    }
-    writer.accept(ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
-  }
-
-  static int computeChecksum(byte[] bytes, int startIndex, int byteCount) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, startIndex, byteCount);
+    checksum.update(bytes);
     return (int) checksum.getValue();
   }
 
@@ -66,10 +48,19 @@ record Entry(EntryHeader header, byte[] buffer, int startIndex) {
     return byteCount;
   }
 
+  /** Fills its range of the buffer, which the header has sized for {@code records}. */
+  void writeRecords(List<PendingRecord> records) {
+    ByteBuffer target = header.writeTo(wrapBytes());
+    for (PendingRecord record : records) {
+      target.putLong(record.timestampMillis()).putInt(record.value().length).put(record.value());
+    }
+    target.putInt(computeChecksum(target.slice(0, target.position())));
+  }
+
   boolean isIntact() {
     int checkedBytes = header.byteCount() - Integer.BYTES;
-    return computeChecksum(buffer, startIndex, checkedBytes)
-        == ByteBuffer.wrap(buffer).getInt(startIndex + checkedBytes);
+    ByteBuffer bytes = wrapBytes();
+    return bytes.getInt(checkedBytes) == computeChecksum(bytes.limit(checkedBytes));
   }
 
   /** Returns whether it holds only manifests and notices. */
@@ -78,21 +69,28 @@ record Entry(EntryHeader header, byte[] buffer, int startIndex) {
     readRecords(records::add);
     return records.stream()
         .allMatch(
-            record -> InputRecordCodec.isDerived(buffer, record.startIndex(), record.byteCount()));
+            record ->
+                InputRecordCodec.isDerived(
+                    record.buffer(), record.startIndex(), record.byteCount()));
   }
 
   ByteBuffer wrapBytes() {
-    return ByteBuffer.wrap(buffer, startIndex, header.byteCount());
+    return buffer.sliceBytes(startIndex, header.byteCount());
   }
 
-  /** Passes on each record, without copying its value. */
+  /** Passes on each record. Its value is copied only if the buffer is direct. */
   void readRecords(Consumer<LogRecord> consumer) {
-    ByteBuffer source = wrapBytes().position(startIndex + EntryHeader.BYTES);
+    ByteBuffer source = wrapBytes();
+    if (source.isDirect()) {
+      source = ByteBuffer.allocate(source.limit()).put(source);
+    }
+    source.position(EntryHeader.BYTES);
     while (source.remaining() > Integer.BYTES) {
       long timestampMillis = source.getLong();
       int byteCount = source.getInt();
+      int valueIndex = source.arrayOffset() + source.position();
       consumer.accept(
-          new LogRecord(header.offset(), timestampMillis, buffer, source.position(), byteCount));
+          new LogRecord(header.offset(), timestampMillis, source.array(), valueIndex, byteCount));
       source.position(source.position() + byteCount);
     }
   }

@@ -17,9 +17,11 @@ final class EntryReader {
 
   private final DiskQueue queue;
   private final EntryIndex index;
+  private final BufferPool pool;
   private int pendingCount;
 
-  EntryReader(DiskQueue queue, EntryIndex index) {
+  EntryReader(DiskQueue queue, EntryIndex index, BufferPool pool) {
+    this.pool = pool;
     this.queue = queue;
     this.index = index;
   }
@@ -28,40 +30,56 @@ final class EntryReader {
     return pendingCount;
   }
 
-  /** Passes the intact entries to {@code handler}, in the order of {@code locations}. */
+  /**
+   * Passes the intact entries to {@code handler}, in the order of {@code locations}. Their buffers
+   * are released when it returns.
+   */
   void readEntries(List<StoredEntry> locations, Consumer<Map<StoredEntry, Entry>> handler) {
     Outcome outcome = new Outcome(new HashMap<>(), new ArrayList<>());
-    Map<StoreSegment, List<StoredEntry>> locationsBySegment = new LinkedHashMap<>();
+    List<SharedBuffer> buffers = new ArrayList<>();
+    List<StoredEntry> diskLocations = new ArrayList<>();
     for (StoredEntry location : locations) {
       Entry entry = location.findInMemory();
       if (entry == null) {
-        locationsBySegment
-            .computeIfAbsent(location.segment(), _ -> new ArrayList<>())
-            .add(location);
+        diskLocations.add(location);
       } else {
         outcome.entries().put(location, entry);
+        entry.buffer().retainBuffer();
+        buffers.add(entry.buffer());
       }
     }
+    SharedBuffer target = pool.allocateBuffer(StoredEntry.sumBytes(diskLocations));
+    buffers.add(target);
     pendingCount++;
     queue.submitOperation(
-        disk -> readSegments(disk, locationsBySegment, outcome),
+        disk -> readSegments(disk, diskLocations, target, outcome),
         Callback.of(
-            _ -> handler.accept(finishRead(locations, outcome)),
+            _ -> {
+              handler.accept(finishRead(locations, outcome));
+              buffers.forEach(SharedBuffer::releaseBuffer);
+            },
             cause -> {
               throw new IllegalStateException("a read of the block store failed", cause);
             }));
   }
 
   private static Outcome readSegments(
-      Disk disk, Map<StoreSegment, List<StoredEntry>> locationsBySegment, Outcome outcome) {
-    locationsBySegment.forEach(
-        (segment, locations) -> {
-          try {
-            outcome.entries().putAll(segment.file.readEntries(disk, locations));
-          } catch (IOException _) {
-            outcome.unreadableSegments().add(segment);
-          }
-        });
+      Disk disk, List<StoredEntry> locations, SharedBuffer target, Outcome outcome) {
+    Map<StoreSegment, List<StoredEntry>> locationsBySegment = new LinkedHashMap<>();
+    for (StoredEntry location : locations) {
+      locationsBySegment.computeIfAbsent(location.segment(), _ -> new ArrayList<>()).add(location);
+    }
+    int startIndex = 0;
+    for (Map.Entry<StoreSegment, List<StoredEntry>> group : locationsBySegment.entrySet()) {
+      try {
+        outcome
+            .entries()
+            .putAll(group.getKey().file.readEntries(disk, group.getValue(), target, startIndex));
+      } catch (IOException _) {
+        outcome.unreadableSegments().add(group.getKey());
+      }
+      startIndex += StoredEntry.sumBytes(group.getValue());
+    }
     return outcome;
   }
 

@@ -1,6 +1,7 @@
 package dev.ridethrough.broker.store;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
+import dev.ridethrough.broker.store.StoreMessage.Append;
 import dev.ridethrough.broker.store.StoreMessage.AppendReply;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.log.LogPartition;
@@ -73,6 +74,7 @@ final class FrameAppender {
   private final MetadataView metadata;
   private final OffsetClock offsetClock;
   private final MemoryPool.Reservation reservation;
+  private final BufferPool pool;
   private final long writerId;
 
   /** Their values belong to the callers, who bound them. */
@@ -93,6 +95,7 @@ final class FrameAppender {
     this.metadata = metadata;
     offsetClock = new OffsetClock(environment.clock());
     reservation = environment.memory().createReservation("log appends", MEMORY_SHARE);
+    pool = new BufferPool(environment.memory());
     writerId = environment.random().nextLong();
     // A reply to an earlier process at this address must match no frame.
     nextFrameId = environment.random().nextLong() >> 1;
@@ -194,25 +197,28 @@ final class FrameAppender {
     long frameId = nextFrameId++;
     long offset = offsetClock.readOffset();
     int faultTolerance = metadata.getFaultTolerance().target();
-    MessageParts message =
-        MessageCodec.startAppend(
-            frameId,
-            metadata.getVersion(),
-            Math.min(faultTolerance, storeIds.size() - 1),
-            draft.byteCount);
+    SharedBuffer buffer = pool.allocateBuffer(draft.byteCount);
+    List<Entry> entries = new ArrayList<>(draft.entries.size());
+    int startIndex = 0;
     for (EntryDraft entry : draft.entries) {
       long sequence = entryCounts.merge(entry.key.partition(), 1L, Long::sum) - 1;
-      Entry.writeEntry(
+      EntryHeader header =
           new EntryHeader(
               entry.key.partition(),
               writerId,
               sequence,
               offset,
               entry.key.timestampMillis(),
-              entry.byteCount),
-          entry.records,
-          message);
+              entry.byteCount);
+      entries.add(new Entry(header, buffer, startIndex));
+      entries.getLast().writeRecords(entry.records);
+      startIndex += entry.byteCount;
     }
+    MessageCodec codec = new MessageCodec();
+    int otherCopyCount = Math.min(faultTolerance, storeIds.size() - 1);
+    codec.addMessage(new Append(frameId, metadata.getVersion(), otherCopyCount, entries));
+    MessageParts message = codec.encodeMessages();
+    buffer.releaseBuffer();
     reservation.forceResize(reservation.getSizeBytes() + message.getByteCount());
     Frame frame =
         new Frame(
@@ -228,6 +234,7 @@ final class FrameAppender {
 
   private void removeFrame(Frame frame) {
     pendingFrames.remove(frame.id);
+    frame.message.releaseBuffers();
     reservation.forceResize(reservation.getSizeBytes() - frame.message.getByteCount());
     frame.stores.forEach(store -> getSender(store.address()).removeFrame(frame));
   }

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class MessageCodec {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageCodec.class);
   private static final int VERSION = 2;
+  private static final int MAX_PREFIX_BYTES = 6;
   private static final int APPEND = 0;
   private static final int APPEND_REPLY = 1;
   private static final int SUBSCRIBE = 2;
@@ -45,28 +46,18 @@ final class MessageCodec {
   private final List<Entry> entries = new ArrayList<>();
   private int entryBytes;
 
-  /** Returns an {@link Append} whose remaining {@code entryBytes} the caller adds as entries. */
-  static MessageParts startAppend(
-      long frameId, long metadataVersion, int otherCopyCount, int entryBytes) {
-    MessageCodec codec = new MessageCodec();
-    codec.entryBytes = entryBytes;
-    codec.addMessage(new Append(frameId, metadataVersion, otherCopyCount, List.of()));
-    return codec.encodeMessages();
-  }
-
-  /** Returns no messages if {@code bytes} are malformed. */
-  static List<StoreMessage> decodeMessages(String senderAddress, byte[] bytes) {
+  /** Returns no messages if {@code buffer} is malformed. Their entries refer to it. */
+  static List<StoreMessage> decodeMessages(String senderAddress, SharedBuffer buffer) {
     try {
-      ByteReader entryReader = new ByteReader(bytes);
-      entryReader.checkVersion("store message", VERSION);
-      int fieldBytes = entryReader.readVarInt();
-      ByteReader reader = new ByteReader(bytes, entryReader.skipBytes(fieldBytes), fieldBytes);
-      int originIndex = entryReader.getPosition();
+      ByteReader prefixReader =
+          copyRange(buffer, 0, Math.min(MAX_PREFIX_BYTES, buffer.getByteCount()));
+      prefixReader.checkVersion("store message", VERSION);
+      int fieldBytes = prefixReader.readVarInt();
+      ByteReader reader = copyRange(buffer, prefixReader.getPosition(), fieldBytes);
+      EntrySection section = new EntrySection(buffer, prefixReader.getPosition() + fieldBytes);
       List<StoreMessage> messages = new ArrayList<>();
       while (reader.getRemainingBytes() > 0) {
-        messages.add(
-            readMessage(
-                reader, () -> readEntries(bytes, entryReader, originIndex + reader.readVarInt())));
+        messages.add(readMessage(reader, () -> section.readEntries(reader.readVarInt())));
       }
       return messages;
     } catch (FormatException cause) {
@@ -144,19 +135,19 @@ final class MessageCodec {
     }
   }
 
+  /** Call it once. The message takes over the references that {@link #addMessage} has retained. */
   MessageParts encodeMessages() {
-    ByteWriter prefix = new ByteWriter().writeByte(VERSION).writeVarLong(fields.getLength());
-    MessageParts target = new MessageParts();
-    target.addBytes(prefix.getBuffer(), 0, prefix.getLength());
-    target.addBytes(fields.getBuffer(), 0, fields.getLength());
-    for (Entry entry : entries) {
-      target.addBytes(entry.buffer(), entry.startIndex(), entry.header().byteCount());
-    }
-    return target;
+    ByteWriter prefix = new ByteWriter(MAX_PREFIX_BYTES + fields.getLength());
+    prefix.writeByte(VERSION).writeVarLong(fields.getLength());
+    prefix.writeRawBytes(fields.getBuffer(), 0, fields.getLength());
+    MessageParts message = new MessageParts(prefix.toByteArray(), entries);
+    entries.forEach(entry -> entry.buffer().releaseBuffer());
+    return message;
   }
 
   private void addEntries(List<Entry> addedEntries) {
     entries.addAll(addedEntries);
+    addedEntries.forEach(entry -> entry.buffer().retainBuffer());
     entryBytes += Entry.sumBytes(addedEntries);
     fields.writeVarLong(entryBytes);
   }
@@ -211,17 +202,42 @@ final class MessageCodec {
     };
   }
 
-  private static List<Entry> readEntries(byte[] bytes, ByteReader reader, int endIndex) {
-    List<Entry> entries = new ArrayList<>();
-    while (reader.getPosition() < endIndex) {
-      Entry entry = Entry.findEntry(bytes, reader.getPosition(), Math.min(endIndex, bytes.length));
-      if (entry == null) {
-        throw new FormatException(
-            "entry at position=%d is truncated".formatted(reader.getPosition()));
-      }
-      entries.add(entry);
-      reader.skipBytes(entry.header().byteCount());
+  private static ByteReader copyRange(SharedBuffer buffer, int startIndex, int byteCount) {
+    if (byteCount < 0 || byteCount > buffer.getByteCount() - startIndex) {
+      throw new FormatException(
+          "fieldBytes=%d exceeds the message of %d bytes"
+              .formatted(byteCount, buffer.getByteCount()));
     }
-    return entries;
+    byte[] bytes = new byte[byteCount];
+    buffer.sliceBytes(startIndex, byteCount).get(bytes);
+    return new ByteReader(bytes);
+  }
+
+  /** The entries after the fields of a received message. */
+  private static final class EntrySection {
+    private final SharedBuffer buffer;
+    private final int originIndex;
+    private int position;
+
+    EntrySection(SharedBuffer buffer, int originIndex) {
+      this.buffer = buffer;
+      this.originIndex = originIndex;
+      position = originIndex;
+    }
+
+    /** Reads up to {@code endBytes} from the section's start. */
+    List<Entry> readEntries(int endBytes) {
+      int endIndex = originIndex + endBytes;
+      List<Entry> entries = new ArrayList<>();
+      while (position < endIndex) {
+        Entry entry = Entry.findEntry(buffer, position, Math.min(endIndex, buffer.getByteCount()));
+        if (entry == null) {
+          throw new FormatException("entry at position=%d is truncated".formatted(position));
+        }
+        entries.add(entry);
+        position += entry.header().byteCount();
+      }
+      return entries;
+    }
   }
 }

@@ -1,29 +1,33 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.node.Transport.Channel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Builds a transport message that refers to its large ranges of bytes instead of copying them. */
+/** A transport message that refers to its entries instead of copying them. */
 final class MessageParts {
-  private static final int MIN_SHARED_BYTES = 2 << 10;
-
-  /** Bounds the memory that a queued message keeps reachable, as a multiple of its size. */
+  /** Bounds the heap that a queued message keeps reachable, as a multiple of its size. */
   private static final int MAX_ARRAY_RATIO = 32;
 
   private final List<ByteBuffer> parts = new ArrayList<>();
-  private final ByteWriter copiedBytes = new ByteWriter(128);
+  private final List<SharedBuffer> buffers = new ArrayList<>();
   private int byteCount;
 
-  /** The caller must not modify the range afterwards. */
-  void addBytes(byte[] bytes, int startIndex, int addedCount) {
-    byteCount += addedCount;
-    if (addedCount < Math.max(MIN_SHARED_BYTES, bytes.length / MAX_ARRAY_RATIO)) {
-      copiedBytes.writeRawBytes(bytes, startIndex, addedCount);
-    } else {
-      finishCopiedPart();
-      parts.add(ByteBuffer.wrap(bytes, startIndex, addedCount));
+  /** Retains the entries' buffers until {@link #releaseBuffers}. */
+  MessageParts(byte[] prefix, List<Entry> entries) {
+    parts.add(ByteBuffer.wrap(prefix));
+    byteCount = prefix.length;
+    for (int index = 0; index < entries.size(); ) {
+      Entry first = entries.get(index);
+      int endIndex = first.startIndex();
+      while (index < entries.size()
+          && entries.get(index).buffer().equals(first.buffer())
+          && entries.get(index).startIndex() == endIndex) {
+        endIndex += entries.get(index++).header().byteCount();
+      }
+      addRange(first.buffer(), first.startIndex(), endIndex - first.startIndex());
     }
   }
 
@@ -31,15 +35,25 @@ final class MessageParts {
     return byteCount;
   }
 
-  List<ByteBuffer> listParts() {
-    finishCopiedPart();
-    return parts;
+  /** Retains the buffers until the transport has written or dropped the message. */
+  void sendMessage(Transport transport, String address, Channel channel) {
+    buffers.forEach(SharedBuffer::retainBuffer);
+    transport.sendParts(address, channel, parts, this::releaseBuffers);
   }
 
-  private void finishCopiedPart() {
-    if (copiedBytes.getLength() > 0) {
-      parts.add(ByteBuffer.wrap(copiedBytes.toByteArray()));
-      copiedBytes.clearBytes();
+  void releaseBuffers() {
+    buffers.forEach(SharedBuffer::releaseBuffer);
+  }
+
+  private void addRange(SharedBuffer buffer, int startIndex, int rangeBytes) {
+    ByteBuffer range = buffer.sliceBytes(startIndex, rangeBytes);
+    byteCount += rangeBytes;
+    if (buffer.isPooled() || rangeBytes >= buffer.getByteCount() / MAX_ARRAY_RATIO) {
+      parts.add(range);
+      buffers.add(buffer);
+      buffer.retainBuffer();
+    } else {
+      parts.add(ByteBuffer.allocate(rangeBytes).put(range).flip());
     }
   }
 }

@@ -36,7 +36,8 @@ final class Outbox {
   }
 
   private void sendBatch(Destination destination, MessageCodec batch) {
-    transport.sendParts(
-        destination.address(), destination.channel(), batch.encodeMessages().listParts());
+    MessageParts message = batch.encodeMessages();
+    message.sendMessage(transport, destination.address(), destination.channel());
+    message.releaseBuffers();
   }
 }

@@ -1,7 +1,7 @@
 package dev.ridethrough.broker.store;
 
 import dev.ridethrough.broker.ordered.HistoryPosition;
-import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -38,9 +38,9 @@ record RaftPositionMarker(
             firstNumber,
             lastNumber,
             Entry.OVERHEAD_BYTES);
-    ByteBuffer buffer = header.writeTo(ByteBuffer.allocate(Entry.OVERHEAD_BYTES));
-    buffer.putInt(Entry.computeChecksum(buffer.array(), 0, EntryHeader.BYTES));
-    return new Entry(header, buffer.array(), 0);
+    Entry entry = new Entry(header, SharedBuffer.wrapArray(new byte[Entry.OVERHEAD_BYTES]), 0);
+    entry.writeRecords(List.of());
+    return entry;
   }
 
   int countCoveredBytes(long segmentNumber) {

@@ -5,7 +5,6 @@ import dev.ridethrough.broker.store.StoreMessage.Fetch;
 import dev.ridethrough.broker.store.StoreMessage.FetchReply;
 import dev.ridethrough.broker.store.StoreMessage.Gap;
 import dev.ridethrough.core.log.InputPosition;
-import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.Transport.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,14 +51,14 @@ final class ReplicaRepair {
       MetadataView metadata,
       EntryIndex index,
       SegmentWriter writer,
-      DiskQueue readQueue,
+      EntryReader reader,
       Outbox outbox) {
     this.environment = environment;
     this.metadata = metadata;
     this.index = index;
     this.writer = writer;
     this.outbox = outbox;
-    reader = new EntryReader(readQueue, index);
+    this.reader = reader;
   }
 
   long getRepairedEntryCount() {

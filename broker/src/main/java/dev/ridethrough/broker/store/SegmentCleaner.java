@@ -47,13 +47,18 @@ final class SegmentCleaner {
   private boolean isPausing;
 
   SegmentCleaner(
-      Clock clock, DiskQueue queue, SegmentTable segments, SegmentWriter writer, EntryIndex index) {
+      Clock clock,
+      DiskQueue queue,
+      SegmentTable segments,
+      SegmentWriter writer,
+      EntryIndex index,
+      BufferPool pool) {
     this.clock = clock;
     this.queue = queue;
     this.segments = segments;
     this.writer = writer;
     this.index = index;
-    reader = new EntryReader(queue, index);
+    reader = new EntryReader(queue, index, pool);
   }
 
   /** Returns when the pause after a deletion or a compaction ends. */

@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -32,7 +33,8 @@ record SegmentFile(long number, long marker, int version) {
 
   private static final Pattern NAME =
       Pattern.compile("(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.v(\\d{1,9})\\.(?:segment|index)");
-  private static final int SCAN_BUFFER_BYTES = 3 << 20;
+  private static final ThreadLocal<ByteBuffer> SCAN_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(3 << 20));
   private static final int INDEX_ROW_BYTES = EntryHeader.BYTES + Integer.BYTES;
 
   /** An entry's header, and the position of that header in the segment. */
@@ -93,20 +95,33 @@ record SegmentFile(long number, long marker, int version) {
 
   /** Returns the entries at {@code locations} that are intact. */
   Map<StoredEntry, Entry> readEntries(Disk disk, List<StoredEntry> locations) throws IOException {
+    return readEntries(
+        disk, locations, SharedBuffer.wrapArray(new byte[StoredEntry.sumBytes(locations)]), 0);
+  }
+
+  /** Reads them into {@code target}, one after another from {@code startIndex} on. */
+  Map<StoredEntry, Entry> readEntries(
+      Disk disk, List<StoredEntry> locations, SharedBuffer target, int startIndex)
+      throws IOException {
+    int nextIndex = startIndex;
     Map<StoredEntry, Entry> entries = new HashMap<>();
     Map<Long, ByteBuffer> targets = new TreeMap<>();
     for (StoredEntry location : locations) {
-      Entry entry = new Entry(location.header(), new byte[location.header().byteCount()], 0);
+      Entry entry = new Entry(location.header(), target, nextIndex);
+      nextIndex += location.header().byteCount();
       entries.put(location, entry);
       targets.put((long) location.position(), entry.wrapBytes());
     }
     disk.readRanges(getName(), targets);
+    // After a short read, a pooled buffer may still hold an earlier copy of the entry.
     entries
-        .values()
+        .entrySet()
         .removeIf(
-            entry ->
-                !entry.isIntact()
-                    || !EntryHeader.readFrom(entry.wrapBytes()).equals(entry.header()));
+            read ->
+                Objects.requireNonNull(targets.get((long) read.getKey().position())).hasRemaining()
+                    || !read.getValue().isIntact()
+                    || !EntryHeader.readFrom(read.getValue().wrapBytes())
+                        .equals(read.getKey().header()));
     return entries;
   }
 
@@ -142,7 +157,8 @@ record SegmentFile(long number, long marker, int version) {
   private Content scanContent(Disk disk, int byteCount, boolean rewritesEntries)
       throws IOException {
     List<Row> rows = new ArrayList<>();
-    ByteBuffer buffer = ByteBuffer.allocate(Math.min(byteCount, SCAN_BUFFER_BYTES)).limit(0);
+    ByteBuffer buffer = SCAN_BUFFER.get().limit(0);
+    SharedBuffer entryBuffer = new SharedBuffer(buffer, null);
     int bufferPosition = 0;
     boolean isLastRead = false;
     while (!isLastRead) {
@@ -156,13 +172,13 @@ record SegmentFile(long number, long marker, int version) {
         int index = buffer.position();
         Entry entry =
             buffer.getLong(index) == marker
-                ? Entry.findEntry(buffer.array(), index + MARKER_BYTES, buffer.limit())
+                ? Entry.findEntry(entryBuffer, index + MARKER_BYTES, buffer.limit())
                 : null;
         if (entry != null && entry.isIntact()) {
           rows.add(new Row(entry.header(), bufferPosition + entry.startIndex()));
           buffer.position(entry.startIndex() + entry.header().byteCount());
           if (intactRanges.isEmpty() || intactRanges.getLast().limit() != index) {
-            intactRanges.add(ByteBuffer.wrap(buffer.array(), index, 0));
+            intactRanges.add(buffer.duplicate().position(index));
           }
           intactRanges.getLast().limit(buffer.position());
         } else {
@@ -185,7 +201,7 @@ record SegmentFile(long number, long marker, int version) {
             content.rows().size() * INDEX_ROW_BYTES + MARKER_BYTES + 2 * Integer.BYTES);
     target.putLong(marker).putInt(content.byteCount());
     content.rows().forEach(row -> row.header().writeTo(target).putInt(row.position()));
-    target.putInt(Entry.computeChecksum(target.array(), 0, target.position()));
+    target.putInt(Entry.computeChecksum(target.slice(0, target.position())));
     try {
       disk.deleteFile(formatName("index"));
       disk.writeBytes(formatName("index"), 0, target.flip());
@@ -217,7 +233,7 @@ record SegmentFile(long number, long marker, int version) {
       ByteBuffer source = ByteBuffer.allocate((int) indexBytes);
       disk.readBytes(formatName("index"), 0, source);
       int checkedBytes = source.clear().capacity() - Integer.BYTES;
-      if (Entry.computeChecksum(source.array(), 0, checkedBytes) != source.getInt(checkedBytes)
+      if (Entry.computeChecksum(source.slice(0, checkedBytes)) != source.getInt(checkedBytes)
           || source.getLong() != marker) {
         return null;
       }

@@ -35,7 +35,12 @@ final class SegmentWriter {
       List<Entry> entries,
       List<StoredEntry> locations,
       long byteCount,
-      Consumer<Boolean> handler) {}
+      Consumer<Boolean> handler) {
+    void finishBatch(boolean isSynced) {
+      entries.forEach(entry -> entry.buffer().releaseBuffer());
+      handler.accept(isSynced);
+    }
+  }
 
   private final BlockStore.Config config;
   private final DiskQueue queue;
@@ -240,6 +245,7 @@ final class SegmentWriter {
     activeEntryCount++;
     lastEntry = location;
     batch.entries().add(entry);
+    entry.buffer().retainBuffer();
     batch.locations().add(location);
     batch.segment().unsyncedEntries.put(location.position(), entry);
     return location;
@@ -285,7 +291,7 @@ final class SegmentWriter {
       batches.removeFirst();
       diskUsableBytes -= segment.reusedFile == null ? batch.byteCount() : 0;
       reservation.forceResize(reservation.getSizeBytes() - batch.byteCount());
-      batch.handler().accept(true);
+      batch.finishBatch(true);
     }
     sealFinishedSegments();
   }
@@ -309,7 +315,7 @@ final class SegmentWriter {
       Batch batch = batches.removeFirst();
       batch.locations().forEach(index::removeEntry);
       batch.segment().unsyncedEntries.clear();
-      batch.handler().accept(false);
+      batch.finishBatch(false);
     }
     sealFinishedSegments();
   }

@@ -1,6 +1,7 @@
 package dev.ridethrough.broker.store;
 
 import dev.ridethrough.core.log.InputPosition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,10 @@ record StoredEntry(EntryHeader header, StoreSegment segment, int position, int d
     return delayMillis < NEGLIGIBLE_DELAY_MILLIS
         ? 0
         : (int) Math.min(delayMillis, MAX_DELAY_MILLIS);
+  }
+
+  static int sumBytes(List<StoredEntry> locations) {
+    return locations.stream().mapToInt(location -> location.header.byteCount()).sum();
   }
 
   /** Returns whether a cursor from {@code start} reads an entry with these properties. */

@@ -3,7 +3,6 @@ package dev.ridethrough.broker.store;
 import dev.ridethrough.broker.store.StoreMessage.Offer;
 import dev.ridethrough.broker.store.StoreMessage.Push;
 import dev.ridethrough.broker.store.StoreMessage.Subscribe;
-import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.Transport.Channel;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,6 +71,12 @@ final class SubscriptionTable implements EntryIndex.Listener {
       }
     }
 
+    void releaseHeldEntries() {
+      heldEntries.forEach(entry -> entry.buffer().releaseBuffer());
+      heldEntries.clear();
+      heldBytes = 0;
+    }
+
     boolean canPush() {
       return !isReading && sentBytes < limitBytes && !pendingIds.isEmpty();
     }
@@ -94,11 +99,12 @@ final class SubscriptionTable implements EntryIndex.Listener {
   private long nowMillis;
   private long nextExpiryMillis = Long.MIN_VALUE;
 
-  SubscriptionTable(EntryIndex index, Outbox outbox, DiskQueue liveDisk, DiskQueue replayDisk) {
+  SubscriptionTable(
+      EntryIndex index, Outbox outbox, EntryReader liveReader, EntryReader replayReader) {
     this.index = index;
     this.outbox = outbox;
-    liveQueue = new ReadQueue(new EntryReader(liveDisk, index), new LinkedHashSet<>());
-    replayQueue = new ReadQueue(new EntryReader(replayDisk, index), new LinkedHashSet<>());
+    liveQueue = new ReadQueue(liveReader, new LinkedHashSet<>());
+    replayQueue = new ReadQueue(replayReader, new LinkedHashSet<>());
   }
 
   void handleSubscribe(String address, Subscribe request, long nowMillis) {
@@ -143,6 +149,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
     Subscription subscription = subscriptionsByCursor.remove(cursorId);
     if (subscription != null) {
       subscription.limitBytes = 0;
+      subscription.releaseHeldEntries();
       subscriptionsByPartition.computeIfPresent(
           subscription.request.partition(),
           (_, siblings) -> siblings.remove(subscription) && siblings.isEmpty() ? null : siblings);
@@ -207,7 +214,8 @@ final class SubscriptionTable implements EntryIndex.Listener {
 
   /** Returns when the next offer or lingering push is due. */
   long getDeadlineMillis() {
-    long offerMillis = lingeringOffers.isEmpty() ? Long.MAX_VALUE : lingeringOffers.getFirst().offerMillis;
+    long offerMillis =
+        lingeringOffers.isEmpty() ? Long.MAX_VALUE : lingeringOffers.getFirst().offerMillis;
     return Math.min(
         dueOffers.isEmpty() ? offerMillis : nextOfferMillis,
         lingeringPushes.isEmpty() ? Long.MAX_VALUE : lingeringPushes.getFirst().pushMillis);
@@ -282,6 +290,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
 
   private void holdEntry(Subscription subscription, Entry entry) {
     subscription.heldEntries.add(entry);
+    entry.buffer().retainBuffer();
     subscription.heldBytes += entry.header().byteCount();
     subscription.sentBytes += entry.header().byteCount();
     if (subscription.heldBytes >= PUSH_BYTES) {
@@ -314,8 +323,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
             request.epoch(),
             subscription.sentBytes - subscription.heldBytes,
             List.copyOf(subscription.heldEntries)));
-    subscription.heldEntries.clear();
-    subscription.heldBytes = 0;
+    subscription.releaseHeldEntries();
   }
 
   private void sendOffer(Subscription subscription) {

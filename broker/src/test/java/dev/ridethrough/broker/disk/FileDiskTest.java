@@ -1,5 +1,11 @@
 package dev.ridethrough.broker.disk;
 
+import java.util.Random;
+import java.util.List;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.io.ByteArrayOutputStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,5 +26,25 @@ final class FileDiskTest {
     assertThatThrownBy(disk::getUsableBytes)
         .isInstanceOf(IOException.class)
         .hasMessageContaining(directory.toString());
+  }
+
+  @Test
+  void writesHeapAndDirectBuffersInOrder(@TempDir Path directory) throws IOException {
+    Random random = new Random(1);
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    expected.writeBytes(new byte[7]);
+    List<ByteBuffer> sources = new ArrayList<>();
+    // There are more buffers than one system call takes, and some exceed the buffer for copies.
+    for (int index = 0; index < 3_000; index++) {
+      byte[] bytes = new byte[random.nextInt(index % 500 == 0 ? 900_000 : 100)];
+      random.nextBytes(bytes);
+      expected.writeBytes(bytes);
+      sources.add(
+          random.nextBoolean()
+              ? ByteBuffer.wrap(bytes)
+              : ByteBuffer.allocateDirect(bytes.length).put(bytes).flip());
+    }
+    new FileDisk(directory).writeAndSync("file", 7, sources);
+    assertThat(directory.resolve("file")).hasBinaryContent(expected.toByteArray());
   }
 }

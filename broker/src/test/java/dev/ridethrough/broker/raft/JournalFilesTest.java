@@ -1,13 +1,12 @@
 package dev.ridethrough.broker.raft;
 
-import java.lang.reflect.InvocationHandler;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.ridethrough.broker.disk.FileDisk;
 import dev.ridethrough.core.node.Disk;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -54,8 +54,8 @@ class FrameSenderTest {
     PendingRecord record =
         new PendingRecord(
             new LogPartition("input", 0), 0, new byte[0], Long.MAX_VALUE, Callback.ignoreOutcome());
-    MessageParts message = new MessageParts();
-    message.addBytes(ByteBuffer.allocate(Long.BYTES).putLong(nextFrameId).array(), 0, Long.BYTES);
+    MessageParts message =
+        new MessageParts(ByteBuffer.allocate(Long.BYTES).putLong(nextFrameId).array(), List.of());
     Frame frame = new Frame(nextFrameId, message, List.of(), List.of(record), 1, nowMillis);
     pendingFrames.put(nextFrameId++, frame);
     sender.addFrame(frame);

@@ -88,10 +88,8 @@ final class SegmentFileTest {
             0,
             Callback.ignoreOutcome());
     EntryHeader header = new EntryHeader(new PartitionKey(1, 0), 1, 0, 0, 0, Entry.MAX_BYTES);
-    Entry entry = new Entry(header, new byte[Entry.MAX_BYTES], 0);
-    MessageParts parts = new MessageParts();
-    Entry.writeEntry(header, List.of(record), parts);
-    parts.listParts().forEach(entry.wrapBytes()::put);
+    Entry entry = new Entry(header, SharedBuffer.wrapArray(new byte[Entry.MAX_BYTES]), 0);
+    entry.writeRecords(List.of(record));
     file.writeEntries(disk, (int) disk.getFileSize(file.getName()), Collections.nCopies(7, entry));
     SegmentFile.Content content = file.recoverContent(disk);
     assertThat(content.rows()).hasSize(10);

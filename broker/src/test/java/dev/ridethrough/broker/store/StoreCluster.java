@@ -259,7 +259,12 @@ final class StoreCluster {
   /** Every wall clock is wrong by up to an hour. */
   private StoreEnvironment createEnvironment(NodeEnvironment node, Supplier<BrokerMetadata> view) {
     ((SimulatedClock) node.clock()).setSkewMillis(node.random().nextLong(-3_600_000, 3_600_000));
-    return new StoreEnvironment(node.clock(), node.random(), node.transport(), node.memory(), view);
+    return new StoreEnvironment(
+        node.clock(),
+        node.random(),
+        new BufferedTransport((SimulatedProcess<?>) node.transport(), scheduler),
+        node.memory(),
+        view);
   }
 
   private static BrokerMetadata createMetadata(List<String> ids) {

@@ -40,7 +40,8 @@ public interface Disk {
   void syncFile(String name) throws IOException;
 
   /** Has the effect of {@link #writeBuffers} and then {@link #syncFile}. */
-  default void writeAndSync(String name, long position, List<ByteBuffer> sources) throws IOException {
+  default void writeAndSync(String name, long position, List<ByteBuffer> sources)
+      throws IOException {
     writeBuffers(name, position, sources);
     syncFile(name);
   }

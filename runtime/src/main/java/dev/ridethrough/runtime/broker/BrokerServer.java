@@ -1,7 +1,5 @@
 package dev.ridethrough.runtime.broker;
 
-import dev.ridethrough.core.node.Agent;
-
 import dev.ridethrough.broker.StoreServer;
 import dev.ridethrough.broker.disk.FileDisk;
 import dev.ridethrough.broker.disk.PrivateDirectories;
@@ -10,6 +8,7 @@ import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedServer;
 import dev.ridethrough.broker.ordered.StoreSummary;
 import dev.ridethrough.broker.store.BlockStore;
+import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Disk;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
