@@ -118,6 +118,17 @@ final class EntryIndex {
     }
   }
 
+  /** Counts each range as one entry, since its entries never entered the index. */
+  void reportCorruptRanges(StoreSegment segment, int rangeCount) {
+    if (rangeCount > 0) {
+      corruptEntryCount += rangeCount;
+      LOGGER.warn(
+          "{} synced ranges of file={} are corrupt; their entries will be copied from other stores",
+          rangeCount,
+          segment.file.getName());
+    }
+  }
+
   /** Visits the whole index, so it is only for damaged segments. */
   List<StoredEntry> listEntries(StoreSegment segment) {
     return partitions.values().stream()

@@ -24,12 +24,15 @@ import org.jspecify.annotations.Nullable;
  * random number, by which a scan finds the next entry after damage, and which no record's author
  * knows. The version and the marker are in the file name, so no byte of a file is critical to more
  * than one entry. An index file repeats the headers, so that a start need not scan the segment.
+ *
+ * <p>The first entry after each sync has the marker's complement. Damage before such an entry is
+ * thus corruption, and not a torn write.
  */
 record SegmentFile(long number, long marker, int version) {
   static final int MARKER_BYTES = Long.BYTES;
 
-  /** Version 1 has no {@link RaftPositionMarker}s. */
-  private static final int VERSION = 2;
+  /** Version 1 has no {@link RaftPositionMarker}s, and version 2 no complemented markers. */
+  private static final int VERSION = 3;
 
   private static final Pattern NAME =
       Pattern.compile("(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.v(\\d{1,9})\\.(?:segment|index)");
@@ -40,8 +43,16 @@ record SegmentFile(long number, long marker, int version) {
   /** An entry's header, and the position of that header in the segment. */
   record Row(EntryHeader header, int position) {}
 
-  /** The intact entries within the first {@code byteCount} bytes of a segment. */
-  record Content(List<Row> rows, int byteCount) {
+  /**
+   * The intact entries within the first {@code byteCount} bytes of a segment.
+   *
+   * @param corruptRangeCount the damaged ranges that a scan has found in synced bytes
+   */
+  record Content(List<Row> rows, int byteCount, int corruptRangeCount) {
+    Content(List<Row> rows, int byteCount) {
+      this(rows, byteCount, 0);
+    }
+
     int countDamagedBytes() {
       return byteCount
           - rows.stream().mapToInt(row -> MARKER_BYTES + row.header().byteCount()).sum();
@@ -82,12 +93,16 @@ record SegmentFile(long number, long marker, int version) {
     return formatName("segment");
   }
 
-  /** Writes {@code entries} from {@code position} on, and syncs them. */
+  /**
+   * Writes {@code entries} from {@code position} on, and syncs them. All earlier bytes must be
+   * synced.
+   */
   void writeEntries(Disk disk, int position, List<Entry> entries) throws IOException {
-    byte[] markerBytes = ByteBuffer.allocate(MARKER_BYTES).putLong(marker).array();
+
     List<ByteBuffer> sources = new ArrayList<>(2 * entries.size());
     for (Entry entry : entries) {
-      sources.add(ByteBuffer.wrap(markerBytes));
+      boolean followsSync = sources.isEmpty() && version > 2;
+      sources.add(ByteBuffer.allocate(MARKER_BYTES).putLong(0, followsSync ? ~marker : marker));
       sources.add(entry.wrapBytes());
     }
     disk.writeAndSync(getName(), position, sources);
@@ -160,6 +175,9 @@ record SegmentFile(long number, long marker, int version) {
     ByteBuffer buffer = SCAN_BUFFER.get().limit(0);
     SharedBuffer entryBuffer = new SharedBuffer(buffer, null);
     int bufferPosition = 0;
+    int intactEndPosition = 0;
+    int damagedRangeCount = 0;
+    int corruptRangeCount = 0;
     boolean isLastRead = false;
     while (!isLastRead) {
       bufferPosition += buffer.position();
@@ -170,13 +188,17 @@ record SegmentFile(long number, long marker, int version) {
       List<ByteBuffer> intactRanges = new ArrayList<>();
       while (buffer.remaining() > MARKER_BYTES + (isLastRead ? 0 : Entry.MAX_BYTES)) {
         int index = buffer.position();
+        long foundMarker = buffer.getLong(index);
         Entry entry =
-            buffer.getLong(index) == marker
+            foundMarker == marker || foundMarker == ~marker
                 ? Entry.findEntry(entryBuffer, index + MARKER_BYTES, buffer.limit())
                 : null;
         if (entry != null && entry.isIntact()) {
+          damagedRangeCount += bufferPosition + index == intactEndPosition ? 0 : 1;
+          corruptRangeCount = foundMarker == marker ? corruptRangeCount : damagedRangeCount;
           rows.add(new Row(entry.header(), bufferPosition + entry.startIndex()));
           buffer.position(entry.startIndex() + entry.header().byteCount());
+          intactEndPosition = bufferPosition + buffer.position();
           if (intactRanges.isEmpty() || intactRanges.getLast().limit() != index) {
             intactRanges.add(buffer.duplicate().position(index));
           }
@@ -191,7 +213,7 @@ record SegmentFile(long number, long marker, int version) {
         }
       }
     }
-    return new Content(rows, byteCount);
+    return new Content(rows, byteCount, corruptRangeCount);
   }
 
   /** Returns whether it succeeded. The index is expendable, so it is not synced either. */

@@ -194,7 +194,10 @@ final class SegmentTable {
     queue.submitOperation(
         segment.file::loadContent,
         Callback.of(
-            content -> confirmContent(segment, content, listPositionMarkers(content), callback),
+            content -> {
+              index.reportCorruptRanges(segment, content.corruptRangeCount());
+              confirmContent(segment, content, listPositionMarkers(content), callback);
+            },
             callback::handleFailure));
   }
 

@@ -27,6 +27,9 @@
  * cache. Live reads and replay have separate threads and connections. An idle cursor only renews
  * its lease, every 7.5 s.
  *
+ * <p>Frames and reads use the direct buffers of a {@code BufferPool}, so only the kernel copies an
+ * entry in a store.
+ *
  * <h2>Maintenance</h2>
  *
  * <ul>
@@ -61,12 +64,13 @@
  *
  * <h2>Files</h2>
  *
- * <p>{@code NUMBER-MARKER.v2.segment} holds up to 32 MB of entries. Each follows the random 8-byte
- * marker and ends with a CRC32C, so a damaged byte costs one entry. {@code NUMBER-MARKER.v2.index}
+ * <p>{@code NUMBER-MARKER.v3.segment} holds up to 32 MB of entries. Each follows the random 8-byte
+ * marker and ends with a CRC32C, so a damaged byte costs one entry. {@code NUMBER-MARKER.v3.index}
  * repeats the headers for a fast start, and is rebuilt if it is missing or damaged. A segment
  * without an index is written again, since its last sync may have failed. Version 1 has no Raft
- * positions. A store refuses to start on an unknown version. {@code SegmentFile} has the format,
- * and {@code broker/src/test/resources/stored-formats} a sample.
+ * positions. Version 3 marks each sync, so that a start can report corruption. A store refuses to
+ * start on an unknown version. {@code SegmentFile} has the format, and {@code
+ * broker/src/test/resources/stored-formats} a sample.
  *
  * <h2>Limits</h2>
  *

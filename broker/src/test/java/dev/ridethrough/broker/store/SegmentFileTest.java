@@ -19,7 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The stored sample of format version 1, on real files. */
+/** The stored samples, on real files. */
 final class SegmentFileTest {
   private static final Path SAMPLE = Path.of("src/test/resources/stored-formats/blocks-v1");
 
@@ -94,6 +94,27 @@ final class SegmentFileTest {
     SegmentFile.Content content = file.recoverContent(disk);
     assertThat(content.rows()).hasSize(10);
     assertThat(content.countDamagedBytes()).isZero();
+  }
+
+  @Test
+  void writesSampleOfVersion3() throws IOException {
+    Path sample = SAMPLE.resolveSibling("blocks-v3");
+    List<Entry> entries = readEntries();
+    file.deleteFiles(disk);
+    SegmentFile current = new SegmentFile(7, file.marker());
+    current.writeEntries(disk, 0, entries.subList(0, 1));
+    current.writeEntries(
+        disk, (int) disk.getFileSize(current.getName()), entries.subList(1, entries.size()));
+    current.loadContent(disk);
+    assertThat(disk.listFiles())
+        .hasSize(2)
+        .allSatisfy(
+            name ->
+                assertThat(directory.resolve(name)).hasSameBinaryContentAs(sample.resolve(name)));
+    int byteCount = (int) disk.getFileSize(current.getName());
+    assertThat(current.scanContent(disk, byteCount).rows())
+        .extracting(SegmentFile.Row::header)
+        .isEqualTo(entries.stream().map(Entry::header).toList());
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store is caught up only while it has verified and synced all that its peers hold. */
 final class StoreReadinessTest {
@@ -62,9 +61,6 @@ final class StoreReadinessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without an index file, a start cannot distinguish corruption from a torn write",
-      withExceptions = AssertionError.class)
   void countsCorruptEntriesOfTheLastSegment() throws IOException {
     Set<Long> recordIds = appendRecords(50);
     firstStore.process.killProcess();
@@ -79,6 +75,23 @@ final class StoreReadinessTest {
     assertCompleteWhenCaughtUp(firstStore, recordIds);
 
     assertThat(firstStore.getStatus().corruptEntryCount()).isPositive();
+  }
+
+  @Test
+  void countsNoTornWriteAsCorruption() {
+    for (int seed = 0; seed < 30; seed++) {
+      StoreCluster single = new StoreCluster(seed, 1);
+      StoreNode store = single.stores.getFirst();
+      single.scheduler.runFor(500);
+      new RecordWriter(single, "s0", StoreCluster.TOPIC, 1_500);
+      store.disk.setExtraLatencyMillis(100);
+      single.scheduler.runFor(500);
+      store.cutPower();
+      store.disk.setExtraLatencyMillis(0);
+      store.restartProcess();
+      single.scheduler.runFor(1_000);
+      assertThat(store.getStatus().corruptEntryCount()).as("seed=%d", seed).isZero();
+    }
   }
 
   @Test
