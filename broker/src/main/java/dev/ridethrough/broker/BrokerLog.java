@@ -2,11 +2,13 @@ package dev.ridethrough.broker;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedClient;
+import dev.ridethrough.broker.ordered.StoreOutage;
 import dev.ridethrough.broker.store.BlockClient;
 import dev.ridethrough.broker.store.StoreEnvironment;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogProblem;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
@@ -19,6 +21,8 @@ import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 
 /**
@@ -147,6 +151,13 @@ public class BrokerLog implements Log, Agent {
   @Override
   public int getFetchLimitBytes() {
     return BlockClient.FETCH_LIMIT_BYTES;
+  }
+
+  @Override
+  public Optional<LogProblem> findProblem(UUID jobId) {
+    return new StoreOutage(orderedClient.getMetadata(), orderedClient.listLiveBrokers())
+        .findProblem(jobId)
+        .or(blockClient::findBacklog);
   }
 
   @Override

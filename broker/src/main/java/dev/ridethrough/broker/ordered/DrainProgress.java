@@ -3,11 +3,11 @@ package dev.ridethrough.broker.ordered;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.core.log.LogProblem;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Tells an operator what the drain of the broker {@code brokerId} is waiting for. */
 public record DrainProgress(BrokerMetadata metadata, List<String> liveIds, String brokerId) {
@@ -29,18 +29,10 @@ public record DrainProgress(BrokerMetadata metadata, List<String> liveIds, Strin
     Set<String> requiredIds = new TreeSet<>();
     for (StoreSet stores : metadata.listStoreSets()) {
       if (stores.hasStore(brokerId)) {
-        List<String> silentIds =
-            listSilentIds(
-                Stream.concat(stores.earlierStores().stream(), stores.currentStores().stream())
-                    .sorted()
-                    .toList());
-        if (silentIds.size() > metadata.countRedundantStores()) {
-          return Optional.of(
-              ("the brokers %s are down, and may hold the only copies of acknowledged records;"
-                      + " start one of them, or if their disks are lost, run `ridethrough brokers"
-                      + " remove %s --accept-data-loss`")
-                  .formatted(
-                      silentIds, silentIds.contains(brokerId) ? brokerId : silentIds.getFirst()));
+        Optional<LogProblem> outage =
+            new StoreOutage(metadata, liveIds).describeOutage(stores, brokerId);
+        if (outage.isPresent()) {
+          return outage.map(problem -> problem.cause() + "; " + problem.remedy());
         }
         requiredIds.addAll(listSilentIds(stores.currentStores()));
       }

@@ -7,6 +7,7 @@ import dev.ridethrough.broker.store.StoreMessage.UsageReply;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogProblem;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
@@ -15,6 +16,7 @@ import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.node.Transport.Channel;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 
 /**
@@ -108,6 +110,11 @@ public final class BlockClient implements Agent {
   /** Reports the room for appends that leave out the fullest store, if a quorum remains. */
   public void getQuorumUsableBytes(Callback<Long> callback) {
     usage.getQuorumUsableBytes(callback);
+  }
+
+  /** Describes a lasting backlog of appends, if there is one. */
+  public Optional<LogProblem> findBacklog() {
+    return appender.findBacklog();
   }
 
   /** While suspended, it sends no append. Their timeouts keep running. */

@@ -5,6 +5,7 @@ import dev.ridethrough.broker.store.StoreMessage.Append;
 import dev.ridethrough.broker.store.StoreMessage.AppendReply;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogProblem;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.MemoryPool;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,7 @@ final class FrameAppender {
   private final OffsetClock offsetClock;
   private final MemoryPool.Reservation reservation;
   private final BufferPool pool;
+  private final BacklogMonitor backlog;
   private final long writerId;
 
   /** Their values belong to the callers, who bound them. */
@@ -96,6 +99,7 @@ final class FrameAppender {
     offsetClock = new OffsetClock(environment.clock());
     reservation = environment.memory().createReservation("log appends", MEMORY_SHARE);
     pool = new BufferPool(environment.memory());
+    backlog = new BacklogMonitor(environment.clock().getMonotonicMillis());
     writerId = environment.random().nextLong();
     // A reply to an earlier process at this address must match no frame.
     nextFrameId = environment.random().nextLong() >> 1;
@@ -135,6 +139,7 @@ final class FrameAppender {
     getSender(address).handleReply(reply.frameId(), reply.isSynced(), nowMillis);
     Frame frame = pendingFrames.get(reply.frameId());
     if (frame != null && reply.isSynced() && frame.addSyncedStore(address)) {
+      backlog.addSyncedBytes(frame.message.getByteCount());
       removeFrame(frame);
       frame.records.forEach(record -> record.callback().handleSuccess(OffsetClock.START_OFFSET));
     }
@@ -145,6 +150,10 @@ final class FrameAppender {
     if (sender != null) {
       sender.handleDisconnect(nowMillis);
     }
+  }
+
+  Optional<LogProblem> findBacklog() {
+    return backlog.findProblem();
   }
 
   void setSuspended(boolean suspended) {
@@ -160,6 +169,7 @@ final class FrameAppender {
         sender.sendFrames(nowMillis);
       }
     }
+    backlog.recordPendingBytes(reservation.getSizeBytes(), nowMillis);
     return hasFailedAny || hasMoreRecords;
   }
 

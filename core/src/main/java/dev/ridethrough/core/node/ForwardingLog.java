@@ -3,8 +3,11 @@ package dev.ridethrough.core.node;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogProblem;
 import dev.ridethrough.core.log.TopicSpec;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 
 /** The base class of a decorator of a {@link Log}. */
 public abstract class ForwardingLog implements Log {
@@ -92,6 +95,11 @@ public abstract class ForwardingLog implements Log {
   @Override
   public int getFetchLimitBytes() {
     return log.getFetchLimitBytes();
+  }
+
+  @Override
+  public Optional<LogProblem> findProblem(UUID jobId) {
+    return log.findProblem(jobId);
   }
 
   @Override

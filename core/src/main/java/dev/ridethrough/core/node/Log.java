@@ -3,8 +3,11 @@ package dev.ridethrough.core.node;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogProblem;
 import dev.ridethrough.core.log.TopicSpec;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 
 /** The replicated log. No method blocks; every callback completes within a bounded time. */
 public interface Log {
@@ -108,6 +111,11 @@ public interface Log {
 
   /** Returns the bytes that one cursor fetches ahead of its reader, in one or two round trips. */
   int getFetchLimitBytes();
+
+  /** Returns what delays the reads or appends of a job's input, as far as this node knows. */
+  default Optional<LogProblem> findProblem(UUID jobId) {
+    return Optional.empty();
+  }
 
   void getBrokerCount(Callback<Integer> callback);
 

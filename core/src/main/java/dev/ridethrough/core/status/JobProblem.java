@@ -15,6 +15,10 @@ public record JobProblem(Code code, String cause, String remedy) {
     OVERSIZED_WINDOW,
     /** The log accepts no input, and none of its input can be released. */
     LOG_FULL,
+    /** The brokers store a live job's input more slowly than it arrives. */
+    LOG_SLOW,
+    /** More brokers of a partition are down than the fault tolerance, so no recovery can end. */
+    BROKERS_DOWN,
     /** The Kafka source cannot be read. */
     SOURCE_ERROR,
     /** The Kafka source has stopped at a discontinuity. */

@@ -1,13 +1,24 @@
 package dev.ridethrough.gateway.ingest;
 
+import dev.ridethrough.core.log.LogProblem;
 import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.gateway.source.SourcePause;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Derives the problems that make a job's state {@code degraded} from its ingest status. */
 public final class IngestProblems {
   private IngestProblems() {}
+
+  /** A backfill is meant to saturate the log. */
+  static Optional<JobProblem> convertProblem(LogProblem problem, boolean isLive) {
+    return (switch (problem.kind()) {
+          case STORES_DOWN -> Optional.of(JobProblem.Code.BROKERS_DOWN);
+          case APPEND_BACKLOG -> Optional.of(JobProblem.Code.LOG_SLOW).filter(_ -> isLive);
+        })
+        .map(code -> new JobProblem(code, problem.cause(), problem.remedy()));
+  }
 
   public static List<JobProblem> listProblems(IngestStatus status) {
     List<JobProblem> problems = new ArrayList<>();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceError why the Kafka source cannot be read, if it cannot
  * @param sinkError why the Kafka sink cannot be written, if it cannot
  * @param kafkaSource null for a job without a Kafka source
- * @param capacityProblem the limit that an unfinished window has reached, if any
+ * @param capacityProblem why the log is full, slow or incomplete, if it is
  */
 public record IngestStatus(
     Mode mode,

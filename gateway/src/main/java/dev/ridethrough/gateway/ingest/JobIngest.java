@@ -6,6 +6,7 @@ import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.gateway.commit.AdmissionTable;
 import dev.ridethrough.gateway.entry.ConditionQueue;
@@ -20,6 +21,7 @@ import dev.ridethrough.gateway.sealing.InputMaintenance;
 import dev.ridethrough.gateway.table.TableIngest;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ final class JobIngest implements LedgerReader.Listener {
   private static final long SLOW_CHECK_INTERVAL_MILLIS = 100;
 
   private final NodeEnvironment environment;
+  private final UUID jobId;
   private final OpenInputTracker openInput = new OpenInputTracker();
   private final LedgerClient ledger;
   private final LedgerReader reader;
@@ -59,6 +62,7 @@ final class JobIngest implements LedgerReader.Listener {
   JobIngest(
       NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
     this.environment = environment;
+    jobId = job.getId();
     jobName = job.getPlan().name();
     ledger = new LedgerClient(environment, job, this);
     reader = ledger.getReader();
@@ -238,10 +242,20 @@ final class JobIngest implements LedgerReader.Listener {
   IngestStatus getStatus() {
     long clockMillis = ledger.estimateClockMillis();
     return IngestStatus.fromState(
-        ledger.getState(),
-        ledger.getPolicy(),
-        pipeline.getCapacity().findProblem(ledger.getState(), clockMillis),
-        clockMillis);
+        ledger.getState(), ledger.getPolicy(), findLogProblem(clockMillis), clockMillis);
+  }
+
+  private @Nullable JobProblem findLogProblem(long clockMillis) {
+    JobProblem fullLog = pipeline.getCapacity().findProblem(ledger.getState(), clockMillis);
+    if (fullLog != null) {
+      return fullLog;
+    }
+    boolean isLive = ledger.getPolicy().getWatermark().isLive();
+    return environment
+        .log()
+        .findProblem(jobId)
+        .flatMap(problem -> IngestProblems.convertProblem(problem, isLive))
+        .orElse(null);
   }
 
   /** A gateway that has left the cluster may still have requests, which it cannot complete. */

@@ -10,8 +10,10 @@ import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogProblem;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.Log.ReadClass;
@@ -23,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +33,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Input on five brokers in five racks, two of which fail. */
 final class TwoRackLossTest {
-  private static final String TOPIC = "a.input";
+  private static final UUID JOB_ID = new UUID(1, 1);
+  private static final String TOPIC = Topics.getInput(JOB_ID, 0).topic();
   private static final int PARTITION_COUNT = 10;
 
   private final SimulatedCluster cluster = new SimulatedCluster(1);
@@ -80,6 +84,26 @@ final class TwoRackLossTest {
     scheduler.runFor(1_000);
     assertThat(findDrainObstacle("broker-4")).isEmpty();
     waitUntil(() -> getClient(0).getMetadata().isDrained("broker-4"));
+    assertThat(readRecordIds()).containsAll(acknowledgedIds);
+  }
+
+  @Test
+  void reportsTwoLostStoresUntilTheLossOfOneIsAccepted() {
+    startBrokers(1);
+    listBrokers(3).getFirst().cutPower();
+    scheduler.runFor(5_000);
+    assertThat(log.findProblem(JOB_ID)).isEmpty();
+
+    listBrokers(4).getFirst().cutPower();
+    scheduler.runFor(60_000);
+    LogProblem problem = log.findProblem(JOB_ID).orElseThrow();
+    assertThat(problem.kind()).isEqualTo(LogProblem.Kind.STORES_DOWN);
+    assertThat(problem.cause()).contains("[broker-3, broker-4] are down");
+    assertThat(problem.remedy()).contains("brokers remove broker-3 --accept-data-loss");
+    assertThat(log.findProblem(new UUID(2, 2))).isEmpty();
+
+    getClient(0).setBrokerState("broker-3", BrokerState.REMOVED, Callback.ignoreOutcome());
+    waitUntil(() -> log.findProblem(JOB_ID).isEmpty());
     assertThat(readRecordIds()).containsAll(acknowledgedIds);
   }
 

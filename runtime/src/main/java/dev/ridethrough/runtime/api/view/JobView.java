@@ -241,10 +241,12 @@ public record JobView(
     }
     boolean recovering =
         job.listRecoveries().stream().anyMatch(recovery -> recovery.endMillis() == null);
-    if (recovering) {
+    List<JobProblem> problems = listProblems(gateway, job);
+    if (recovering
+        && problems.stream().noneMatch(problem -> problem.code() == JobProblem.Code.BROKERS_DOWN)) {
       return State.RECOVERING;
     }
-    return listProblems(gateway, job).isEmpty() ? State.RUNNING : State.DEGRADED;
+    return problems.isEmpty() ? State.RUNNING : State.DEGRADED;
   }
 
   private static List<JobProblem> listProblems(GatewayNode gateway, JobState job) {
