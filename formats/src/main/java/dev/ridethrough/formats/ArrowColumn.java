@@ -162,14 +162,12 @@ final class ArrowColumn {
         return false;
       }
     }
-    for (int index = 0; index < offsets.length; index++) {
-      offsets[index] += data.arrayOffset();
-    }
-    if (!Utf8.isAscii(data.array(), offsets[0], offsets[array.length()])) {
+
+    if (!Utf8.isAscii(data, offsets[0], offsets[array.length()])) {
       return false;
     }
     textByteCounter.accept(offsets[array.length()] - offsets[0]);
-    vector.appendTexts(data.array(), offsets);
+    vector.appendTexts(data, offsets);
     return true;
   }
 

@@ -22,7 +22,7 @@ import org.apache.arrow.flatbuf.Schema;
 
 /** Parses one Arrow IPC stream, reading values from the body without copying its buffers. */
 final class ArrowStreamParser {
-  private static final String FILE_MAGIC = "ARROW1";
+  private static final ByteBuffer FILE_MAGIC = US_ASCII.encode("ARROW1");
   private static final int MAX_FIELD_COUNT = 16_384;
   private static final int MAX_NAME_BYTES = 1024;
 
@@ -45,25 +45,24 @@ final class ArrowStreamParser {
     builder = new BatchBuilder(schema, 0);
   }
 
-  static RowBatch parseStream(byte[] body, InputSchema schema, LongConsumer allocationHandler) {
+  static RowBatch parseStream(ByteBuffer body, InputSchema schema, LongConsumer allocationHandler) {
     return parseRows(body, schema, allocationHandler, 0, Integer.MAX_VALUE);
   }
 
   static RowBatch parseRows(
-      byte[] body,
+      ByteBuffer body,
       InputSchema schema,
       LongConsumer allocationHandler,
       long firstRow,
       int maxRowCount) {
-    if (new String(body, 0, Math.min(body.length, FILE_MAGIC.length()), US_ASCII)
-        .equals(FILE_MAGIC)) {
+    if (body.slice(0, Math.min(body.limit(), FILE_MAGIC.limit())).equals(FILE_MAGIC)) {
       throw new MalformedBatchException(
           "the body is in the Arrow file (Feather) format; write the IPC stream format");
     }
     ArrowStreamParser parser =
         new ArrowStreamParser(schema, allocationHandler, firstRow, maxRowCount);
     try {
-      parser.readMessages(ByteBuffer.wrap(body));
+      parser.readMessages(body.slice());
     } catch (IndexOutOfBoundsException
         | IllegalArgumentException
         | ArithmeticException
@@ -75,9 +74,9 @@ final class ArrowStreamParser {
   }
 
   /** Counts only up to the first error, at which the parser stops too. */
-  static long countRows(byte[] body) {
+  static long countRows(ByteBuffer body) {
     long rowCount = 0;
-    ByteBuffer stream = ByteBuffer.wrap(body);
+    ByteBuffer stream = body.slice();
     try {
       Optional<ArrowMessage> next = ArrowMessage.readMessage(stream);
       for (; next.isPresent(); next = ArrowMessage.readMessage(stream)) {

@@ -31,6 +31,7 @@ final class ArrowValueDecoder {
   private final ValueParser parser;
   private final Kind kind;
   private final LongConsumer textByteCounter;
+  private byte[] text = new byte[64];
 
   /** {@code textByteCounter} is given the length of each string before it is read. */
   ArrowValueDecoder(Field field, ValueParser parser, LongConsumer textByteCounter) {
@@ -194,8 +195,12 @@ final class ArrowValueDecoder {
 
   private void appendString(ColumnVector target, ByteBuffer data, long offset, long length)
       throws InvalidRecordException {
-    int start = data.arrayOffset() + (int) Objects.checkFromIndexSize(offset, length, data.limit());
+    int start = (int) Objects.checkFromIndexSize(offset, length, data.limit());
     textByteCounter.accept(length);
-    parser.appendText(target, data.array(), start, start + (int) length);
+    if (length > text.length) {
+      text = new byte[(int) length];
+    }
+    data.get(start, text, 0, (int) length);
+    parser.appendText(target, text, 0, (int) length);
   }
 }

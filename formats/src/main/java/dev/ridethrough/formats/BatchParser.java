@@ -2,6 +2,7 @@ package dev.ridethrough.formats;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
+import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import tools.jackson.core.JacksonException;
 
@@ -14,16 +15,12 @@ public final class BatchParser {
 
   private BatchParser() {}
 
-  public static boolean supportsContentType(String contentType) {
-    return InputFormat.findFormat(contentType).isPresent();
-  }
-
   /** Returns an upper bound on the rows that parsing {@code body} creates, without allocating. */
-  public static long countMaxRows(InputFormat format, byte[] body) {
+  public static long countMaxRows(InputFormat format, ByteBuffer body) {
     return switch (format) {
       case ARROW -> ArrowStreamParser.countRows(body);
-      case CSV, NDJSON -> 1L + Utf8.countDelimiters(body, '\n', '\r');
-      case JSON -> 1L + Utf8.countDelimiters(body, ',', ',');
+      case CSV, NDJSON -> 1L + Utf8.countDelimiters(body.array(), '\n', '\r');
+      case JSON -> 1L + Utf8.countDelimiters(body.array(), ',', ',');
     };
   }
 
@@ -41,24 +38,26 @@ public final class BatchParser {
     InputFormat format =
         InputFormat.findFormat(contentType)
             .orElseThrow(() -> new MalformedBatchException("unsupported type " + contentType));
-    return parseBatch(format, body, InputSchema.fromPlan(plan), allocationHandler);
+    return parseBatch(format, ByteBuffer.wrap(body), InputSchema.fromPlan(plan), allocationHandler);
   }
 
   public static RowBatch parseBatch(InputFormat format, byte[] body, InputSchema schema) {
-    return parseBatch(format, body, schema, _ -> {});
+    return parseBatch(format, ByteBuffer.wrap(body), schema, _ -> {});
   }
 
+  /** {@code body} has position 0. Only an Arrow body may be direct, or shorter than its array. */
   public static RowBatch parseBatch(
-      InputFormat format, byte[] body, InputSchema schema, LongConsumer allocationHandler) {
+      InputFormat format, ByteBuffer body, InputSchema schema, LongConsumer allocationHandler) {
     return format == InputFormat.ARROW
         ? ArrowStreamParser.parseStream(body, schema, allocationHandler)
-        : parseText(format, body, schema).batch();
+        : parseText(format, body.array(), schema).batch();
   }
 
   /** Parses at most {@code maxRowCount} rows of an Arrow stream, from index {@code firstRow}. */
   public static RowBatch parseArrowRows(
       byte[] body, InputSchema schema, long firstRow, int maxRowCount) {
-    return ArrowStreamParser.parseRows(body, schema, _ -> {}, firstRow, maxRowCount);
+    return ArrowStreamParser.parseRows(
+        ByteBuffer.wrap(body), schema, _ -> {}, firstRow, maxRowCount);
   }
 
   /** Parses a text format, and also returns where each record is in {@code body}. */

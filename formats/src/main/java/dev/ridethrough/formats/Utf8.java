@@ -12,6 +12,7 @@ import java.util.Arrays;
 
 /** Operations on ranges of UTF-8 bytes. */
 final class Utf8 {
+  private static final int CHUNK_BYTES = 4 << 10;
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
@@ -107,6 +108,18 @@ final class Utf8 {
       union |= bytes[position];
     }
     return (union & HIGH_BITS) == 0;
+  }
+
+  static boolean isAscii(ByteBuffer bytes, int start, int end) {
+    byte[] chunk = new byte[Math.min(end - start, CHUNK_BYTES)];
+    for (int position = start; position < end; position += chunk.length) {
+      int byteCount = Math.min(chunk.length, end - position);
+      bytes.get(position, chunk, 0, byteCount);
+      if (!isAscii(chunk, 0, byteCount)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static boolean isValid(byte[] bytes, int start, int end) {

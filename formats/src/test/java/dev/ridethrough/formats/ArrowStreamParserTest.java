@@ -13,6 +13,7 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.TextFormat;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -123,6 +124,12 @@ class ArrowStreamParserTest {
   }
 
   private static RowBatch parseStream(byte[] body) {
-    return BatchParser.parseBatch(InputFormat.ARROW, body, SCHEMA);
+    ByteBuffer buffer = ByteBuffer.allocateDirect(2 * body.length).put(body).put(body);
+    RowBatch rows =
+        BatchParser.parseBatch(
+            InputFormat.ARROW, buffer.clear().limit(body.length), SCHEMA, _ -> {});
+    rows.copyViews();
+    buffer.put(new byte[body.length]);
+    return rows;
   }
 }

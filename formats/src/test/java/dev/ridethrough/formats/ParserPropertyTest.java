@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.RowBatch;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,7 +58,7 @@ class ParserPropertyTest {
             : writeRows(format, generateRows(random)).getBytes(UTF_8);
     try {
       byte[] mutatedBody = mutateBytes(body, random);
-      long maxRowCount = BatchParser.countMaxRows(format, mutatedBody);
+      long maxRowCount = BatchParser.countMaxRows(format, ByteBuffer.wrap(mutatedBody));
       RowBatch batch = BatchParser.parseBatch(format, mutatedBody, SCHEMA);
       assertThat(maxRowCount).isGreaterThanOrEqualTo(batch.getRowCount());
       assertThat(listValidRows(batch)).hasSize(batch.getRowCount() - batch.getRejectedCount());

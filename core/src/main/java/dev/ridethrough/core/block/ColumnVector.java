@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ridethrough.core.plan.ColumnType;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -75,18 +76,17 @@ public final class ColumnVector {
   /**
    * Appends {@code count} little-endian signed integers of 4, 8 or 16 bytes, which fit in a long,
    * from the position of {@code source}. An empty vector does not copy them, so the caller must not
-   * modify them afterwards.
+   * modify them before {@link #copyView}.
    */
   public void appendIntegers(ByteBuffer source, int valueBytes, int count) {
     Objects.checkFromIndexSize(0, (long) count * valueBytes, source.remaining());
-    IntegerView added =
-        new IntegerView(source.array(), source.arrayOffset() + source.position(), valueBytes);
+    IntegerView added = new IntegerView(source.slice().order(ByteOrder.LITTLE_ENDIAN), valueBytes);
     if (rowCount == 0) {
       view = added;
       values = new long[0];
     } else {
       reserveRows(count);
-      added.copyValues(count, values, rowCount);
+      added.copyValues(0, count, values, rowCount);
     }
     rowCount += count;
   }
@@ -97,10 +97,9 @@ public final class ColumnVector {
     if (text) {
       int[] offsets = new int[toRow - fromRow + 1];
       Arrays.setAll(offsets, index -> source.getTextOffset(fromRow + index));
-      appendTexts(source.textBytes, offsets);
+      appendTexts(ByteBuffer.wrap(source.textBytes), offsets);
     } else {
-      // This also turns a view into an array.
-      source.reserveRows(0);
+      source.copyView();
       reserveRows(toRow - fromRow);
       System.arraycopy(source.values, fromRow, values, rowCount, toRow - fromRow);
       rowCount += toRow - fromRow;
@@ -124,13 +123,18 @@ public final class ColumnVector {
       return values;
     }
     long[] copy = new long[rowCount];
-    view.copyValues(rowCount, copy, 0);
+    view.copyValues(0, rowCount, copy, 0);
     return copy;
   }
 
   /** The set must not be modified. */
   public BitSet getNullRows() {
     return nulls;
+  }
+
+  /** Ends any use of the memory that was passed to {@link #appendIntegers}. */
+  void copyView() {
+    reserveRows(0);
   }
 
   /** Makes room for {@code addedCount} more rows. */
@@ -140,7 +144,7 @@ public final class ColumnVector {
       values = Arrays.copyOf(values, Math.max(rowCount + addedCount, 2 * rowCount + 16));
     }
     if (view != null) {
-      view.copyValues(rowCount, values, 0);
+      view.copyValues(0, rowCount, values, 0);
       view = null;
     }
   }
@@ -148,15 +152,19 @@ public final class ColumnVector {
   /** Appends a VARCHAR value. The caller guarantees that the bytes are valid UTF-8. */
   public void appendText(byte[] source, int offset, int byteCount) {
     long expectedBytes = Math.min((long) values.length * byteCount, MAX_PRESIZED_TEXT_BYTES);
-    appendLong(copyText(source, offset, byteCount, (int) expectedBytes) + byteCount);
+    int start = reserveText(byteCount, (int) expectedBytes);
+    System.arraycopy(source, offset, textBytes, start, byteCount);
+    appendLong(start + byteCount);
     recordTextLength(byteCount);
   }
 
   /** Appends adjacent VARCHAR values: value {@code i} is {@code [offsets[i], offsets[i + 1])}. */
-  public void appendTexts(byte[] source, int[] offsets) {
-    int shift =
-        copyText(source, offsets[0], offsets[offsets.length - 1] - offsets[0], 0) - offsets[0];
+  public void appendTexts(ByteBuffer source, int[] offsets) {
     int count = offsets.length - 1;
+    int byteCount = offsets[count] - offsets[0];
+    int start = reserveText(byteCount, 0);
+    source.get(offsets[0], textBytes, start, byteCount);
+    int shift = start - offsets[0];
     reserveRows(count);
     for (int index = 0; index < count; index++) {
       values[rowCount + index] = offsets[index + 1] + shift;
@@ -178,8 +186,8 @@ public final class ColumnVector {
     maxTextLength = Math.max(maxTextLength, length);
   }
 
-  /** Copies bytes after the last row's, and returns their index in {@link #textBytes}. */
-  private int copyText(byte[] source, int offset, int byteCount, int expectedBytes) {
+  /** Makes room for bytes after the last row's, and returns their index in {@link #textBytes}. */
+  private int reserveText(int byteCount, int expectedBytes) {
     int start = getTextOffset(rowCount);
     int end = Math.addExact(start, byteCount);
     // A pattern reads whole words from the start of the last string.
@@ -187,7 +195,6 @@ public final class ColumnVector {
       int capacity = Math.max(end + start / 2, expectedBytes) + TextPattern.MAX_TEXT_BYTES;
       textBytes = Arrays.copyOf(textBytes, capacity);
     }
-    System.arraycopy(source, offset, textBytes, start, byteCount);
     return start;
   }
 
@@ -270,7 +277,7 @@ public final class ColumnVector {
   /** Stores {@link #getLong} of {@code count} rows from {@code firstRow} on in {@code target}. */
   void copyLongs(int firstRow, int count, long[] target) {
     if (view != null) {
-      view.skipValues(firstRow).copyValues(count, target, 0);
+      view.copyValues(firstRow, count, target, 0);
     } else {
       System.arraycopy(values, firstRow, target, 0, count);
     }
@@ -279,7 +286,7 @@ public final class ColumnVector {
   /** Stores {@link #getLong} of {@code rows[0..count)} in {@code target}. */
   void gatherLongs(int[] rows, int count, long[] target) {
     if (view != null) {
-      view.gatherValues(rows, count, target);
+      view.gatherValues(rows, 0, count, target);
       return;
     }
     long[] source = values;

@@ -104,6 +104,16 @@ public final class RowBatch {
     return rows;
   }
 
+  /** Ends any use of the buffer from which the batch was parsed, if that was in Arrow's format. */
+  public void copyViews() {
+    columns.forEach(ColumnVector::copyView);
+  }
+
+  /** Stores the event times of {@code count} rows from {@code firstRow} on in {@code target}. */
+  public void copyEventTimes(int firstRow, int count, long[] target) {
+    eventTimes.copyLongs(firstRow, count, target);
+  }
+
   /** Appends a derived column, which has a value or NULL for every row, rejected or not. */
   public void addColumn(ColumnVector column) {
     if (column.getRowCount() != rowCount) {

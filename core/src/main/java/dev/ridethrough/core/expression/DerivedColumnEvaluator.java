@@ -142,7 +142,7 @@ public final class DerivedColumnEvaluator {
   private static ColumnVector createPlaceholder(ColumnType type, int rowCount) {
     ColumnVector vector = new ColumnVector(type, 0);
     if (vector.isText()) {
-      vector.appendTexts(new byte[0], new int[rowCount + 1]);
+      vector.appendTexts(ByteBuffer.allocate(0), new int[rowCount + 1]);
     } else {
       vector.appendIntegers(ByteBuffer.allocate(Integer.BYTES * rowCount), Integer.BYTES, rowCount);
     }

@@ -25,6 +25,7 @@ public record EventTimeSummary(
 
   private static final int SAMPLE_SIZE = 64;
   private static final int BULK_ROW_COUNT = 4;
+  private static final int CHUNK_ROW_COUNT = 512;
 
   /**
    * Summarizes the valid rows up to {@code untilMillis}, or returns null if there is none. Rows far
@@ -37,24 +38,25 @@ public record EventTimeSummary(
     if (sample.length == 0) {
       return null;
     }
-    long outlierLimitMillis = computeOutlierLimit(sample);
+    long limitMillis = Math.min(untilMillis, computeOutlierLimit(sample));
     long largestMillis = 0;
     long secondLargestMillis = 0;
-    long lastMillis = 0;
-    long secondLastMillis = 0;
 
-    for (int row = fromRow; row < toRow; row++) {
-      if (isCounted(rows, row, untilMillis)) {
-
-        secondLastMillis = lastMillis;
-        lastMillis = rows.getEventTimeMillis(row);
-        if (lastMillis > secondLargestMillis && lastMillis <= outlierLimitMillis) {
-          secondLargestMillis = Math.min(largestMillis, lastMillis);
-          largestMillis = Math.max(largestMillis, lastMillis);
+    long[] timesMillis = new long[Math.min(toRow - fromRow, CHUNK_ROW_COUNT)];
+    for (int firstRow = fromRow; firstRow < toRow; firstRow += timesMillis.length) {
+      int count = Math.min(timesMillis.length, toRow - firstRow);
+      rows.copyEventTimes(firstRow, count, timesMillis);
+      for (int index = 0; index < count; index++) {
+        long timeMillis = timesMillis[index];
+        if (timeMillis > secondLargestMillis
+            && timeMillis <= limitMillis
+            && !rows.isRejected(firstRow + index)) {
+          secondLargestMillis = Math.min(largestMillis, timeMillis);
+          largestMillis = Math.max(largestMillis, timeMillis);
         }
       }
     }
-    long tailMillis = Math.min(lastMillis, secondLastMillis);
+    long tailMillis = findTailTime(rows, fromRow, toRow, untilMillis);
     long secondLargestTimeMillis = Math.max(secondLargestMillis, tailMillis);
     long fourthLargestSampleMillis =
         sample.length < BULK_ROW_COUNT ? 0 : sample[sample.length - BULK_ROW_COUNT];
@@ -63,6 +65,20 @@ public record EventTimeSummary(
         secondLargestTimeMillis,
         Math.max(largestMillis, tailMillis),
         Long.hashCode(contentHash));
+  }
+
+  /** Returns the earlier time of the last two counted rows, or 0 if there are fewer. */
+  private static long findTailTime(RowBatch rows, int fromRow, int toRow, long untilMillis) {
+    int lastRow = -1;
+    for (int row = toRow - 1; row >= fromRow; row--) {
+      if (isCounted(rows, row, untilMillis)) {
+        if (lastRow >= 0) {
+          return Math.min(rows.getEventTimeMillis(lastRow), rows.getEventTimeMillis(row));
+        }
+        lastRow = row;
+      }
+    }
+    return 0;
   }
 
   /** Returns the times of evenly spaced counted rows, in ascending order. */

@@ -56,7 +56,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel
         .config()
         .setRecvByteBufAllocator(
-            new CappedReadAllocator(MAX_READ_BYTES, queue::getReadCapBytes, () -> null)
+            new CappedReadAllocator(MAX_READ_BYTES, queue::getReadCapBytes, queue::findReadTarget)
                 .maxMessagesPerRead(16));
   }
 

@@ -14,9 +14,11 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -148,12 +150,28 @@ public final class ServerRequest {
 
   /** Returns the decompressed body. Sends {@code 100 Continue} if the client awaits it. */
   public InputStream openBody() {
+    sendContinue();
+    InputStream body = connection.getQueue().openBody();
+    return isCompressed() ? decompressBody(body) : body;
+  }
+
+  /**
+   * Fills {@code target}, which has {@link #findContentLength} bytes remaining, with the whole
+   * body. A direct buffer is filled without a copy.
+   *
+   * @param chunkListener gets each part in order, on any thread, while it is in the processor's
+   *     cache
+   */
+  public void readBody(ByteBuffer target, Consumer<ByteBuffer> chunkListener) throws IOException {
+    sendContinue();
+    connection.getQueue().readWholeBody(target, chunkListener);
+  }
+
+  private void sendContinue() {
     if (awaitsContinue) {
       awaitsContinue = false;
       connection.sendContinue();
     }
-    InputStream body = connection.getQueue().openBody();
-    return isCompressed() ? decompressBody(body) : body;
   }
 
   /** Returns whether the body has broken off or stalled. */

@@ -11,6 +11,7 @@ import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.runtime.http.ProblemException;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -33,10 +34,10 @@ final class BodyParser {
   private static final InputSchemaCache SCHEMAS = new InputSchemaCache();
 
   private final String contentType;
-  private final byte[] body;
+  private final ByteBuffer body;
   private final MemoryBudget.Reservation memory;
 
-  BodyParser(String contentType, byte[] body, MemoryBudget.Reservation memory) {
+  BodyParser(String contentType, ByteBuffer body, MemoryBudget.Reservation memory) {
     this.contentType = contentType;
     this.body = body;
     this.memory = memory;
@@ -49,12 +50,12 @@ final class BodyParser {
     InputFormat format = InputFormat.findFormat(contentType).orElse(InputFormat.NDJSON);
     long maxRowCount = BatchParser.countMaxRows(format, body);
     memory.resizeReservation(
-        GROWTH_FACTOR * (body.length + maxRowCount * rowBytes), PARSE_MEMORY_TIMEOUT);
-    ExpansionMemory expansion = new ExpansionMemory(memory, body.length, PARSE_MEMORY_TIMEOUT);
+        GROWTH_FACTOR * (body.limit() + maxRowCount * rowBytes), PARSE_MEMORY_TIMEOUT);
+    ExpansionMemory expansion = new ExpansionMemory(memory, body.limit(), PARSE_MEMORY_TIMEOUT);
     RowBatch rows;
     try {
       rows =
-          body.length == 0
+          body.limit() == 0
               ? RowBatch.fromRows(plan, List.of())
               : AddedColumnReader.readRows(
                   plan,

@@ -54,12 +54,17 @@ final class BodyReader {
 
   private static byte[] growBuffer(
       byte[] buffer, long capacity, MemoryBudget.Reservation reservation) {
+    reserveBody(capacity, reservation);
+    return Arrays.copyOf(buffer, (int) capacity);
+  }
+
+  /** Ends the request unless a body of {@code capacity} bytes fits. */
+  static void reserveBody(long capacity, MemoryBudget.Reservation reservation) {
     if (capacity > MAX_BODY_BYTES) {
       throw new ProblemException(
           HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
           "the body exceeds %d bytes; split the batch".formatted(MAX_BODY_BYTES));
     }
     reservation.resizeReservation(capacity + REQUEST_OVERHEAD_BYTES, Duration.ZERO);
-    return Arrays.copyOf(buffer, (int) capacity);
   }
 }

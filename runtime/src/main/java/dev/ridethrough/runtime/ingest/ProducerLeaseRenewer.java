@@ -74,14 +74,23 @@ final class ProducerLeaseRenewer {
       this.renewal = renewal;
     }
 
+    /** Notes that the request waits for further bytes of its body. Callable from any thread. */
+    void markReadStart() {
+      readStartCount = checkCount.get();
+    }
+
+    void markReadEnd() {
+      readStartCount = Integer.MAX_VALUE;
+    }
+
     /** Returns {@code body}, with its stalls and failures observed. */
     InputStream watchBody(InputStream body) {
       return new FilterInputStream(body) {
         @Override
         public int read(byte[] target, int offset, int length) throws IOException {
-          readStartCount = checkCount.get();
+          markReadStart();
           int byteCount = in.read(target, offset, length);
-          readStartCount = Integer.MAX_VALUE;
+          markReadEnd();
           return byteCount;
         }
       };

@@ -2,20 +2,16 @@ package dev.ridethrough.runtime.ingest;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
-import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.formats.BatchParser;
-import dev.ridethrough.gateway.batch.Admission;
-import dev.ridethrough.gateway.batch.BatchExtent;
+import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
-import dev.ridethrough.gateway.batch.PreparedBatch;
+import dev.ridethrough.gateway.batch.PredictedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.runtime.http.Handler;
 import dev.ridethrough.runtime.http.JobPrecondition;
@@ -38,6 +34,11 @@ import tools.jackson.databind.annotation.JsonSerialize;
 /** {@code POST /v1/jobs/{job}/records}. Parses and encodes on the request's thread. */
 final class RecordsHandler implements Handler {
   private static final double BODY_POOL_SHARE = 0.25;
+
+  /** The direct memory for Arrow bodies, as a share of the memory pool. */
+  private static final double DIRECT_BODY_SHARE = 0.125;
+
+  private static final long MAX_DIRECT_BODY_BYTES = 256 << 20;
   private static final double ROW_POOL_SHARE = 0.45;
   private static final String REPEATED_BODY_WARNING =
       "this body was already accepted in part, so its records are not counted again. Do not retry a"
@@ -52,8 +53,6 @@ final class RecordsHandler implements Handler {
 
   private record Target(
       UUID jobId, JobPlan plan, boolean isLive, boolean isNameReused, Optional<String> refusal) {}
-
-  private record PreparedRequest(PreparedBatch batch, List<String> warnings) {}
 
   private record AcceptedBody(
       int accepted, @JsonInclude(Include.NON_EMPTY) List<String> warnings) {}
@@ -73,6 +72,10 @@ final class RecordsHandler implements Handler {
   // Two budgets, so that bodies that wait to be parsed cannot take the memory that parsing needs.
   private final MemoryBudget bodyBudget;
   private final MemoryBudget rowBudget;
+  private final BodyBufferPool bodyBuffers;
+
+  /** Of the latest batch. A backlog of late or repeated batches is thus not encoded twice. */
+  private volatile boolean wasPredictable = true;
 
   RecordsHandler(
       IngestClient client,
@@ -86,6 +89,9 @@ final class RecordsHandler implements Handler {
     this.counters = counters;
     bodyBudget = new MemoryBudget(pool, "request bodies", BODY_POOL_SHARE);
     rowBudget = new MemoryBudget(pool, "parsed records", ROW_POOL_SHARE);
+    bodyBuffers =
+        new BodyBufferPool(
+            Math.min(MAX_DIRECT_BODY_BYTES, (long) (pool.getCapacityBytes() * DIRECT_BODY_SHARE)));
   }
 
   @Override
@@ -97,24 +103,26 @@ final class RecordsHandler implements Handler {
         arrivalOrder.takeTurn(target.jobId, producer == null && !target.isLive);
     try (ProducerLeaseRenewer.Hold hold =
             holds.trackRequest(() -> renewProducer(target, producer));
-        MemoryBudget.Reservation bodyMemory = bodyBudget.createReservation();
+        RequestBody body = new RequestBody(bodyBuffers, bodyBudget.createReservation());
         MemoryBudget.Reservation rowMemory = rowBudget.createReservation()) {
-      PreparedRequest prepared =
-          prepareRequest(request, producer, target, turn, hold, bodyMemory, rowMemory);
-      PreparedBatch batch = prepared.batch;
-      if (batch.rows() == null) {
-        // The body and the parsed rows are garbage by now; only the log records await the commit.
-        bodyMemory.close();
-        rowMemory.shrinkReservation(
-            batch.sumRecordBytes()
-                + (long) BodyParser.ROW_BYTES
-                    * (batch.blocks().size() + batch.reply().rejections().size()));
+      readBody(request, target, hold, body);
+      BatchRequest batch = new BatchRequest(producer, body.computeHash());
+      if (!rejectionStatus.equals(HttpResponseStatus.OK)) {
+        batch = batch.deduplicatePartialAcceptance();
       }
-      IngestReply reply = client.commitBatch(batch);
-      counters.countReply(batch.admission(), reply);
+      BatchAttempt attempt = new BatchAttempt(client, target.jobId, batch, body, rowMemory);
+      List<String> warnings =
+          new ArrayList<>(attempt.parseBody(getContentType(request), target.plan));
+      JobPrecondition.fromRequest(request).checkConnection(target.isNameReused);
+      BatchAttempt.Outcome outcome = attempt.storeRows(turn, wasPredictable);
+      wasPredictable = PredictedBatch.isPredictable(outcome.admission());
+      if (outcome.admission().isRepeat() && batch.batchId() == null) {
+        warnings.add(REPEATED_BODY_WARNING);
+      }
+      counters.countReply(outcome.admission(), outcome.reply());
       // A client that does not read its reply must not keep its hold.
       hold.close();
-      sendReply(request, response, rejectionStatus, reply, prepared.warnings);
+      sendReply(request, response, rejectionStatus, outcome.reply(), warnings);
     } catch (ProblemException problem) {
       if (!target.plan.isHidden()) {
         counters.countProblem(problem.getStatus());
@@ -130,46 +138,6 @@ final class RecordsHandler implements Handler {
     } finally {
       turn.endTurn();
     }
-  }
-
-  private PreparedRequest prepareRequest(
-      ServerRequest request,
-      @Nullable ProducerHeaders producer,
-      Target target,
-      ArrivalOrder.Turn turn,
-      ProducerLeaseRenewer.Hold hold,
-      MemoryBudget.Reservation bodyMemory,
-      MemoryBudget.Reservation rowMemory) {
-    byte[] body = readBody(request, target, hold, bodyMemory);
-    BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
-    if (!parseRejectionStatus(request).equals(HttpResponseStatus.OK)) {
-      batch = batch.deduplicatePartialAcceptance();
-    }
-    BodyParser parser = new BodyParser(getContentType(request), body, rowMemory);
-    JobPlan plan = target.plan;
-    RowBatch rows;
-    try {
-      rows = parser.parseRows(plan);
-    } catch (ProblemException problem) {
-      // An update can make a body malformed that an earlier version has committed.
-      if (plan.getVersion() == 0
-          || problem.getStatus().equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
-        throw problem;
-      }
-      plan = client.readFirstPlan(target.jobId, batch).orElseThrow(() -> problem);
-      rows = parser.parseRows(plan);
-    }
-    BatchExtent extent = BatchExtent.fromRows(rows);
-    JobPrecondition.fromRequest(request).checkConnection(target.isNameReused);
-    turn.awaitStart();
-    Admission admission = client.admitBatch(target.jobId, plan, batch, extent);
-    turn.endTurn();
-    List<String> warnings = new ArrayList<>(rows.listWarnings());
-    if (admission.isRepeat() && batch.batchId() == null) {
-      warnings.add(REPEATED_BODY_WARNING);
-    }
-    return new PreparedRequest(
-        PreparedBatch.encodeRequest(admission, rows, parser::parseRows), warnings);
   }
 
   /** Returns the status of a response that lists rejected records. */
@@ -222,33 +190,28 @@ final class RecordsHandler implements Handler {
     return requireNonNullElse(request.findHeader("Content-Type"), "");
   }
 
-  private byte[] readBody(
-      ServerRequest request,
-      Target target,
-      ProducerLeaseRenewer.Hold hold,
-      MemoryBudget.Reservation memory) {
+  private void readBody(
+      ServerRequest request, Target target, ProducerLeaseRenewer.Hold hold, RequestBody body) {
     if (target.refusal.isPresent()) {
       throw new ProblemException(HttpResponseStatus.TOO_MANY_REQUESTS, target.refusal.get());
     }
     if (!request.hasBody()) {
-      return new byte[0];
+      return;
     }
     if (holds.isOverloaded()) {
       throw new ProblemException(
           HttpResponseStatus.TOO_MANY_REQUESTS,
           "the gateway is overloaded: requests wait several seconds for a CPU");
     }
-    byte[] body =
-        BodyReader.readBody(
-            () -> hold.watchBody(request.openBody()), request.findContentLength(), memory);
-    if (body.length > 0 && !BatchParser.supportsContentType(getContentType(request))) {
+    InputFormat format = InputFormat.findFormat(getContentType(request)).orElse(null);
+    body.readBody(request, hold, format == InputFormat.ARROW);
+    if (body.getBytes().hasRemaining() && format == null) {
       throw new ProblemException(
           HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
           ("Content-Type=%s is not text/csv, application/x-ndjson, application/json or"
                   + " application/vnd.apache.arrow.stream")
               .formatted(getContentType(request)));
     }
-    return body;
   }
 
   /** A refused producer keeps its hold. A malformed batch is completed, so it leaves no gap. */

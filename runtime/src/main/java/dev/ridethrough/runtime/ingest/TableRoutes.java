@@ -29,6 +29,7 @@ import dev.ridethrough.runtime.http.ServerResponse;
 import dev.ridethrough.runtime.result.ApiJson;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -211,7 +212,9 @@ final class TableRoutes {
     memory.resizeReservation(body.length / MIN_RECORD_BYTES * rowBytes, MEMORY_TIMEOUT);
     ExpansionMemory expansion = new ExpansionMemory(memory, body.length, MEMORY_TIMEOUT);
     try {
-      RowBatch rows = BatchParser.parseBatch(format.get(), body, schema, expansion::reserveText);
+      RowBatch rows =
+          BatchParser.parseBatch(
+              format.get(), ByteBuffer.wrap(body), schema, expansion::reserveText);
       expansion.reserveColumns(rows.getRowCount() * rowBytes, 0);
       return rows;
     } catch (MalformedBatchException cause) {

@@ -20,9 +20,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +49,7 @@ class NettyHttpServerTest {
       new Router()
           .addRoute(POST, "/echo", NettyHttpServerTest::echoBody)
           .addRoute(POST, "/copy", NettyHttpServerTest::copyBody)
+          .addRoute(POST, "/direct", this::readIntoDirectBuffer)
           .addRoute(GET, "/endless", (_, response) -> writeUntilFailure(response))
           .addRoute(GET, "/names/{+name}", NettyHttpServerTest::echoTarget);
   private final NettyHttpServer server =
@@ -54,6 +59,7 @@ class NettyHttpServerTest {
           new NettyHttpServer.Limits(2, 10),
           this::handleRequest);
   private final Socket socket = new Socket();
+  private final ByteBuffer directBuffer = ByteBuffer.allocateDirect(1 << 21);
   private BufferedReader responses;
 
   @BeforeEach
@@ -197,6 +203,50 @@ class NettyHttpServerTest {
     assertThatThrownBy(() -> socket.getInputStream().readAllBytes())
         .isInstanceOf(SocketException.class)
         .hasMessageContaining("reset");
+  }
+
+  @Test
+  void readsPipelinedBodiesIntoOneDirectBuffer() throws IOException {
+    Random random = new Random(1);
+    List<String> expectedLines = new ArrayList<>();
+    for (int count = 0; count < 40; count++) {
+      byte[] body = new byte[1 + random.nextInt(1 << 2 + random.nextInt(20))];
+      random.nextBytes(body);
+      sendText(
+          "POST /direct HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n".formatted(body.length));
+      for (int start = 0, length; start < body.length; start += length) {
+        length = 1 + random.nextInt(body.length - start);
+        socket.getOutputStream().write(body, start, length);
+      }
+      CRC32C checksum = new CRC32C();
+      checksum.update(body);
+      expectedLines.add("chunks=%1$d buffer=%1$d".formatted(checksum.getValue()));
+    }
+
+    assertThat(expectedLines)
+        .allSatisfy(line -> assertThat(readLineWith("chunks=")).isEqualTo(line));
+  }
+
+  @Test
+  void failsDirectReadOfTruncatedBody() throws IOException {
+    sendText(
+        "POST /direct HTTP/1.1\r\nHost: a\r\nContent-Length: 90000\r\n\r\n" + "x".repeat(89_999));
+    socket.shutdownOutput();
+
+    assertThat(responses.lines()).isEmpty();
+  }
+
+  private void readIntoDirectBuffer(ServerRequest request, ServerResponse response)
+      throws IOException {
+    CRC32C chunkChecksum = new CRC32C();
+    request.readBody(
+        directBuffer.clear().limit((int) request.findContentLength().orElseThrow()),
+        chunkChecksum::update);
+    CRC32C bufferChecksum = new CRC32C();
+    bufferChecksum.update(directBuffer.flip());
+    String text =
+        "chunks=%d buffer=%d\n".formatted(chunkChecksum.getValue(), bufferChecksum.getValue());
+    response.sendBody(OK, "text/plain", text.getBytes(UTF_8));
   }
 
   private void handleRequest(ServerRequest request, ServerResponse response) throws IOException {
