@@ -49,7 +49,7 @@ public final class OmissionPolicy {
   private static final int INCREMENT_KEY_RATIO = 32;
 
   /** The highest limit, as a share of the median hinted cut-off for the covered time. */
-  private static final double MAX_MEDIAN_SHARE = 1.0 / 3;
+  private static final double MAX_MEDIAN_SHARE = 1.0 / 4;
 
   /**
    * A group whose first score is below this share of that median may have fallen below its hint.

@@ -25,7 +25,7 @@
  * <h2>Omitted values</h2>
  *
  * <p>A member is <em>light</em> if its magnitude is within the limit: the magnitude that 2% of the
- * members exceed at a window's end and 15% at its middle, and at most a third of the median hinted
+ * members exceed at a window's end and 15% at its middle, and at most a quarter of the median hinted
  * cut-off.
  *
  * <p>When a window closes, each worker records the highest value that a light member has reached

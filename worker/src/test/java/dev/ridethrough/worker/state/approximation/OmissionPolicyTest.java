@@ -128,6 +128,40 @@ class OmissionPolicyTest {
     assertThat(openPaneBackup.get().omitsValues()).isTrue();
   }
 
+  @Test
+  void keepsGroupWithLowCutOffInSelfContainedBackupWithoutHistory() {
+    PartialMerger merger = new PartialMerger(plan, RANKING);
+    merger.addPartial(state.encodePartial(RANKING, List.of(createGroups(HEAVY_VALUE))));
+    ScaleHints hints = ScaleHints.fromMergers(plan, 0, 1000, List.of(merger));
+    Completeness halfWindow =
+        new Completeness(List.of(RANKING), 0.005, 0, 1, 500, 1000, new OmittedKeyStatistics(), hints);
+    Segment keyPane = createGroups(HEAVY_VALUE / 2);
+    byte[] backup =
+        SelfContainedBackup.encodeBackup(
+                state, List.of(createGroups(HEAVY_VALUE / 2)), halfWindow, keyPane, KEY_COUNT)
+            .orElseThrow();
+
+    addRow(keyPane, 5, HEAVY_VALUE);
+    Segment restored = SelfContainedBackup.decodeBackup(state, backup, keyPane);
+
+    assertThat(reduceSegments(plan, state, RANKING, restored, keyPane).rows())
+        .allMatch(row -> getWidth(row.values().getFirst()) == 0);
+  }
+
+  /** Returns five groups. The heavy members of group 0 have 60% of {@code heavyValue}. */
+  private Segment createGroups(long heavyValue) {
+    List<List<Object>> rows =
+        LongStream.range(0, 2 * KEY_COUNT)
+            .mapToObj(
+                key ->
+                    createRow(
+                        key,
+                        key % 5,
+                        key % 51 > 0 ? key % 1_000 : (key % 5 == 0 ? 6 : 10) * heavyValue / 10))
+            .toList();
+    return createSegment(state, encodeBlocks(plan, rows));
+  }
+
   /** Backs up and closes enough windows, in which a light member gains {@code gain} afterwards. */
   private void closeWindows(long gain) {
     for (int count = 0; count < OmittedKeyStatistics.MIN_SAMPLE_COUNT; count++) {
