@@ -154,30 +154,34 @@ final class OperatorBackups {
         && supportsSelfContainedBackup(policy);
   }
 
-  /** Returns whether the open pane has enough of the keys for a self-contained backup. */
-  boolean isKeyPaneReady(BackupPolicy policy, long eventTimeMillis) {
+  /**
+   * Returns whether the open pane has enough of the keys for a self-contained backup.
+   *
+   * @param hasBufferedRows whether its rows may not all be aggregated, so that true means "perhaps"
+   */
+  boolean isKeyPaneReady(BackupPolicy policy, long eventTimeMillis, boolean hasBufferedRows) {
     long startMillis = getSealedTimeMillis();
     Pane pane = state.getLiveAssembler().findOpenPane(startMillis);
     if (pane == null || declinedPaneMillis == startMillis || !supportsSelfContainedBackup(policy)) {
       return false;
     }
+    double phase =
+        (double) (eventTimeMillis - startMillis) / state.getPaneLayout().getPaneMillis(startMillis);
     if (gains.forcesOmission()) {
       return true;
     }
-    double phase =
-        (double) (eventTimeMillis - startMillis) / state.getPaneLayout().getPaneMillis(startMillis);
-    if (phase < LATE_PANE_PHASE && pane.getRowCount() < load.keyCount()) {
-      return false;
+    double maxAbsentShare = phase < LATE_PANE_PHASE ? EARLY_ABSENT_SHARE : LATE_ABSENT_SHARE;
+    boolean isReady = pane.getRowCount() >= (1 - maxAbsentShare) * load.keyCount();
+    if (isReady && hasBufferedRows && phase >= LATE_PANE_PHASE) {
+      return true;
     }
-    Segment segment = pane.getSegment(getPlan().aggregationIndex());
-    double absentShare = computeAbsentShare(segment);
-    if (phase >= LATE_PANE_PHASE && absentShare > LATE_ABSENT_SHARE && segment.flushRows()) {
-      absentShare = computeAbsentShare(segment);
-    }
-    if (phase >= 1 && absentShare > LATE_ABSENT_SHARE) {
+    isReady =
+        isReady
+            && computeAbsentShare(pane.getSegment(getPlan().aggregationIndex())) <= maxAbsentShare;
+    if (phase >= 1 && !isReady) {
       declinedPaneMillis = startMillis;
     }
-    return absentShare <= (phase < LATE_PANE_PHASE ? EARLY_ABSENT_SHARE : LATE_ABSENT_SHARE);
+    return isReady;
   }
 
   /** Returns the share of the keys that the aggregated rows of {@code segment} lack. */

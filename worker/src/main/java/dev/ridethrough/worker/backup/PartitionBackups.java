@@ -292,9 +292,9 @@ final class PartitionBackups {
                     .toList());
       }
     } else {
-      if (risk >= 1 && operator.isKeyPaneReady(policy, eventTimeMillis)) {
+      if (risk >= 1 && operator.isKeyPaneReady(policy, eventTimeMillis, true)) {
         tasks.add(
-            createTask(risk, target, () -> operator.addSelfContainedSlice(policy, target))
+            createTask(risk, target, () -> addSelfContainedSlice(target, operator))
                 .markAsSlice()
                 .withPreparation(this::aggregateOpenPanes));
       }
@@ -368,6 +368,12 @@ final class PartitionBackups {
 
   private static void addKeys(BackupStream target, OperatorBackups operator) {
     operator.measureBackup(() -> target.addKeys(operator.getPlan().aggregationIndex()));
+  }
+
+  private void addSelfContainedSlice(BackupStream target, OperatorBackups operator) {
+    if (operator.isKeyPaneReady(policy, eventTimeMillis, false)) {
+      operator.addSelfContainedSlice(policy, target);
+    }
   }
 
   /** Replay may have changed or released the slice since the task was planned. */

@@ -111,17 +111,22 @@ final class RecoveryEstimator {
     double aggregationSeconds = takeoverCount * speed.getSecondsPerRow();
     double bytesPerRow = (input.byteCount() + PRIOR_BYTES_PER_ROW) / (input.rowCount() + 1);
     // A standby fetches a whole log partition to read any of its partitions.
-    double fetchSeconds =
+    double fetchedBytesPerRow =
         (double) layout.partitionCount()
             / layout.logPartitionCount()
             * (fetchedLogPartitions.get(standby) instanceof BitSet fetched
                 ? fetched.cardinality()
                 : 1)
-            * bytesPerRow
-            * speed.getFetchSecondsPerByte();
+            * bytesPerRow;
+    double fetchSeconds = fetchedBytesPerRow * speed.getFetchSecondsPerByte();
+    // Fetches are measured in recoveries, so only their prior lacks the loss of efficiency.
+    double idealSeconds =
+        Math.max(
+            aggregationSeconds / spareFraction,
+            Math.min(fetchSeconds, fetchedBytesPerRow * speed.getPriorFetchSecondsPerByte()));
     Long replayLimit = job.getPlan().recovery().maxReplayRowsPerSecond();
     return new RecoveryConditions(
-        CATCH_UP_EFFICIENCY / Math.max(aggregationSeconds / spareFraction, fetchSeconds),
+        1 / Math.max(idealSeconds / CATCH_UP_EFFICIENCY, fetchSeconds),
         1 / Math.max(aggregationSeconds, fetchSeconds),
         replayLimit == null ? Double.POSITIVE_INFINITY : Math.max(1, replayLimit) / takeoverCount,
         job.isLive() ? 1 : eventSpeed,

@@ -5,9 +5,8 @@ import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +71,7 @@ final class StandbyDictionary {
   }
 
   private final List<BackupEntry.Keys> entries = new ArrayList<>();
-  private final Map<Integer, Integer> unsentCounts = new HashMap<>();
+  private final BitSet incompleteAggregations = new BitSet();
   private @Nullable Decoder decoder;
   private @Nullable Decoder lentDecoder;
   private long encodedBytes;
@@ -80,7 +79,8 @@ final class StandbyDictionary {
   void addKeys(BackupEntry.Keys entry) {
     entries.add(entry);
     encodedBytes += entry.keys().length;
-    unsentCounts.put(entry.aggregationIndex(), entry.unsentCount());
+    incompleteAggregations.set(
+        entry.aggregationIndex(), entry.unsentCount() >= BackupStream.KEYS_PER_MESSAGE);
   }
 
   /**
@@ -88,8 +88,7 @@ final class StandbyDictionary {
    * the arrays and the index are allocated and filled once.
    */
   boolean awaitsDecoding() {
-    return !isDecoded()
-        && unsentCounts.values().stream().allMatch(count -> count < BackupStream.KEYS_PER_MESSAGE);
+    return incompleteAggregations.isEmpty() && !isDecoded();
   }
 
   boolean isDecoded() {

@@ -20,6 +20,7 @@ public final class WorkerSpeed {
   private double rowCount;
   private double aggregationNanos;
   private double fetchedBytes = PRIOR_FETCH_BYTES;
+  private final double priorFetchSecondsPerByte;
   private double fetchSeconds;
   private double liveNanos;
   private double elapsedNanos = SAMPLE_NANOS;
@@ -30,6 +31,7 @@ public final class WorkerSpeed {
   public WorkerSpeed(Clock clock, int fetchLimitBytes) {
     this.clock = clock;
     fetchSeconds = PRIOR_FETCH_BYTES / fetchLimitBytes * PRIOR_SECONDS_PER_FETCH;
+    priorFetchSecondsPerByte = getFetchSecondsPerByte();
     sampleStartNanos = clock.getNanos();
   }
 
@@ -71,6 +73,10 @@ public final class WorkerSpeed {
 
   double getFetchSecondsPerByte() {
     return fetchSeconds / fetchedBytes;
+  }
+
+  double getPriorFetchSecondsPerByte() {
+    return priorFetchSecondsPerByte;
   }
 
   /** Returns the fraction of the last few seconds in which the event loop was not idle. */

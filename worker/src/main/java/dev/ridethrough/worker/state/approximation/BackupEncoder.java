@@ -105,8 +105,8 @@ public final class BackupEncoder {
     }
     snapshot.tracker().setOmittedKeys(omission.slots());
     if (omitsValues) {
-      // No increment can follow a summary.
-      snapshot.tracker().takeChangedKeys(false);
+      // Many absent keys show that a pane has few rows for each key.
+      snapshot.tracker().stopTrackingKeys(listedSlots.countBits() < table.slotCount() * 0.9);
     }
 
     return writer.toByteArray();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the members whose values a backup omits. A member is <em>light</em> if its magnitude is
  * within a limit, which most members keep to. Light members are omitted from the groups whose
- * cut-off is above every score that a light member has reached in earlier windows. The limit,
+ * cut-off is well above the scores that light members have reached in earlier windows. The limit,
  * against which each omitted value was compared, is the certificate.
  */
 public final class OmissionPolicy {
@@ -61,12 +61,6 @@ public final class OmissionPolicy {
 
   /** Fewer groups are unlikely to have most of the members, so they omit nothing. */
   private static final double MIN_OMITTING_SHARE = 0.25;
-
-  /**
-   * A final cut-off must exceed this multiple of the highest score in the history. That score comes
-   * from all groups, while those near the threshold have few members. See journal/backup-cost.md.
-   */
-  private static final double GAIN_MARGIN = 1.1;
 
   /**
    * Without a history, an optimistic backup omits from this share of the median cut-off on, plus
@@ -198,9 +192,10 @@ public final class OmissionPolicy {
         OmittedKeyStatistics.Key.fromRemainingFraction(
             ranking, completeness.getRemainingFraction());
     return findEstimate(ranking) instanceof ScaleHints.Estimate estimate
-        && (Double.isInfinite(gains.estimateMaxScore(key))
+        && (!(gains.findSamples(key) instanceof OmittedKeyStatistics.Samples samples)
             || estimate.computeMedianMagnitude()
-                > computeMinCutOff(gains.estimateMaxScore(key), estimate)
+                > computeMinCutOff(
+                    samples, estimate, estimate.scaleMagnitudes(Double.POSITIVE_INFINITY))
             || gains.tryAcquireSample());
   }
 
@@ -215,8 +210,14 @@ public final class OmissionPolicy {
     return completeness.gains() instanceof OmittedKeyStatistics gains && gains.forcesOmission();
   }
 
-  private static double computeMinCutOff(double maxScore, ScaleHints.Estimate estimate) {
-    return GAIN_MARGIN * maxScore * estimate.scale() / estimate.remainingGrowth();
+  private double computeMinCutOff(
+      OmittedKeyStatistics.Samples samples, ScaleHints.Estimate estimate, double[] cutOffs) {
+    return OmissionRisk.computeMinCutOff(
+        samples,
+        estimate.scale() / estimate.remainingGrowth(),
+        cutOffs,
+        snapshot.dictionary().countMembersByGroup(),
+        completeness.fanIn());
   }
 
   private long findLimit(List<RankingForecast> forecasts, int measureIndex) {
@@ -277,13 +278,14 @@ public final class OmissionPolicy {
     double[] firstScores = findFirstScores(ranking, table.presentSlots().subtractBits(lightSlots));
 
     double[] cutOffs = estimate.scaleMagnitudes(PartialBuilder.computeScale(firstScores));
-    double maxScore = gains.estimateMaxScore(key);
-    double minCutOff =
-        isOptimistic && Double.isInfinite(maxScore)
-            ? (OPTIMISTIC_CUT_OFF_SHARE + OPTIMISTIC_GAIN_SHARE * remainingFraction)
-                * PartialBuilder.computeScale(cutOffs)
-            : computeMinCutOff(maxScore, estimate);
-
+    double minCutOff = Double.POSITIVE_INFINITY;
+    if (gains.findSamples(key) instanceof OmittedKeyStatistics.Samples samples) {
+      minCutOff = computeMinCutOff(samples, estimate, cutOffs);
+    } else if (isOptimistic) {
+      minCutOff =
+          (OPTIMISTIC_CUT_OFF_SHARE + OPTIMISTIC_GAIN_SHARE * remainingFraction)
+              * PartialBuilder.computeScale(cutOffs);
+    }
     byte[] keptGroups = new byte[cutOffs.length];
     int omittingCount = 0;
     for (int group = 0; group < cutOffs.length; group++) {
@@ -297,8 +299,7 @@ public final class OmissionPolicy {
     BitVector omittableSlots =
         omittingCount < MIN_OMITTING_SHARE * cutOffs.length
             ? new BitVector()
-            : lightSlots.subtractBits(
-                snapshot.dictionary().getGroupMask(key.phase()).findMembers(table, keptGroups));
+            : lightSlots.subtractBits(snapshot.dictionary().findGroupMembers(table, keptGroups));
     return new RankingForecast(ranking, cutOffs, omittableSlots, limit);
   }
 

@@ -25,15 +25,15 @@
  * <h2>Omitted values</h2>
  *
  * <p>A member is <em>light</em> if its magnitude is within the limit: the magnitude that 2% of the
- * members exceed at a window's end and 15% at its middle, and at most a quarter of the median hinted
- * cut-off.
+ * members exceed at a window's end and 15% at its middle, and at most a quarter of the median
+ * hinted cut-off.
  *
  * <p>When a window closes, each worker records the highest value that a light member has reached
  * since each backup. A later backup at the same phase omits the light members of the groups whose
- * cut-off is above 1.1 times that value. So a job's first window omits nothing, and neither does a
- * ranking that light members keep entering. A group without a heavy member in the partition stays
- * exact, because it may have fallen below its hint. A backup omits nothing unless it can omit most
- * values.
+ * cut-off such a member is unlikely to reach; see {@code OmissionRisk}. So a job's first window
+ * omits nothing, and neither does a ranking that light members keep entering. A group without a
+ * heavy member in the partition stays exact, because it may have fallen below its hint. A backup
+ * omits nothing unless it can omit most values.
  *
  * <h2>What stays exact</h2>
  *

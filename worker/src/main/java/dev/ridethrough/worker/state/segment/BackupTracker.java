@@ -24,23 +24,32 @@ public final class BackupTracker {
   private @Nullable BitVector changedKeys;
 
   private long changedRowCount;
+  private boolean expectsFewRows;
 
   /** Returns the keys that have changed since the previous call, or null if they are unknown. */
   public @Nullable BitVector takeChangedKeys(boolean tracksFurtherChanges) {
     BitVector keys = changedKeys;
     changedKeys = tracksFurtherChanges ? new BitVector() : null;
+    expectsFewRows = tracksFurtherChanges;
     changedRowCount = 0;
     return keys;
   }
 
   /** Returns whether there has been an open-pane backup, and fewer rows than keys since. */
   boolean hasFewChanges() {
-    return changedKeys != null;
+    return expectsFewRows;
+  }
+
+  /** Follows a backup that no increment can extend. {@code hasFewRows} is for the rows so far. */
+  public void stopTrackingKeys(boolean hasFewRows) {
+    changedKeys = null;
+    expectsFewRows &= hasFewRows;
   }
 
   void recordRows(int[] keyIds, int rowCount, int keyCount) {
     changedRowCount += rowCount;
     if (changedRowCount > keyCount) {
+      expectsFewRows = false;
       changedKeys = null;
     } else if (changedKeys != null) {
       changedKeys.setBits(keyIds, rowCount, keyCount);

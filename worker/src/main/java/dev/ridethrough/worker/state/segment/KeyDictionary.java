@@ -9,14 +9,13 @@ import dev.ridethrough.worker.state.array.IdNumbering;
 import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.array.Prefetcher;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
-import dev.ridethrough.worker.state.measure.GroupMask;
+import dev.ridethrough.worker.state.measure.GroupMembers;
+import dev.ridethrough.worker.state.measure.MemberTable;
 import dev.ridethrough.worker.state.vector.KeyTable;
 import dev.ridethrough.worker.state.vector.RowSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Maps an aggregation's keys to dense IDs. Groups have their own table; a member key is a group ID
@@ -38,7 +37,7 @@ public final class KeyDictionary {
 
   private int countedMemberCount;
 
-  private final Map<Integer, GroupMask> groupMasksByPhase = new HashMap<>();
+  private GroupMembers groupMembers = new GroupMembers();
 
   public KeyDictionary(AggregationSchema schema) {
     this.schema = schema;
@@ -54,8 +53,9 @@ public final class KeyDictionary {
     return members.getKeys();
   }
 
-  public GroupMask getGroupMask(int phase) {
-    return groupMasksByPhase.computeIfAbsent(phase, _ -> new GroupMask());
+  /** Returns the members of each group that has 1 in {@code flagsByGroup}, of a dense table. */
+  public BitVector findGroupMembers(MemberTable table, byte[] flagsByGroup) {
+    return groupMembers.findMembers(table, flagsByGroup, countMembersByGroup());
   }
 
   public int getGroupCount() {
@@ -119,7 +119,7 @@ public final class KeyDictionary {
       orderedGroups.clear();
       orderedMemberCount = 0;
     }
-    groupMasksByPhase.clear();
+    groupMembers = new GroupMembers();
     getKeyTable().truncateKeys(keyCount);
   }
 
@@ -130,7 +130,7 @@ public final class KeyDictionary {
   }
 
   /** Returns the number of members of each group, in a new array. */
-  int[] countMembersByGroup() {
+  public int[] countMembersByGroup() {
     groupSizes = Capacity.ensureLength(groupSizes, getGroupCount());
     int[] groupIds = getMemberKeys().getGroupIds();
     int memberCount = getMemberKeys().getRowCount();
@@ -144,7 +144,7 @@ public final class KeyDictionary {
   public long getRetainedBytes() {
     return groups.getRetainedBytes()
         + members.getRetainedBytes()
-        + (long) groupMasksByPhase.size() * getKeyCount() / Byte.SIZE
+        + groupMembers.getRetainedBytes()
         + ArrayFootprint.computeBytes(orderedGroups.elements())
         + ArrayFootprint.computeBytes(groupSizes);
   }

@@ -3,6 +3,7 @@ package dev.ridethrough.worker.state.segment;
 import dev.ridethrough.core.plan.Reduction;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The highest scores with which the members of one operator ended their windows after a backup had
@@ -17,7 +18,7 @@ public final class OmittedKeyStatistics {
 
   private static final int TRIAL_INTERVAL = 5;
 
-  /** The weight that the highest score keeps after each further sample. */
+  /** The weight that the earlier samples keep after each further one. */
   private static final double DECAY = 0.995;
 
   /** A higher {@code phase} has more of the window ahead of it. */
@@ -29,7 +30,31 @@ public final class OmittedKeyStatistics {
     }
   }
 
-  private record Samples(long count, double maxScore) {}
+  /**
+   * The scores of one phase, each the highest of one partition in one window.
+   *
+   * @param weight the decayed count, which the sums match
+   */
+  public record Samples(long count, double maxScore, double weight, double sum, double squareSum) {
+    private static final Samples EMPTY = new Samples(0, 0, 0, 0, 0);
+
+    public double computeMean() {
+      return sum / weight;
+    }
+
+    public double computeDeviation() {
+      return Math.sqrt(Math.max(0, squareSum / weight - computeMean() * computeMean()));
+    }
+
+    private Samples addSamples(Samples later, double decay) {
+      return new Samples(
+          count + later.count,
+          Math.max(decay * maxScore, later.maxScore),
+          decay * weight + later.weight,
+          decay * sum + later.sum,
+          decay * squareSum + later.squareSum);
+    }
+  }
 
   private final Map<Key, Samples> samplesByKey = new HashMap<>();
   private final boolean forcesOmission;
@@ -56,21 +81,18 @@ public final class OmittedKeyStatistics {
   public void addSample(Key key, double score) {
     samplesByKey.merge(
         key,
-        new Samples(1, score),
-        (old, _) -> new Samples(old.count() + 1, Math.max(score, DECAY * old.maxScore())));
+        new Samples(1, score, 1, score, score * score),
+        (earlier, later) -> earlier.addSamples(later, DECAY));
   }
 
-  /** Returns infinity until enough backups at this phase or an earlier one have been observed. */
-  public double estimateMaxScore(Key key) {
-    double maxScore = 0;
-    long sampleCount = 0;
-    for (int phase = key.phase(); phase <= MAX_PHASE && sampleCount < MIN_SAMPLE_COUNT; phase++) {
-      Samples samples = samplesByKey.get(new Key(key.ranking(), phase));
-      if (samples != null) {
-        sampleCount += samples.count();
-        maxScore = Math.max(maxScore, samples.maxScore());
-      }
+  /** Returns null until enough backups at this phase or an earlier one have been observed. */
+  public @Nullable Samples findSamples(Key key) {
+    Samples all = Samples.EMPTY;
+    for (int phase = key.phase(); phase <= MAX_PHASE && all.count < MIN_SAMPLE_COUNT; phase++) {
+      all =
+          all.addSamples(
+              samplesByKey.getOrDefault(new Key(key.ranking(), phase), Samples.EMPTY), 1);
     }
-    return sampleCount < MIN_SAMPLE_COUNT ? Double.POSITIVE_INFINITY : maxScore;
+    return all.count < MIN_SAMPLE_COUNT ? null : all;
   }
 }

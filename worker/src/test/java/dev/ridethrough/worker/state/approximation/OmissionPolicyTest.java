@@ -134,7 +134,8 @@ class OmissionPolicyTest {
     merger.addPartial(state.encodePartial(RANKING, List.of(createGroups(HEAVY_VALUE))));
     ScaleHints hints = ScaleHints.fromMergers(plan, 0, 1000, List.of(merger));
     Completeness halfWindow =
-        new Completeness(List.of(RANKING), 0.005, 0, 1, 500, 1000, new OmittedKeyStatistics(), hints);
+        new Completeness(
+            List.of(RANKING), 0.005, 0, 1, 500, 1000, new OmittedKeyStatistics(), hints);
     Segment keyPane = createGroups(HEAVY_VALUE / 2);
     byte[] backup =
         SelfContainedBackup.encodeBackup(
