@@ -1,0 +1,76 @@
+"""The connection to a cluster."""
+
+import json
+import warnings
+from collections.abc import Sequence
+from datetime import datetime, timezone
+from typing import Any
+
+from ridethrough.batches import BatchSender, convert_frame, encode_batches
+from ridethrough.producer import Producer
+from ridethrough.transport import RidethroughError, Transport, format_path
+
+
+class Client:
+    """Calls the gateways of one cluster. Neither it nor its producers are thread-safe.
+
+    A frame is whatever `pyarrow.table` takes, such as a pandas or Polars frame or a dict of lists.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ca_file: str | None = None,
+        request_timeout_seconds: float = 4,
+        retry_timeout_seconds: float = 540,
+    ) -> None:
+        """A gateway recognizes a repeated batch for at least 10 minutes."""
+        self._transport = Transport(
+            urls.split(",") if isinstance(urls, str) else urls,
+            token,
+            ca_file,
+            request_timeout_seconds,
+            retry_timeout_seconds,
+        )
+
+    def create_producer(self, job: str, *, event_time: str, name: str = "python") -> Producer:
+        """`event_time` names the job's column, and `name` starts the ID in the job's status."""
+        return Producer(BatchSender(self._transport, job, name), event_time)
+
+    def load_table(self, job: str, table: str, frame: Any) -> int:
+        """Upserts the rows in order, and returns their number. It is safe to repeat."""
+        sender = BatchSender(self._transport, job, "table-load")
+        row_count = 0
+        for _, body in encode_batches(convert_frame(frame)):
+            try:
+                reply = sender.send_batch(["tables", table, "rows"], body)
+            except RidethroughError as error:
+                message = f"{error}; the request started at the frame's index={row_count}"
+                raise RidethroughError(message, error.status) from error
+            row_count += reply["accepted"]
+            for warning in reply.get("warnings", []):
+                warnings.warn(warning, stacklevel=2)
+        return row_count
+
+    def close_windows(self, job: str, end_time: datetime) -> None:
+        """Closes the windows that end by `end_time`, as a backfill needs for its last ones."""
+        if end_time.utcoffset() is None:
+            raise ValueError(f"end_time={end_time} has no time zone")
+        definition = self._transport.send_request("GET", format_path("jobs", job, "definition"), {})
+        self._transport.send_request(
+            "POST",
+            format_path("jobs", job, "watermark"),
+            {"Content-Type": "application/json", "Job-Id": definition["id"]},
+            json.dumps({"timestamp": end_time.astimezone(timezone.utc).isoformat()}).encode(),
+        )
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

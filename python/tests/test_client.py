@@ -1,0 +1,189 @@
+"""Runs against the cluster at RIDETHROUGH_URL; PythonPackageIT starts one."""
+
+import csv
+import http.server
+import io
+import math
+import os
+import threading
+import time
+import unittest
+import urllib.request
+import uuid
+
+import pandas
+import pyarrow
+
+import ridethrough
+from ridethrough.batches import MAX_BATCH_BYTES, convert_frame, encode_batches
+
+URL = os.environ["RIDETHROUGH_URL"]
+START = pandas.Timestamp("2024-01-01", tz="UTC")
+JOB_FILE = """
+name: {name}
+source:
+  name: readings
+  columns: {{meter: VARCHAR, ts: TIMESTAMP, volts: DOUBLE}}
+  partition_key: meter
+  event_time: ts
+  partitions: 2
+tables:
+  meters: {{columns: {{meter: VARCHAR, factor: INT}}, primary_key: meter}}
+queries:
+  totals:
+    sql: >
+      SELECT COUNT(*) AS row_count, SUM(volts) AS volts, SUM(factor) AS factors
+      FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND)) AS r
+      LEFT JOIN meters ON r.meter = meters.meter GROUP BY window_start, window_end
+"""
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def send_request(method, path, body=None, headers={}):
+    request = urllib.request.Request(URL + path, body, headers, method=method)
+    with OPENER.open(request, timeout=60) as response:
+        return response.read()
+
+
+def create_readings(row_count):
+    """Returns rows in the first 30 seconds, newest first."""
+    indexes = pandas.RangeIndex(row_count)[::-1]
+    return pandas.DataFrame(
+        {
+            "meter": pandas.Categorical([f"meter-{index % 10}" for index in indexes]),
+            "ts": START + pandas.to_timedelta(indexes * 30_000 // row_count, unit="ms"),
+            "volts": 230 + indexes / 7,
+        }
+    )
+
+
+class LossyProxy(http.server.BaseHTTPRequestHandler):
+    """Forwards each request, but of those with records loses the response or returns 429."""
+
+    batch_count = 0
+
+    def do_GET(self):
+        self.send_content(200, send_request("GET", self.path))
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        LossyProxy.batch_count += 1
+        if LossyProxy.batch_count % 3 == 1:
+            self.send_content(429, b"{}")
+            return
+        headers = {name: value for name, value in self.headers.items() if name != "Host"}
+        content = send_request("POST", self.path, body, headers)
+        if LossyProxy.batch_count % 3 == 0:
+            self.send_content(200, content)
+
+    def do_DELETE(self):
+        self.send_content(200, send_request("DELETE", self.path))
+
+    def send_content(self, status, content):
+        self.send_response(status)
+        self.send_header("Content-Length", len(content))
+        self.end_headers()
+        self.wfile.write(content)
+
+    def log_message(self, *_):
+        pass
+
+
+class ClusterTest(unittest.TestCase):
+    def setUp(self):
+        self.job = f"python-{uuid.uuid4()}"
+        self.submit_job()
+        self.addCleanup(send_request, "DELETE", f"/v1/jobs/{self.job}")
+        self.client = self.enterContext(ridethrough.Client(URL))
+
+    def submit_job(self):
+        body = JOB_FILE.format(name=self.job).encode()
+        send_request("POST", "/v1/jobs", body, {"Content-Type": "application/yaml"})
+
+    def wait_for_results(self, window_count):
+        self.client.close_windows(self.job, START + pandas.Timedelta(seconds=30))
+        deadline_seconds = time.monotonic() + 60
+        while time.monotonic() < deadline_seconds:
+            text = send_request("GET", f"/v1/jobs/{self.job}/queries/totals/results?format=csv")
+            rows = list(csv.DictReader(io.StringIO(text.decode())))
+            if [row["status"] for row in rows] == ["exact"] * window_count:
+                return rows
+            time.sleep(0.1)
+        self.fail(f"no {window_count} exact windows in {rows}")
+
+    def test_counts_each_row_of_an_unsorted_frame_once_although_responses_are_lost(self):
+        proxy = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), LossyProxy))
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        self.addCleanup(proxy.shutdown)
+        readings = create_readings(90_000)
+        meters = {"meter": ["meter-1", "meter-2"], "factor": [1, 10]}
+        self.assertEqual(self.client.load_table(self.job, "meters", meters), 2)
+
+        url = f"http://127.0.0.1:{proxy.server_port}"
+        with ridethrough.Client(url, request_timeout_seconds=60) as client:
+            with client.create_producer(self.job, event_time="ts") as producer:
+                self.assertEqual(producer.send_frame(readings), 90_000)
+
+        self.assertGreaterEqual(LossyProxy.batch_count, 9)
+        windows = readings.groupby(readings.ts.dt.floor("10s"))
+        self.assertEqual(
+            [
+                (int(row["row_count"]), float(row["volts"]), int(row["factors"]))
+                for row in self.wait_for_results(3)
+            ],
+            [(30_000, math.fsum(rows.volts), 33_000) for _, rows in windows],
+        )
+
+    def test_reports_rejected_rows_by_their_index_in_the_frame(self):
+        readings = create_readings(3).assign(ts=[START + pandas.Timedelta(seconds=1), START, START])
+        readings["volts"] = [math.inf, math.nan, 1.5]
+
+        with self.client.create_producer(self.job, event_time="ts") as producer:
+            with self.assertRaises(ridethrough.RejectedRowsError) as raised:
+                producer.send_frame(readings)
+            self.assertEqual(producer.send_frame(readings[2:]), 1)
+
+        self.assertEqual(raised.exception.accepted_count, 2)
+        self.assertEqual(
+            [(row.index, row.reason) for row in raised.exception.rejections], [(0, "invalid")]
+        )
+        (result,) = self.wait_for_results(1)
+        self.assertEqual((int(result["row_count"]), float(result["volts"])), (3, 3.0))
+
+    def test_sends_nothing_to_a_later_job_of_the_same_name(self):
+        producer = self.client.create_producer(self.job, event_time="ts")
+        send_request("DELETE", f"/v1/jobs/{self.job}")
+        self.submit_job()
+
+        with self.assertRaisesRegex(ridethrough.RidethroughError, "status=404"):
+            producer.send_frame(create_readings(1))
+        with self.assertRaisesRegex(ridethrough.RidethroughError, "an earlier frame has failed"):
+            producer.send_frame(create_readings(1))
+
+    def test_uses_the_next_gateway_if_one_does_not_respond(self):
+        silent_server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), LossyProxy))
+        urls = [f"http://127.0.0.1:{silent_server.server_port}", URL]
+
+        with ridethrough.Client(urls, request_timeout_seconds=2) as client:
+            with client.create_producer(self.job, event_time="ts") as producer:
+                self.assertEqual(producer.send_frame(create_readings(3)), 3)
+
+
+class LocalTest(unittest.TestCase):
+    def test_limits_the_batches_of_uneven_rows_and_large_dictionaries(self):
+        texts = ["x" * 20_000 + str(index) for index in range(100)] + ["y"] * 50_000
+        frame = {
+            "view": pyarrow.array(texts, pyarrow.string_view()),
+            "dictionary": pyarrow.array(texts).dictionary_encode(),
+        }
+
+        read_texts = []
+        for first_index, body in encode_batches(convert_frame(frame)):
+            self.assertLessEqual(len(body), MAX_BATCH_BYTES)
+            self.assertEqual(first_index, len(read_texts))
+            read_texts += pyarrow.ipc.open_stream(body).read_all()["dictionary"].to_pylist()
+        self.assertEqual(read_texts, texts)
+
+    def test_refuses_to_send_a_token_unencrypted(self):
+        with self.assertRaisesRegex(ValueError, "use https"):
+            ridethrough.Client("http://gateway.invalid:8109", token="secret")
