@@ -29,6 +29,11 @@ public record TablePlan(
   /** The {@link SourcePlan#eventTimeIndex} of rows without one. It equals no column's index. */
   public static final int NO_EVENT_TIME = Integer.MIN_VALUE;
 
+  /** The most keys of a table that is copied to every worker. */
+  public static final long MAX_COPIED_KEY_COUNT = 1_000_000;
+
+  public static final long MAX_PARTITIONED_KEY_COUNT = 100_000_000;
+
   /** Returns the index of the table that has {@code name} and is not removed, or -1. */
   public static int findIndex(List<TablePlan> tables, String name) {
     return IntStream.range(0, tables.size())

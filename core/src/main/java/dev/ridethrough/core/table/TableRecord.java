@@ -83,7 +83,10 @@ public sealed interface TableRecord {
       implements TableRecord {}
 
   static TableRecord decodeRecord(LogRecord record) {
-    ByteReader reader = new ByteReader(record.buffer(), record.startIndex(), record.byteCount());
+    return decodeRecord(new ByteReader(record.buffer(), record.startIndex(), record.byteCount()));
+}
+
+static TableRecord decodeRecord(ByteReader reader) {
     reader.checkVersion("table record", VERSION);
     int tag = reader.readByte();
     return switch (tag) {

@@ -1,5 +1,8 @@
 package dev.ridethrough.gateway.table;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
+
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -39,7 +42,8 @@ public final class TableIngest {
   private final UUID jobId;
   private final LedgerClient ledger;
   private final TablePublisher publisher;
-  private final List<RowQuery> runningQueries = new ArrayList<>();
+  private final SortedMap<Integer, TableKeyLimit> limitsByTable = new TreeMap<>();
+private final List<RowQuery> runningQueries = new ArrayList<>();
   private final Deque<Supplier<RowQuery>> waitingQueries = new ArrayDeque<>();
 
   public TableIngest(NodeEnvironment environment, UUID jobId, LedgerClient ledger) {
@@ -137,6 +141,14 @@ public final class TableIngest {
       workCount += query.runStep() ? 1 : 0;
     }
     runningQueries.removeIf(RowQuery::reportIfDone);
+    for (int tableIndex : List.copyOf(limitsByTable.keySet())) {
+      TableKeyLimit limit = Objects.requireNonNull(limitsByTable.get(tableIndex));
+      workCount += limit.doWork();
+      if (limit.isIdle()) {
+        limit.close();
+        limitsByTable.remove(tableIndex);
+      }
+    }
     return workCount;
   }
 
@@ -145,6 +157,9 @@ public final class TableIngest {
     waitingQueries.clear();
     runningQueries.forEach(query -> query.failQuery(cause));
     runningQueries.clear();
+limitsByTable.values().forEach(limit -> limit.failRequests(cause));
+limitsByTable.values().forEach(TableKeyLimit::close);
+limitsByTable.clear();
   }
 
   private void storeChange(
@@ -152,6 +167,22 @@ public final class TableIngest {
       Function<List<List<Long>>, TableCommit> commitFactory,
       Runnable continuation,
       Callback<?> failureCallback) {
+    limitsByTable
+        .computeIfAbsent(change.tableIndex(), index -> new TableKeyLimit(environment, jobId, ledger, index))
+        .admitChange(change, Callback.of(
+            admitted -> appendChange(change, commitFactory,
+                () -> {
+                  admitted.finishChange();
+                  continuation.run();
+                },
+                cause -> {
+                  admitted.finishChange();
+                  failureCallback.handleFailure(cause);
+                }),
+            failureCallback::handleFailure));
+  }
+
+  private void appendChange(TableChange change, Function<List<List<Long>>, TableCommit> commitFactory, Runnable continuation, Consumer<Exception> failureHandler) {
     Consumer<LedgerWriter.Submission> commitHandler =
         _ -> {
           publisher.takeOwnership(ledger.getState().getTables().getVersion());
@@ -165,9 +196,7 @@ public final class TableIngest {
             offsets ->
                 ledger.submitCommand(
                     new LedgerCommand.CommitTable(commitFactory.apply(offsets)),
-                    commitHandler,
-                    failureCallback::handleFailure),
-            failureCallback::handleFailure));
+                    commitHandler, failureHandler::accept), failureHandler::accept));
   }
 
   private void reportOutcome(

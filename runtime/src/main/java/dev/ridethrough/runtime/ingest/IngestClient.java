@@ -125,7 +125,7 @@ final class IngestClient {
     if (cause instanceof IngestRefusedException refusal) {
       return new ProblemException(
           switch (refusal.getReason()) {
-            case RESPONSE_UNAVAILABLE -> HttpResponseStatus.CONFLICT;
+            case RESPONSE_UNAVAILABLE, TABLE_FULL -> HttpResponseStatus.CONFLICT;
             case JOB_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case OVERLOADED, JOB_UPDATED -> HttpResponseStatus.TOO_MANY_REQUESTS;
           },

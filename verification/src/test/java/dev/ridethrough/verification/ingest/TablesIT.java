@@ -1,5 +1,8 @@
 package dev.ridethrough.verification.ingest;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
@@ -104,6 +107,25 @@ class TablesIT {
             "{\"meter_id\":\"a\",\"transformer_id\":2,\"multiplier\":1,\"since\":\"2023-11-14T22:13:25Z\"}");
     gateway.sendGet(getRowsPath("meters") + "?key=c").requireStatus(404);
     gateway.sendGet(getRowsPath("transformers") + "?key=2").requireStatus(200);
+  }
+
+  @Test
+  void refusesTheKeyPastTheLimitOfACopiedTableOnEveryGateway() {
+    gateway.submitJob(formatJob(METERS + TRANSFORMERS.formatted(""), LOAD_QUERY)).requireStatus(201);
+    String header = "transformer_id,feeder_id\n";
+    for (int first = 0; first < 1_000_000; first += 250_000) {
+      changeRows("transformers", IntStream.range(first, first + 250_000).mapToObj(id -> id + ",1\n").collect(Collectors.joining("", header, "")));
+    }
+    String path = getRowsPath("transformers");
+
+    for (ApiClient client : List.of(gateway, cluster.getGateway(1))) {
+      assertThat(client.sendPost(path, "text/csv", header + "0,2\n-1,2").requireStatus(409).body()).contains("more than 1,000,000 keys");
+    }
+    assertThat(gateway.sendGet(path + "?key=0").body()).contains("\"feeder_id\":1");
+    changeRows("transformers", header + "0,2");
+    gateway.sendPost(path + "?action=delete", "text/csv", "transformer_id\n7").requireStatus(200);
+    changeRows("transformers", header + "-1,2");
+    gateway.sendPost(path, "text/csv", header + "7,2").requireStatus(409);
   }
 
   @Test
