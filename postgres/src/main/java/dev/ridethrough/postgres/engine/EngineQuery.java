@@ -39,7 +39,7 @@ public final class EngineQuery implements RowCursor {
       rewriter = new QueryRewriter(connection, context);
       rewriter.rewriteQuery(query);
       statement = connection.prepareQuery(query);
-      fields = connection.callEngine(() -> listFields(statement.getMetaData()));
+      fields = NumericColumns.correctTypes(describeStatement(statement), query, tree -> describeStatement(connection.prepareQuery(tree)));
     } catch (RuntimeException | StackOverflowError e) {
       connection.close();
       throw e;
@@ -109,8 +109,16 @@ public final class EngineQuery implements RowCursor {
             ? null
             : Instant.ofEpochSecond(micros / 1_000_000, micros % 1_000_000 * 1_000);
       }
+      case NUMERIC -> {
+        Object value = row.getObject(index + 1);
+        yield value instanceof Double number ? NumericColumns.convertDouble(number) : value;
+      }
       default -> EngineConnection.convertValue(row.getObject(index + 1));
     };
+  }
+
+  private List<Field> describeStatement(PreparedStatement prepared) {
+    return connection.callEngine(() -> listFields(prepared.getMetaData()));
   }
 
   private static List<Field> listFields(ResultSetMetaData metadata) throws SQLException {

@@ -1,5 +1,7 @@
 package dev.ridethrough.postgres.engine;
 
+import java.util.Set;
+
 import static dev.ridethrough.postgres.engine.SyntaxNodes.createCall;
 import static dev.ridethrough.postgres.engine.SyntaxNodes.createCast;
 import static dev.ridethrough.postgres.engine.SyntaxNodes.createString;
@@ -24,7 +26,9 @@ import tools.jackson.databind.node.ObjectNode;
  * those that depend on the session with constants.
  */
 record FunctionRewriter(Engine engine, StatementContext context, LongSupplier catalogScanId) {
-  /** The arguments of {@code call} must have been rewritten. */
+  private static final Set<String> DIVISIONS = Set.of("/", "//", "%", "mod");
+
+/** The arguments of {@code call} must have been rewritten. */
   void rewriteCall(ObjectNode call) {
     String name = getText(call, "function_name").toLowerCase(Locale.ROOT);
     List<JsonNode> arguments = listChildren(call);
@@ -35,6 +39,9 @@ record FunctionRewriter(Engine engine, StatementContext context, LongSupplier ca
       replaceNode(call, createCall(Engine.NAME_PREFIX + name, arguments));
     } else if (!engine.builtInFunctionNames().contains(name)) {
       throw SqlState.FUNCTION_NOT_FOUND.createError("function %s does not exist", name);
+    } else if (DIVISIONS.contains(name) && arguments.size() == 2 && !isNonZeroConstant(arguments.getLast())) {
+      // The engine would return NULL or infinity.
+      call.putArray("children").add(arguments.getFirst()).add(createCall(Engine.NAME_PREFIX + "check_divisor", arguments));
     }
   }
 
@@ -70,6 +77,11 @@ record FunctionRewriter(Engine engine, StatementContext context, LongSupplier ca
               appendArgument(arguments, SyntaxNodes.createInteger(catalogScanId.getAsLong())));
       default -> null;
     };
+  }
+
+  private static boolean isNonZeroConstant(JsonNode node) {
+    JsonNode value = node.at("/value/value");
+    return SyntaxNodes.hasClass(node, "CONSTANT") && value.isNumber() && value.asDouble() != 0;
   }
 
   private @Nullable String readSetting(List<JsonNode> arguments) {

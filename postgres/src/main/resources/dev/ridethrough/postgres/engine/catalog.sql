@@ -29,6 +29,8 @@ CREATE MACRO ridethrough_col_description(class_oid, ordinal) AS NULL::VARCHAR;
 CREATE MACRO ridethrough_has_schema_privilege(a, b, c := NULL) AS true;
 CREATE MACRO ridethrough_has_table_privilege(a, b, c := NULL) AS upper(coalesce(c, b::VARCHAR)) LIKE '%SELECT%';
 CREATE MACRO ridethrough__pg_expandarray(elements) AS {'x': NULL::SMALLINT, 'n': NULL::INTEGER};
+CREATE MACRO ridethrough_check_divisor(dividend, divisor) AS
+  CASE WHEN divisor = 0 AND dividend IS NOT NULL THEN error('division by zero') ELSE divisor END;
 CREATE MACRO ridethrough_differs_ignoring_case(text, pattern) AS NOT regexp_matches(text, pattern, 'i');
 CREATE MACRO ridethrough_array_lower(elements, dimension) AS CASE WHEN len(elements) > 0 THEN 1 END;
 CREATE MACRO ridethrough_array_upper(elements, dimension) AS nullif(len(elements), 0);
