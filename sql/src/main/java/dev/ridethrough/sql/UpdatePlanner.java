@@ -200,8 +200,7 @@ public final class UpdatePlanner {
     String difference =
         hasSameText
             ? "a literal, in which an earlier release kept a line break"
-            : !running.window().equals(successor.window())
-                ? "its windows"
+            
                 : !running.resultSchema().equals(successor.resultSchema())
                         || !running
                             .listAggregatedRowColumns()

@@ -162,7 +162,6 @@ class UpdatePlannerTest {
           queries:          | backup: {mode: none}$queries:      | backup.mode
           queries:          | time_to_live: 1h$queries:          | time_to_live
           AS total          | AS sum_total                       | of its result columns; give it a new name
-          SECOND            | MINUTE                             | in its windows
           """)
   void refusesChangeWithItsReason(String oldPart, String newPart, String reason) {
     String yaml = text.replace(oldPart, newPart.replace('$', '\n'));

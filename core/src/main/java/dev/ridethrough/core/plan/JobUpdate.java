@@ -91,15 +91,34 @@ public record JobUpdate(
   private List<QueryLifetime> listLifetimes(int version, long boundaryMillis) {
     List<QueryLifetime> lifetimes = new ArrayList<>(plan.history().lifetimes());
     for (int index : removedQueryIndexes) {
-      lifetimes.set(index, lifetimes.get(index).endAt(getWindow(index), boundaryMillis));
+      lifetimes.set(index, lifetimes.get(index).endAt(getWindow(index), findHandoverMillis(index, boundaryMillis)));
     }
     for (int index : discardedQueryIndexes) {
       lifetimes.set(index, lifetimes.get(index).discardAt(boundaryMillis));
     }
     while (lifetimes.size() < plan.queries().size()) {
-      lifetimes.add(QueryLifetime.startAt(version, getWindow(lifetimes.size()), boundaryMillis));
+      WindowSpec window = getWindow(lifetimes.size());
+      String name = plan.queries().get(lifetimes.size()).name();
+      // Under one name, a window is identified by its end.
+      long precedingEndMillis =
+          IntStream.range(0, lifetimes.size())
+              .filter(index -> plan.queries().get(index).name().equals(name) && !lifetimes.get(index).isDiscarded())
+              .mapToLong(index -> lifetimes.get(index).lastEndMillis())
+              .max()
+              .orElse(0);
+      lifetimes.add(QueryLifetime.startAt(version, window, boundaryMillis).startAfter(window, precedingEndMillis));
     }
     return List.copyOf(lifetimes);
+  }
+
+  /** A query with new SQL continues until the first window of that starts, so that there is no gap. */
+  private long findHandoverMillis(int queryIndex, long boundaryMillis) {
+    String name = plan.queries().get(queryIndex).name();
+    int lastIndex = plan.queries().stream().map(QueryPlan::name).toList().lastIndexOf(name);
+    WindowSpec window = getWindow(lastIndex);
+    return boundaryMillis == 0 || discardedQueryIndexes.contains(queryIndex) || window.equals(getWindow(queryIndex))
+        ? boundaryMillis
+        : window.getStart(window.getFirstEndStartingFrom(boundaryMillis));
   }
 
   /** Panes respect the removed queries until their last windows end, and are then larger again. */

@@ -25,6 +25,11 @@ public record QueryLifetime(
         planVersion, findLastEnd(window, boundaryMillis), UNBOUNDED_MILLIS, UNBOUNDED_MILLIS);
   }
 
+  /** Returns this lifetime without the windows that end by {@code endMillis}. */
+  QueryLifetime startAfter(WindowSpec window, long endMillis) {
+    return new QueryLifetime(planVersion, Math.max(afterEndMillis, window.getSliceStart(endMillis)), lastEndMillis, discardedMillis);
+  }
+
   /** Returns this lifetime without the windows that start at or after {@code boundaryMillis}. */
   QueryLifetime endAt(WindowSpec window, long boundaryMillis) {
     return new QueryLifetime(

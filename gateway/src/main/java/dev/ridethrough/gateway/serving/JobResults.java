@@ -428,7 +428,9 @@ final class JobResults {
               for (ResultVersion version : versions) {
                 List<byte[]> fragments =
                     listFirstOffsets(version).stream().map(records::get).toList();
-                results.add(new ServedResult(query, version, fragments));
+                long endMillis = version.windowEndMillis();
+long startMillis = createHandle(query.queryIndex()).findWindow(endMillis).getStart(endMillis);
+results.add(new ServedResult(query, version, fragments, startMillis));
               }
               callback.handleSuccess(wrapper.apply(results));
             },

@@ -1,5 +1,8 @@
 package dev.ridethrough.gateway.serving;
 
+import java.util.List;
+import dev.ridethrough.core.plan.WindowSpec;
+
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import java.util.UUID;
@@ -31,8 +34,35 @@ public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
     return plan.queries().get(queryIndex);
   }
 
-  /** Returns the end of the earliest window that starts at or after {@code startMillis}. */
-  long getWindowEnd(long startMillis) {
-    return getQuery().window().getFirstEndStartingFrom(startMillis);
+  /** Returns the end of the earliest window of any definition that starts at or after {@code startMillis}. */
+  public long getWindowEnd(long startMillis) {
+    long minEndMillis = Long.MIN_VALUE;
+    for (int index : listEarlierDefinitions()) {
+      long endMillis = Math.max(minEndMillis, getWindow(index).getFirstEndStartingFrom(startMillis));
+      if (endMillis <= getLastEndMillis(index)) {
+        return endMillis;
+      }
+      minEndMillis = Math.max(minEndMillis, getLastEndMillis(index) + 1);
+    }
+    return Math.max(minEndMillis, getWindow(plan.listDefinitionIndexes(queryIndex).getLast()).getFirstEndStartingFrom(startMillis));
+  }
+
+  /** Returns the windows of the definition that publishes the window that ends at {@code endMillis}. */
+  public WindowSpec findWindow(long endMillis) {
+    List<Integer> indexes = plan.listDefinitionIndexes(queryIndex);
+    return getWindow(indexes.stream().filter(index -> endMillis <= getLastEndMillis(index)).findFirst().orElse(indexes.getLast()));
+  }
+
+  private List<Integer> listEarlierDefinitions() {
+    List<Integer> indexes = plan.listDefinitionIndexes(queryIndex);
+    return indexes.subList(0, indexes.size() - 1);
+  }
+
+  private WindowSpec getWindow(int index) {
+    return plan.queries().get(index).window();
+  }
+
+  private long getLastEndMillis(int index) {
+    return plan.history().lifetimes().get(index).lastEndMillis();
   }
 }

@@ -209,10 +209,9 @@ final class ResultScan {
 
   /** Returns the end of the first window whose column is at least {@code timeMillis}, or less. */
   private long convertToEnd(int columnIndex, long timeMillis) {
-    WindowSpec window = table.query().getQuery().window();
     return columnIndex == RowLayout.WINDOW_END_INDEX
         ? timeMillis
-        : window.getFirstEndStartingFrom(timeMillis);
+        : table.query().getWindowEnd(timeMillis);
   }
 
   private static List<@Nullable Object> evaluateOperands(

@@ -17,7 +17,7 @@ import java.util.List;
 
 /**
  * The calls of a {@code ResultSource} between a gateway and its query process. Both run the same
- * build, so there is no version. A response starts with whether the call has succeeded.
+ * build, so there is no version. The first frame has the key of the session's source. A response starts with whether the call has succeeded.
  */
 final class SourceProtocol {
   static final int PLAN_FORMAT_VERSION = 1;
@@ -49,7 +49,8 @@ final class SourceProtocol {
     return new ByteReader(readFully(channel, readFully(channel, Integer.BYTES).getInt(0)).array());
   }
 
-  static ByteWriter writeVersion(ByteWriter writer, ResultVersion version) {
+  static ByteWriter writeResult(ByteWriter writer, ServedResult result) {
+ResultVersion version = result.version();
     return writer
         .writeLong(version.windowEndMillis())
         .writeLong(version.version())
@@ -60,7 +61,7 @@ final class SourceProtocol {
         .writeLong(version.byteCount())
         .writeLong(version.revision().round())
         .writeLong(version.revision().number())
-        .writeBoolean(version.revision().isFinal());
+        .writeBoolean(version.revision().isFinal()).writeLong(result.windowStartMillis());
   }
 
   static ServedResult readResult(ByteReader reader, QueryHandle query) {
@@ -74,7 +75,7 @@ final class SourceProtocol {
             reader.readList(reader::readLong),
             reader.readLong(),
             new Revision(reader.readLong(), reader.readLong(), reader.readBoolean()));
-    return new ServedResult(query, version, List.of());
+    return new ServedResult(query, version, List.of(), reader.readLong());
   }
 
   static ByteWriter writeSubscription(ByteWriter writer, Subscription subscription) {

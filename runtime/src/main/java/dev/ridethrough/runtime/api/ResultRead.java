@@ -28,9 +28,9 @@ public final class ResultRead {
 
   /** A page of large versions has fewer than the selection's limit. */
   public ResultPage readPage(WindowSelection selection) {
-    WindowSpec window = getQuery().getQuery().window();
+    
     return readPageByEnd(
-        selection.findFromEnd(window), selection.findToEnd(window), selection.limit());
+        selection.findFromEnd(getQuery()), selection.findToEnd(getQuery()), selection.limit());
   }
 
   ResultPage readPageByEnd(long fromEndMillis, long toEndMillis, int limit) {

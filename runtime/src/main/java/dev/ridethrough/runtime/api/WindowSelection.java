@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.api;
 
+import dev.ridethrough.gateway.serving.QueryHandle;
+
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
@@ -21,12 +23,12 @@ public record WindowSelection(
   }
 
   /** Returns the inclusive limit on window ends that both lower limits give. */
-  public long findFromEnd(WindowSpec window) {
-    return Math.max(endFromMillis, window.getFirstEndStartingFrom(fromMillis));
+  public long findFromEnd(QueryHandle query) {
+    return Math.max(endFromMillis, query.getWindowEnd(fromMillis));
   }
 
   /** Returns the exclusive limit on window ends that both upper limits give. */
-  public long findToEnd(WindowSpec window) {
-    return Math.min(endToMillis, window.getFirstEndStartingFrom(toMillis));
+  public long findToEnd(QueryHandle query) {
+    return Math.min(endToMillis, query.getWindowEnd(toMillis));
   }
 }

@@ -112,13 +112,13 @@ public record QueryView(
         summary.inexactWindowCount(),
         WindowEnds.countWindows(window, outdatedEnds),
         summary.oldestInexactEndsMillis().stream()
-            .map(endMillis -> Window.fromEnd(window, endMillis))
+            .map(endMillis -> Window.fromEnd(handle.findWindow(endMillis), endMillis))
             .toList(),
         latest == null
             ? null
             : new Latest(
                 Instant.ofEpochMilli(latest.windowEndMillis()),
-                Instant.ofEpochMilli(window.getFirstEnd(latest.windowEndMillis())),
+                Instant.ofEpochMilli(handle.findWindow(latest.windowEndMillis() + 1).getFirstEnd(latest.windowEndMillis())),
                 latest.status(),
                 Instant.ofEpochMilli(latest.publishedAtMillis())),
         latePanes == null ? null : latePanes.findNewestWindow(window));

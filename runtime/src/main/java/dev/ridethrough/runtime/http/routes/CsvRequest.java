@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.http.routes;
 
+import dev.ridethrough.gateway.serving.QueryHandle;
+
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
@@ -30,18 +32,18 @@ final class CsvRequest {
   }
 
   static RowSelection parseSelection(
-      QueryPlan query, QueryParameters parameters, boolean isLatestOnly) {
+      QueryHandle query, QueryParameters parameters, boolean isLatestOnly) {
     if (parameters.findText("limit") != null || parameters.findText("cursor") != null) {
       throw new ServingException(
           ErrorCode.INVALID_ARGUMENT,
           "CSV has no pages; replace limit and cursor with from and to");
     }
-    KeyFilter keys = KeyParameters.parseFilter(query, parameters);
+    KeyFilter keys = KeyParameters.parseFilter(query.getQuery(), parameters);
     WindowSelection windows = parameters.parseWindowSelection();
     return isLatestOnly
         ? RowSelection.ofLatestWindow(keys)
         : new RowSelection(
-            windows.findFromEnd(query.window()), windows.findToEnd(query.window()), false, keys);
+            windows.findFromEnd(query), windows.findToEnd(query), false, keys);
   }
 
   /** Returns 0 if {@code mediaType} is not listed. */

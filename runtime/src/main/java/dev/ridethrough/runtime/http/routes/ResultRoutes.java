@@ -50,7 +50,7 @@ public record ResultRoutes(ResultApi api, ResultStreamer streamer) {
                 if (CsvRequest.isRequested(parameters, acceptedTypes)) {
                   QueryHandle query = read.getQuery();
                   RowSelection selection =
-                      CsvRequest.parseSelection(query.getQuery(), parameters, isLatestOnly);
+                      CsvRequest.parseSelection(query, parameters, isLatestOnly);
                   api.runScan(
                       getPrincipal(request),
                       query,

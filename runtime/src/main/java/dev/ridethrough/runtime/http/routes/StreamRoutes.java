@@ -62,7 +62,7 @@ public record StreamRoutes(ResultApi api, ResultStreamer streamer) {
             : Long.valueOf(
                 parameters
                     .parseWindowSelection()
-                    .findFromEnd(stream.getQuery().getQuery().window()));
+                    .findFromEnd(stream.getQuery()));
     StreamPosition lastPosition =
         Optional.ofNullable(request.findHeader(LAST_EVENT_ID))
             .filter(eventId -> !eventId.isEmpty())
