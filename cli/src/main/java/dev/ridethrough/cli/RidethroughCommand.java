@@ -1,5 +1,7 @@
 package dev.ridethrough.cli;
 
+import dev.ridethrough.cli.job.TokenCommand;
+
 import dev.ridethrough.cli.cluster.ClusterCommand;
 import dev.ridethrough.cli.config.CredentialsCommand;
 import dev.ridethrough.cli.config.OptionDefaults;
@@ -40,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       WorkerCommand.class,
       CredentialsCommand.class,
       BrokersCommand.class,
+TokenCommand.class,
       LogCommand.class,
       JobCommand.class,
       IngestCommand.class,

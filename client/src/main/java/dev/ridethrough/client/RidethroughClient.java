@@ -438,6 +438,21 @@ public final class RidethroughClient {
     return headers;
   }
 
+  /** Returns the token's secret, which nothing returns again. An empty prefix permits all jobs. */
+  public String createToken(String name, List<String> rights, String jobPrefix) {
+    String body = Json.MAPPER.writeValueAsString(Map.of("name", name, "rights", rights, "job_prefix", jobPrefix));
+    Response response = sendRequest(ApiRequest.createPost("/v1/tokens", "application/json", body));
+    return Json.parseResponse(response.requireSuccess().body()).path("token").asString();
+  }
+
+  public List<JsonNode> listTokens() {
+    return getJson("/v1/tokens").path("tokens").valueStream().toList();
+  }
+
+  public void revokeToken(String name) {
+    deleteResource(ApiRequest.withoutBody("DELETE", "/v1/tokens/" + ApiRequest.encodeComponent(name)));
+  }
+
   private JsonNode getJson(String path) {
     return Json.parseResponse(sendGet(path).requireSuccess().body());
   }

@@ -182,7 +182,7 @@ final class LoginHandler extends ByteToMessageDecoder {
 
   private void startSession(
       ChannelHandlerContext context, Map<String, String> values, @Nullable String token) {
-    Principal.fromToken(credentials, token).checkRight(AccessRight.READ);
-    client = sessions.startSession(context.channel(), values);
+    
+    client = sessions.startSession(context.channel(), values, token);
   }
 }

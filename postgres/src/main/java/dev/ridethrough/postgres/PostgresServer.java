@@ -1,5 +1,10 @@
 package dev.ridethrough.postgres;
 
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.Map;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.runtime.api.ResultSource;
@@ -24,19 +29,21 @@ public final class PostgresServer implements AutoCloseable {
   private final Channel listener;
 
   /**
-   * Port 0 in {@code listen} is any free port. With credentials, a client needs TLS and a token
-   * with the read right, and then reads all of {@code source}.
+   * Port 0 in {@code listen} is any free port. With credentials, a client needs TLS and a token.
+   *
+   * @param sourceOpener returns what a token may read, or throws; it must not block
    */
   public PostgresServer(
-      Endpoint listen, @Nullable Credentials credentials, ResultSource source, QueryLimits limits) {
+      Endpoint listen, @Nullable Credentials credentials, Function<@Nullable String, ResultSource> sourceOpener, QueryLimits limits) {
     NodeConfig.checkExposure(listen, credentials);
-    process = new QueryProcess(source, limits);
+    Map<UUID, ResultSource> sourcesByKey = new ConcurrentHashMap<>();
+process = new QueryProcess(sourcesByKey, limits);
     listener =
         Listener.startListener(
             NioServerSocketChannel.class,
             listen.resolveAddress(),
             credentials,
-            new SessionRelay(process));
+            new SessionRelay(process, sourceOpener, sourcesByKey));
   }
 
   /** Returns a libpq URI, with which a client verifies the server if that has credentials. */

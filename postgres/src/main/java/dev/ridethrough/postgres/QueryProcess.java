@@ -1,5 +1,8 @@
 package dev.ridethrough.postgres;
 
+import java.util.UUID;
+import java.util.Map;
+
 import dev.ridethrough.postgres.remote.SourceServer;
 import dev.ridethrough.runtime.api.ResultSource;
 import java.io.BufferedReader;
@@ -38,12 +41,12 @@ final class QueryProcess implements AutoCloseable {
     }
   }
 
-  private final ResultSource source;
+  private final Map<UUID, ResultSource> sourcesByKey;
   private final QueryLimits limits;
   private @Nullable Child child;
 
-  QueryProcess(ResultSource source, QueryLimits limits) {
-    this.source = source;
+  QueryProcess(Map<UUID, ResultSource> sourcesByKey, QueryLimits limits) {
+    this.sourcesByKey = sourcesByKey;
     this.limits = limits;
   }
 
@@ -85,7 +88,7 @@ final class QueryProcess implements AutoCloseable {
       QueryProcessMain.deleteDirectory(directory);
       throw e;
     }
-    Thread.startVirtualThread(() -> SourceServer.acceptConnections(listener, source));
+    Thread.startVirtualThread(() -> SourceServer.acceptConnections(listener, sourcesByKey));
     CompletableFuture<Boolean> readiness = new CompletableFuture<>();
     Thread.ofPlatform()
         .name("postgres-query-process")

@@ -1,5 +1,9 @@
 package dev.ridethrough.postgres;
 
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.postgres.engine.Cancellation;
 import dev.ridethrough.postgres.engine.Engine;
@@ -25,7 +29,7 @@ final class SessionPool implements SessionHost {
   /** The engine's parser and planner recurse on this stack, up to their own limit of depth. */
   private static final long STACK_BYTES = 16 << 20;
 
-  private static final Set<String> LOGIN_PARAMETERS = Set.of("user", "database", "options");
+  private static final Set<String> LOGIN_PARAMETERS = Set.of("user", "database", "options", SessionRelay.SOURCE_KEY_PARAMETER);
   private static final Pattern OPTION =
       Pattern.compile("(?:-c\\s*|--)([\\w.]+)=((?:\\\\.|[^\\s\\\\])*+)");
 
@@ -43,7 +47,8 @@ final class SessionPool implements SessionHost {
   }
 
   @Override
-  public ClientChannel startSession(Channel channel, Map<String, String> parameters) {
+  public ClientChannel startSession(Channel channel, Map<String, String> parameters, @Nullable String token) {
+UUID sourceKey = UUID.fromString(Objects.requireNonNull(parameters.get(SessionRelay.SOURCE_KEY_PARAMETER)));
     // The first half of the key is a process ID, which clients expect to be positive.
     Login login = new Login(parseSettings(parameters), random.nextLong() >>> 1, new Cancellation());
     ClientChannel client = new ClientChannel(channel);
@@ -52,7 +57,7 @@ final class SessionPool implements SessionHost {
     Thread.ofPlatform()
         .name("postgres-session")
         .stackSize(STACK_BYTES)
-        .start(() -> runSession(login, client));
+        .start(() -> runSession(login, client, sourceKey));
     return client;
   }
 
@@ -63,8 +68,8 @@ final class SessionPool implements SessionHost {
     }
   }
 
-  private void runSession(Login login, ClientChannel client) {
-    try (RemoteResultSource source = new RemoteResultSource(sourceSocket, cache)) {
+  private void runSession(Login login, ClientChannel client, UUID sourceKey) {
+    try (RemoteResultSource source = new RemoteResultSource(sourceSocket, sourceKey, cache)) {
       new Session(engine, source, decoder, login, client).serveClient();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

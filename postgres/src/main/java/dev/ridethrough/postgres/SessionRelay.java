@@ -1,5 +1,11 @@
 package dev.ridethrough.postgres;
 
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+import dev.ridethrough.runtime.api.ResultSource;
+import java.util.UUID;
+import java.util.function.Function;
+
 import dev.ridethrough.postgres.transport.ClientChannel;
 import dev.ridethrough.postgres.transport.Messages;
 import dev.ridethrough.postgres.type.SqlState;
@@ -19,24 +25,38 @@ import java.util.concurrent.Semaphore;
 final class SessionRelay implements SessionHost {
   static final int MAX_SESSION_COUNT = 100;
 
+  
+  /** The startup parameter with the random key by which a session opens its own source. */
+  static final String SOURCE_KEY_PARAMETER = "ridethrough.source_key";
+
   private static final int CHUNK_BYTES = 64 << 10;
   private static final Duration WAIT_INTERVAL = Duration.ofHours(1);
 
   private final QueryProcess process;
+private final Function<@Nullable String, ResultSource> sourceOpener;
+private final Map<UUID, ResultSource> sourcesByKey;
   private final Semaphore permits = new Semaphore(MAX_SESSION_COUNT);
 
-  SessionRelay(QueryProcess process) {
+  SessionRelay(QueryProcess process, Function<@Nullable String, ResultSource> sourceOpener, Map<UUID, ResultSource> sourcesByKey) {
+this.sourceOpener = sourceOpener;
+this.sourcesByKey = sourcesByKey;
     this.process = process;
   }
 
   @Override
-  public ClientChannel startSession(Channel channel, Map<String, String> parameters) {
+  public ClientChannel startSession(Channel channel, Map<String, String> clientParameters, @Nullable String token) {
+ResultSource source = sourceOpener.apply(token);
     if (!permits.tryAcquire()) {
       throw SqlState.TOO_MANY_CONNECTIONS.createError(
           "the gateway has its limit of %d PostgreSQL sessions; use another gateway",
           MAX_SESSION_COUNT);
     }
     channel.closeFuture().addListener(_ -> permits.release());
+    UUID sourceKey = UUID.randomUUID();
+    sourcesByKey.put(sourceKey, source);
+    channel.closeFuture().addListener(_ -> sourcesByKey.remove(sourceKey));
+    Map<String, String> parameters = new LinkedHashMap<>(clientParameters);
+    parameters.put(SOURCE_KEY_PARAMETER, sourceKey.toString());
     ClientChannel client = new ClientChannel(channel);
     ByteBuf startup = Unpooled.buffer().writeInt(0).writeInt(LoginHandler.PROTOCOL_VERSION);
     parameters.forEach(

@@ -45,7 +45,7 @@ public final class GatewayCommand implements Callable<Integer> {
         new PostgresServer(
             config.listen().withPort(postgresPort),
             config.credentials(),
-            api.results().openSource(new Principal(Set.of(AccessRight.READ))),
+            token -> api.results().openSource(api.authenticator().findPrincipal(token)),
             QueryLimits.fromRuntime());
     LoggerFactory.getLogger(GatewayCommand.class)
         .info(

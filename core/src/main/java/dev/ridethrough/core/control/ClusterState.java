@@ -58,7 +58,8 @@ public final class ClusterState {
   /** The latest periods without a worker or without control records. No snapshot has them. */
   private TimeRanges outages = TimeRanges.EMPTY;
 
-  private long version;
+  private volatile TokenTable tokens = TokenTable.EMPTY;
+private long version;
   private long membershipVersion;
 
   /** The version of the last change that may concern every job. */
@@ -74,7 +75,12 @@ public final class ClusterState {
     return state;
   }
 
-  /** Returns a number that grows with every change. */
+  /** Unlike the other methods, it may be called on any thread. */
+public TokenTable getTokens() {
+return tokens;
+}
+
+/** Returns a number that grows with every change. */
   public long getVersion() {
     return version;
   }
@@ -224,7 +230,9 @@ public final class ClusterState {
       case NodeLeft leave -> placement.removeMember(leave.node(), Status.LEFT);
       case NodeSuspected report -> applyReport(report, placement);
       case SuspicionRefuted refutation -> membership.applyRefutation(refutation, offset);
-      case Tick tick -> changed = applyTick(tick, offset, placement);
+      case ControlRecord.TokenCreated creation -> tokens = getTokens().applyCreation(creation);
+case ControlRecord.TokenRevoked revocation -> tokens = getTokens().applyRevocation(revocation);
+case Tick tick -> changed = applyTick(tick, offset, placement);
       case Barrier _, SnapshotChunk _ -> changed = false;
     }
     if (changed) {
@@ -277,7 +285,7 @@ public final class ClusterState {
         jobList.stream().map(JobState::createSnapshot).toList(),
         List.copyOf(retiredJobIds),
         schedule.createSnapshot(),
-        departureExpiry);
+        departureExpiry, tokens.equals(TokenTable.EMPTY) ? null : tokens);
   }
 
   /** Returns whether this node has seen a job named {@code name} deleted. Nodes may differ. */
@@ -292,6 +300,7 @@ public final class ClusterState {
     membershipVersion = version;
     lastTickOffset = snapshot.lastTickOffset();
     falseSuspicionCount = snapshot.falseSuspicionCount();
+tokens = Objects.requireNonNullElse(snapshot.tokens(), TokenTable.EMPTY);
     membership = new Membership(snapshot.nodes());
     schedule.restoreSnapshot(snapshot.schedule());
     if (membership.getWorkerCount() == 0) {

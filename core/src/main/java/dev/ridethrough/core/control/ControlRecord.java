@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlRecord.NodeLeft.class, name = "node_left"),
   @JsonSubTypes.Type(value = ControlRecord.NodeSuspected.class, name = "node_suspected"),
   @JsonSubTypes.Type(value = ControlRecord.SuspicionRefuted.class, name = "suspicion_refuted"),
+  @JsonSubTypes.Type(value = ControlRecord.TokenCreated.class, name = "token_created"),
+  @JsonSubTypes.Type(value = ControlRecord.TokenRevoked.class, name = "token_revoked"),
   @JsonSubTypes.Type(value = ControlRecord.Tick.class, name = "tick"),
   @JsonSubTypes.Type(value = ControlRecord.Barrier.class, name = "barrier"),
   @JsonSubTypes.Type(value = ControlRecord.SnapshotChunk.class, name = "snapshot_chunk")
@@ -182,6 +184,12 @@ public sealed interface ControlRecord {
    * second.
    */
   record Tick(long observedOffset) implements ControlRecord {}
+
+  /** Adds a token, unless its name is taken, or the table has another {@code revocationCount}. */
+  record TokenCreated(TokenTable.Token token, long revocationCount) implements ControlRecord {}
+
+  /** Removes a token, but no later one of the same name. */
+  record TokenRevoked(String secretHash) implements ControlRecord {}
 
   /** Changes nothing. A node that has applied its own barrier has applied all earlier records. */
   record Barrier() implements ControlRecord {}

@@ -43,9 +43,10 @@ public final class RemoteResultSource implements ResultSource, AutoCloseable {
   private final SocketChannel channel;
   private final Cache cache;
 
-  public RemoteResultSource(Path socketFile, Cache cache) throws IOException {
+  public RemoteResultSource(Path socketFile, UUID sourceKey, Cache cache) throws IOException {
     this.channel = SocketChannel.open(UnixDomainSocketAddress.of(socketFile));
     this.cache = cache;
+SourceProtocol.writeFrame(channel, new ByteWriter().writeUuid(sourceKey));
   }
 
   @Override
@@ -111,7 +112,7 @@ public final class RemoteResultSource implements ResultSource, AutoCloseable {
       if (record == null) {
         ByteWriter request = createRequest(Operation.READ_RECORD, result.query());
         record =
-            sendRequest(SourceProtocol.writeVersion(request, result.version()).writeVarLong(index))
+            sendRequest(SourceProtocol.writeResult(request, result).writeVarLong(index))
                 .readBytes();
         cache.records.addValue(key, record);
       }

@@ -1,5 +1,7 @@
 package dev.ridethrough.postgres.remote;
 
+import java.util.Map;
+
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.JsonCodec;
@@ -27,25 +29,29 @@ public final class SourceServer {
   }
 
   /** Serves each connection on a virtual thread, until {@code listener} is closed. */
-  public static void acceptConnections(ServerSocketChannel listener, ResultSource source) {
+  public static void acceptConnections(ServerSocketChannel listener, Map<UUID, ResultSource> sourcesByKey) {
     try {
       while (true) {
         SocketChannel channel = listener.accept();
-        Thread.startVirtualThread(() -> new SourceServer(source).serveConnection(channel));
+        Thread.startVirtualThread(() -> serveConnection(channel, sourcesByKey));
       }
     } catch (IOException _) {
       // The query process has ended.
     }
   }
 
-  private void serveConnection(SocketChannel channel) {
+  private static void serveConnection(SocketChannel channel, Map<UUID, ResultSource> sourcesByKey) {
     try (channel) {
+      ResultSource source = sourcesByKey.get(SourceProtocol.readFrame(channel).readUuid());
+      if (source == null) {
+        return;
+      }
+      SourceServer server = new SourceServer(source);
       while (true) {
         ByteReader request = SourceProtocol.readFrame(channel);
         ByteWriter response = new ByteWriter().writeBoolean(true);
         try {
-          handleRequest(request, response);
-        } catch (ServingException e) {
+          server.handleRequest(request, response); } catch (ServingException e) {
           response = new ByteWriter().writeBoolean(false);
           response.writeString(e.getCode().name()).writeString(String.valueOf(e.getMessage()));
         }
@@ -105,6 +111,6 @@ public final class SourceServer {
 
   private static ByteWriter writeResults(ByteWriter response, List<ServedResult> results) {
     return response.writeList(
-        results, result -> SourceProtocol.writeVersion(response, result.version()));
+        results, result -> SourceProtocol.writeResult(response, result));
   }
 }

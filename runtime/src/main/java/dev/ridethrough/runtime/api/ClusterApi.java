@@ -33,7 +33,7 @@ public final class ClusterApi {
     principal.checkRight(AccessRight.READ);
     return caller.callAndRead(
         gateway::readClusterState,
-        state -> ClusterView.fromState(config.id(), state, describeBrokers()));
+        state -> ClusterView.fromState(config.id(), state, describeBrokers(), principal::mayUseJob));
   }
 
   /** Needs no barrier, so it names the failed brokers while the log has no quorum. */
@@ -44,7 +44,7 @@ public final class ClusterApi {
 
   /** Only a drained broker can be removed. */
   public void setBrokerState(Principal principal, String brokerId, BrokerState state) {
-    principal.checkRight(AccessRight.ADMIN);
+    principal.checkClusterRight(AccessRight.ADMIN);
     BrokerView broker = findBroker(brokerId);
     if (state == BrokerState.REMOVED && broker.state() != BrokerView.State.DRAINED) {
       throw new ServingException(
@@ -57,7 +57,7 @@ public final class ClusterApi {
    * Removes a broker that is down without a drain, although it may hold the only copy of records.
    */
   public void removeLostBroker(Principal principal, String brokerId) {
-    principal.checkRight(AccessRight.ADMIN);
+    principal.checkClusterRight(AccessRight.ADMIN);
     if (findBroker(brokerId).live()) {
       throw new ServingException(
           ErrorCode.CONFLICT,

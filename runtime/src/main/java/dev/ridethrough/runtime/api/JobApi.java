@@ -85,20 +85,19 @@ public final class JobApi {
   public Submission submitJob(
       Principal principal, String sourceText, JobIdentityCheck identityCheck) {
     principal.checkRight(AccessRight.ADMIN);
-    return submitter.submitJob(sourceText, identityCheck);
+    return submitter.submitJob(principal, sourceText, identityCheck);
   }
 
   public Explanation explainJob(Principal principal, String sourceText) {
     principal.checkRight(AccessRight.ADMIN);
     JobPlan plan = submitter.planJob(sourceText);
+principal.checkJobRight(AccessRight.ADMIN, plan.name());
     return new Explanation(
         plan.name(), PlanExplainer.explainPlan(plan), JobSubmitter.listWarnings(sourceText, plan));
   }
 
   public UpdateResponse updateJob(
-      Principal principal, String jobName, UpdateRequest request, JobIdentityCheck identityCheck) {
-    principal.checkRight(AccessRight.ADMIN);
-    JobState job = findJob(jobName);
+      Principal principal, String jobName, UpdateRequest request, JobIdentityCheck identityCheck) { principal.checkJobRight(AccessRight.ADMIN, jobName); JobState job = findJob(jobName);
     identityCheck.checkJob(job);
     Definition definition = caller.readState(() -> Definition.fromJob(job));
     int expectedVersion = requireNonNullElse(request.expectedVersion, definition.plan.getVersion());
@@ -121,9 +120,7 @@ public final class JobApi {
         JobDefinition.parseText(request.sourceText).warnings());
   }
 
-  public void deleteJob(Principal principal, String jobName, JobIdentityCheck identityCheck) {
-    principal.checkRight(AccessRight.ADMIN);
-    JobState job = findJob(jobName);
+  public void deleteJob(Principal principal, String jobName, JobIdentityCheck identityCheck) { principal.checkJobRight(AccessRight.ADMIN, jobName); JobState job = findJob(jobName);
     identityCheck.checkJob(job);
     caller.<UUID>callAgent(
         JobSubmitter.TOPIC_CHANGE_TIMEOUT, callback -> gateway.deleteJob(job.getId(), callback));
@@ -131,7 +128,7 @@ public final class JobApi {
 
   /** Tells a producer how its records will be read, without granting it the read right. */
   public Definition readDefinition(Principal principal, String jobName) {
-    principal.checkRight(AccessRight.INGEST);
+    principal.checkJobRight(AccessRight.INGEST, jobName);
     return caller.<JobState, Definition>callAndRead(
         callback -> gateway.findJob(jobName, callback), Definition::fromJob);
   }

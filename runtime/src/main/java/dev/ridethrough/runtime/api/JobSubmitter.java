@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.api;
 
+import dev.ridethrough.runtime.security.AccessRight;
+
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Log;
@@ -38,8 +40,8 @@ record JobSubmitter(
    */
   private static final Duration REPEATED_SOURCE_START_TIMEOUT = Duration.ofSeconds(2);
 
-  JobApi.Submission submitJob(String sourceText, JobIdentityCheck identityCheck) {
-    JobPlan plan = planJob(sourceText);
+  JobApi.Submission submitJob(Principal principal, String sourceText, JobIdentityCheck identityCheck) { JobPlan plan = planJob(sourceText);
+principal.checkJobRight(AccessRight.ADMIN, plan.name());
     if (identityCheck.expectedId() instanceof UUID jobId) {
       // The retry of a submission must not create its job again after a deletion.
       if (!jobId.equals(findSubmittedJobId(plan, sourceText))) {

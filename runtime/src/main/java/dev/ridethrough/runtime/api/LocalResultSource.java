@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.api;
 
+import dev.ridethrough.runtime.security.AccessRight;
+
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
@@ -17,7 +19,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** The results of this gateway. */
-record LocalResultSource(AgentCaller caller, GatewayNode gateway, MemoryPool pool)
+record LocalResultSource(Principal principal, AgentCaller caller, GatewayNode gateway, MemoryPool pool)
     implements ResultSource {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
 
@@ -28,9 +30,10 @@ record LocalResultSource(AgentCaller caller, GatewayNode gateway, MemoryPool poo
 
   @Override
   public List<QueryHandle> listQueries() {
-    return caller.callAndRead(
+    principal.checkRight(AccessRight.READ);
+return caller.callAndRead(
         gateway::readClusterState,
-        state -> state.listUserJobs().stream().flatMap(LocalResultSource::streamQueries).toList());
+        state -> state.listUserJobs().stream().filter(job -> principal.mayUseJob(job.getPlan().name())).flatMap(LocalResultSource::streamQueries).toList());
   }
 
   @Override
@@ -72,8 +75,8 @@ record LocalResultSource(AgentCaller caller, GatewayNode gateway, MemoryPool poo
   }
 
   private QueryContext createContext(QueryHandle query) {
-    return new QueryContext(
-        caller, gateway.getResultService(), pool, query, ResultService.BARRIER_TIMEOUT_MILLIS);
+    principal.checkJobRight(AccessRight.READ, query.plan().name());
+return new QueryContext(principal, caller, gateway.getResultService(), pool, query, ResultService.BARRIER_TIMEOUT_MILLIS);
   }
 
   private static Stream<QueryHandle> streamQueries(JobState job) {

@@ -1,32 +1,60 @@
 package dev.ridethrough.runtime.api;
 
+import java.util.function.BooleanSupplier;
+
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.security.AccessRight;
-import dev.ridethrough.runtime.security.Credentials;
-import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The client of a request. It has no rights if its token is missing or unknown. */
-public record Principal(Set<AccessRight> rights) {
-  /** A node without {@code credentials} listens on loopback, and grants every right. */
-  public static Principal fromToken(@Nullable Credentials credentials, @Nullable String token) {
-    if (credentials == null) {
-      return new Principal(EnumSet.allOf(AccessRight.class));
-    }
-    return new Principal(token == null ? Set.of() : credentials.resolveRights(token));
+/**
+ * The client of a request. It has no rights if its token is missing or unknown.
+ *
+ * @param tokenName null unless it has a named token
+ * @param jobPrefix starts the name of every job that it may use
+ */
+public record Principal(Set<AccessRight> rights, @Nullable String tokenName, String jobPrefix, BooleanSupplier revocationCheck) {
+  /** Creates the principal of a token from the credentials directory. */
+  public Principal(Set<AccessRight> rights) {
+    this(rights, null, "", () -> false);
   }
 
+  /** A long operation repeats this check, so that a revocation ends it. */
   public void checkRight(AccessRight right) {
     if (rights.isEmpty()) {
-      throw new ServingException(
-          ErrorCode.UNAUTHENTICATED, "the request needs the token in " + right.getTokenFileName());
+      throw new ServingException(ErrorCode.UNAUTHENTICATED, "the request needs the token in " + right.getTokenFileName());
+    }
+    if (revocationCheck.getAsBoolean()) {
+      throw new ServingException(ErrorCode.UNAUTHENTICATED, "token=%s is revoked; use another".formatted(tokenName));
     }
     if (!rights.contains(right)) {
-      throw new ServingException(
-          ErrorCode.PERMISSION_DENIED,
-          "the token does not permit this request; use the one in " + right.getTokenFileName());
+      throw new ServingException(ErrorCode.PERMISSION_DENIED,
+          tokenName == null ? "the token does not permit this request; use the one in " + right.getTokenFileName() : "token=%s lacks the right %s".formatted(tokenName, right.formatName()));
     }
+  }
+
+  /** The refusal does not depend on whether the job exists. */
+  public void checkJobRight(AccessRight right, String jobName) {
+    checkRight(right);
+    if (!mayUseJob(jobName)) {
+      throw createScopeRefusal();
+    }
+  }
+
+  /** For an operation that concerns the jobs of all teams. */
+  public void checkClusterRight(AccessRight right) {
+    checkRight(right);
+    if (!jobPrefix.isEmpty()) {
+      throw createScopeRefusal();
+    }
+  }
+
+  public boolean mayUseJob(String jobName) {
+    return jobName.startsWith(jobPrefix);
+  }
+
+  private ServingException createScopeRefusal() {
+    return new ServingException(ErrorCode.PERMISSION_DENIED, "token=%s permits only the jobs whose names start with '%s'".formatted(tokenName, jobPrefix));
   }
 }

@@ -12,7 +12,7 @@ import dev.ridethrough.runtime.node.AgentCaller;
  *     first barrier on the results topic
  */
 record QueryContext(
-    AgentCaller caller,
+    Principal principal, AgentCaller caller,
     ResultService results,
     MemoryPool pool,
     QueryHandle query,

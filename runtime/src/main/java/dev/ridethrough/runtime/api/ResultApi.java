@@ -52,24 +52,22 @@ public final class ResultApi {
   /** Holds the memory of one page while {@code reader} runs, so it must also write its response. */
   public void runRead(
       Principal principal, String jobName, String queryName, Consumer<ResultRead> reader) {
-    principal.checkRight(AccessRight.READ);
-    try (MemoryPool.Reservation _ = ResultRead.MEMORY.reserveMemory(pool)) {
-      reader.accept(new ResultRead(resolveQuery(jobName, queryName)));
+    principal.checkJobRight(AccessRight.READ, jobName); try (MemoryPool.Reservation _ = ResultRead.MEMORY.reserveMemory(pool)) {
+      reader.accept(new ResultRead(resolveQuery(principal, jobName, queryName)));
     }
   }
 
   /** Holds the memory of one stream while {@code subscriber} runs. */
   public void runStream(
       Principal principal, String jobName, String queryName, Consumer<ResultStream> subscriber) {
-    principal.checkRight(AccessRight.READ);
-    try (MemoryPool.Reservation _ = streams.reserveMemory(pool)) {
+    principal.checkJobRight(AccessRight.READ, jobName); try (MemoryPool.Reservation _ = streams.reserveMemory(pool)) {
       if (getStreamCount() > maxStreamCount) {
         throw new ServingException(
             ErrorCode.RESOURCE_EXHAUSTED,
             "the gateway has its limit of %d result streams; use another gateway, or raise its limit of open files"
                 .formatted(maxStreamCount));
       }
-      subscriber.accept(new ResultStream(resolveQuery(jobName, queryName)));
+      subscriber.accept(new ResultStream(resolveQuery(principal, jobName, queryName)));
     }
   }
 
@@ -82,7 +80,7 @@ public final class ResultApi {
 
   public ResultSource openSource(Principal principal) {
     principal.checkRight(AccessRight.READ);
-    return new LocalResultSource(caller, gateway, pool);
+    return new LocalResultSource(principal, caller, gateway, pool);
   }
 
   /** Holds the memory of one scan while {@code reader} runs. */
@@ -98,12 +96,12 @@ public final class ResultApi {
     return streams.countRequests(pool);
   }
 
-  private QueryContext resolveQuery(String jobName, String queryName) {
+  private QueryContext resolveQuery(Principal principal, String jobName, String queryName) {
     long startNanos = System.nanoTime();
     Duration timeout = Duration.ofMillis(ResultService.BARRIER_TIMEOUT_MILLIS);
     QueryHandle query =
         caller.callAgent(timeout, callback -> gateway.findQuery(jobName, queryName, callback));
     long remainingMillis = timeout.minusNanos(System.nanoTime() - startNanos).toMillis();
-    return new QueryContext(caller, gateway.getResultService(), pool, query, remainingMillis);
+    return new QueryContext(principal, caller, gateway.getResultService(), pool, query, remainingMillis);
   }
 }

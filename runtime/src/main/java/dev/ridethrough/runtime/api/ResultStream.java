@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.api;
 
+import dev.ridethrough.runtime.security.AccessRight;
+
 import static java.util.Objects.requireNonNullElse;
 
 import dev.ridethrough.core.node.MemoryPool;
@@ -52,14 +54,15 @@ public final class ResultStream {
    */
   public Subscription.Batch pollBatch(
       Subscription subscription, @Nullable Duration idleInterval, Runnable idleAction) {
-    return context
-        .caller()
-        .<Subscription.Batch>callAgent(
+    Subscription.Batch batch = context.caller().<Subscription.Batch>callAgent(
             RecordLoader.READ_TIMEOUT,
             callback -> context.results().pollSubscription(subscription, callback),
             requireNonNullElse(idleInterval, RecordLoader.READ_TIMEOUT),
             idleAction)
         .dropRecords();
+    // The token may have been revoked during the wait.
+    context.principal().checkRight(AccessRight.READ);
+    return batch;
   }
 
   /** The adapter holds the reservation while it writes a batch. */

@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.api;
 
+import java.util.ArrayList;
+
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.WindowSpec;
@@ -57,7 +59,7 @@ public final class StatusApi {
   public List<JobSummary> listJobs(Principal principal) {
     principal.checkRight(AccessRight.READ);
     List<JobState> jobs =
-        caller.callAndRead(gateway::readClusterState, state -> List.copyOf(state.listUserJobs()));
+        caller.callAndRead(gateway::readClusterState, state -> state.listUserJobs().stream().filter(job -> principal.mayUseJob(job.getPlan().name())).toList());
     return jobs.isEmpty()
         ? List.of()
         : readReports(jobs, (job, report) -> JobSummary.fromJob(gateway, job, report));
@@ -89,8 +91,7 @@ public final class StatusApi {
   /** The count of late records is no field of a result, because it grows after the last version. */
   public LateRecordPage listLateRecords(
       Principal principal, String jobName, String queryName, WindowSelection selection) {
-    principal.checkRight(AccessRight.READ);
-    QueryHandle query =
+    principal.checkJobRight(AccessRight.READ, jobName); QueryHandle query =
         caller.callAgent(callback -> gateway.findQuery(jobName, queryName, callback));
     return caller.<RejectionTable, LateRecordPage>callAndRead(
         callback -> gateway.getIngestService().readRejections(query.jobId(), callback),
@@ -100,10 +101,14 @@ public final class StatusApi {
   private static LateRecordPage selectLateRecords(
       LatePanes panes, QueryHandle query, WindowSelection selection) {
     int limit = selection.limit();
-    WindowSpec window = query.getQuery().window();
-    List<LatePanes.Window> windows =
-        panes.listWindows(
-            window, selection.findFromEnd(window), selection.findToEnd(window), limit + 1);
+    List<LatePanes.Window> windows = new ArrayList<>();
+    List<Integer> indexes = query.plan().listDefinitionIndexes(query.queryIndex());
+    long fromEndMillis = selection.findFromEnd(query);
+    for (int index : indexes) {
+      long toEndMillis = index == indexes.getLast() ? selection.findToEnd(query) : Math.min(selection.findToEnd(query), query.plan().history().lifetimes().get(index).lastEndMillis() + 1);
+      windows.addAll(panes.listWindows(query.plan().queries().get(index).window(), fromEndMillis, toEndMillis, limit + 1 - windows.size()));
+      fromEndMillis = Math.max(fromEndMillis, toEndMillis);
+    }
     return new LateRecordPage(
         windows.stream().limit(limit).toList(),
         windows.size() > limit ? windows.getLast().windowStart() : null,
@@ -112,8 +117,7 @@ public final class StatusApi {
   }
 
   private JobState findJob(Principal principal, String jobName) {
-    principal.checkRight(AccessRight.READ);
-    return caller.callAgent(callback -> gateway.findJob(jobName, callback));
+    principal.checkJobRight(AccessRight.READ, jobName); return caller.callAgent(callback -> gateway.findJob(jobName, callback));
   }
 
   /** Applies {@code reader} on the event loop; to an empty report, if no worker answers. */

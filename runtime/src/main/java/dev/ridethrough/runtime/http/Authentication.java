@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.http;
 
+import dev.ridethrough.runtime.api.Authenticator;
+
 import static java.util.Objects.requireNonNullElse;
 
 import dev.ridethrough.runtime.api.Principal;
@@ -14,9 +16,9 @@ public final class Authentication {
 
   /** Also stores the principal for {@link #getPrincipal}. */
   public static Principal authenticateRequest(
-      @Nullable Credentials credentials, ServerRequest request) {
+      Authenticator authenticator, ServerRequest request) {
     String token = findBearerToken(requireNonNullElse(request.findHeader("Authorization"), ""));
-    Principal principal = Principal.fromToken(credentials, token);
+    Principal principal = authenticator.resolvePrincipal(token);
     request.setPrincipal(principal);
     return principal;
   }

@@ -41,7 +41,11 @@ public final class ServerResponse {
     channel = connection.getChannel();
   }
 
-  public void setHeader(CharSequence name, String value) {
+  public @Nullable String findHeader(CharSequence name) {
+return headers.get(name);
+}
+
+public void setHeader(CharSequence name, String value) {
     headers.set(name, value);
   }
 

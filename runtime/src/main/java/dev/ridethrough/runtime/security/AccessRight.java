@@ -13,6 +13,9 @@ public enum AccessRight {
 
   /** Returns the name of the file in a credentials directory that holds this right's token. */
   public String getTokenFileName() {
-    return name().toLowerCase(Locale.ROOT) + ".token";
+    return formatName() + ".token"; }
+
+  public String formatName() {
+    return name().toLowerCase(Locale.ROOT);
   }
 }

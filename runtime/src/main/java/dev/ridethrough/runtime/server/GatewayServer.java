@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.server;
 
+import dev.ridethrough.runtime.http.routes.TokenRoutes;
+
 import dev.ridethrough.core.control.NodeState;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.gateway.GatewayNode;
@@ -78,7 +80,7 @@ public final class GatewayServer {
   }
 
   private void startServer(Consumer<GatewayApi> adapterStarter) {
-    NodeRouting routing = new NodeRouting(config, this::checkReadiness, this::listGatewayUrls);
+    
     IngestRoutes ingestRoutes =
         new IngestRoutes(
             runtime,
@@ -86,6 +88,7 @@ public final class GatewayServer {
             gateway.getIngestService(),
             name -> caller.callAgent(callback -> gateway.findJob(name, callback)));
     GatewayApi api = createApi();
+NodeRouting routing = new NodeRouting(config, this::checkReadiness, this::listGatewayUrls, api.authenticator());
     adapterStarter.accept(api);
     int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_HTTP_THREAD_COUNT);
     NettyHttpServer server =
@@ -136,6 +139,7 @@ public final class GatewayServer {
     new StreamRoutes(api.results(), streamer).addRoutes(router);
     new JobRoutes(api.jobs(), api.status()).addRoutes(router);
     new ClusterRoutes(api.cluster()).addRoutes(router);
+new TokenRoutes(api.tokens()).addRoutes(router);
     StaticRoutes.addRoutes(router);
     return router;
   }

@@ -72,7 +72,11 @@ record Machine(Path directory, List<String> joinArguments) implements AutoClosea
     return URI.create(getNode(role).get("url").asString());
   }
 
-  void signalNode(String role, String signal) {
+  String getPostgresUrl() {
+return getNode("gateway").get("postgres_url").asString();
+}
+
+void signalNode(String role, String signal) {
     Commands.runChecked("kill", signal, getNode(role).get("pid").asString());
   }
 

@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.api.view;
 
+import java.util.function.Predicate;
+
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
@@ -40,7 +42,7 @@ public record ClusterView(
 
   /** Call it on the event loop. */
   public static ClusterView fromState(
-      String gatewayId, ClusterState state, BrokerListView brokers) {
+      String gatewayId, ClusterState state, BrokerListView brokers, Predicate<String> jobFilter) {
     Map<NodeIdentity, Integer> primaryCounts = new HashMap<>();
     Map<NodeIdentity, Integer> standbyCounts = new HashMap<>();
     for (JobState job : state.listUserJobs()) {
@@ -64,7 +66,7 @@ public record ClusterView(
                         primaryCounts.getOrDefault(node.identity(), 0),
                         standbyCounts.getOrDefault(node.identity(), 0)))
             .toList();
-    List<String> jobNames = state.listUserJobs().stream().map(job -> job.getPlan().name()).toList();
+    List<String> jobNames = state.listUserJobs().stream().map(job -> job.getPlan().name()).filter(jobFilter).toList();
     int rackCount =
         Math.min(
             countRacks(nodes, NodeIdentity.Role.GATEWAY),

@@ -1,5 +1,8 @@
 package dev.ridethrough.runtime.http.server;
 
+import dev.ridethrough.runtime.api.Authenticator;
+import java.util.regex.Matcher;
+
 import static java.util.Objects.requireNonNullElse;
 
 import dev.ridethrough.runtime.api.Principal;
@@ -33,6 +36,11 @@ final class AccessFilter implements Handler {
   private static final Pattern LOAD_PATH = Pattern.compile("/v1/jobs/[^/]+/loads?");
   private static final Pattern PRODUCER_PATH = Pattern.compile("/v1/jobs/[^/]+/producers/.+");
 
+  private static final Pattern JOB_PATH = Pattern.compile("(?s)/v1/jobs/([^/]+).*");
+
+  /** Their operations limit themselves to the principal's jobs, or show no job. */
+  private static final Pattern TEAM_PATH = Pattern.compile("/v1/(jobs/?|plans|cluster|brokers/?)");
+
   /** Names that no foreign DNS server resolves. */
   private static final Pattern LOCAL_HOST =
       Pattern.compile("localhost|\\d{1,3}(\\.\\d{1,3}){3}|\\[[0-9a-f:.]+]");
@@ -40,11 +48,13 @@ final class AccessFilter implements Handler {
   private static final Pattern PORT_SUFFIX = Pattern.compile(":\\d+$");
 
   private final Handler next;
+private final Authenticator authenticator;
   private final NodeConfig config;
   private final Supplier<List<String>> gatewayUrls;
 
   /** {@code gatewayUrls} lists the origins from which the dashboard may fail over to this one. */
-  AccessFilter(NodeConfig config, Supplier<List<String>> gatewayUrls, Handler next) {
+  AccessFilter(NodeConfig config, Supplier<List<String>> gatewayUrls, Authenticator authenticator, Handler next) {
+this.authenticator = authenticator;
     this.next = next;
     this.config = config;
     this.gatewayUrls = gatewayUrls;
@@ -75,12 +85,28 @@ final class AccessFilter implements Handler {
         return;
       }
     }
-    Principal principal = Authentication.authenticateRequest(credentials, request);
+    Principal principal = Authentication.authenticateRequest(authenticator, request);
+    AccessRight right = findRequiredRight(request.getMethod(), request.getPath());
     // This precedes the reading of a body, and also covers the routes that do not use GatewayApi.
     if (credentials != null && !PUBLIC_PATH.matcher(request.getPath()).matches()) {
-      principal.checkRight(findRequiredRight(request.getMethod(), request.getPath()));
+      checkAccess(principal, right, request.getPath());
     }
-    next.handle(request, response);
+    try {
+      next.handle(request, response);
+    } finally {
+      AuditLog.logChange(principal, right, request, response);
+    }
+  }
+
+  private static void checkAccess(Principal principal, AccessRight right, String path) {
+    Matcher jobPath = JOB_PATH.matcher(path);
+    if (jobPath.matches()) {
+      principal.checkJobRight(right, jobPath.group(1));
+    } else if (TEAM_PATH.matcher(path).matches()) {
+      principal.checkRight(right);
+    } else {
+      principal.checkClusterRight(right);
+    }
   }
 
   private void checkHost(String host) {

@@ -1,0 +1,46 @@
+package dev.ridethrough.core.control;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The named access tokens of a cluster, by name. It is immutable, so any thread may read it.
+ *
+ * @param revocationCount fences creations, so that a repeated one cannot undo a revocation
+ */
+public record TokenTable(List<Token> tokens, long revocationCount) {
+  public static final TokenTable EMPTY = new TokenTable(List.of(), 0);
+
+  /** Every node reads all tokens in every snapshot. */
+  public static final int MAX_TOKEN_COUNT = 1_000;
+
+  /**
+   * A token without its secret.
+   *
+   * @param jobPrefix starts the name of every job that it may use; empty for all jobs
+   * @param secretHash the SHA-256 of the secret, in hexadecimal
+   */
+  public record Token(String name, List<String> rights, String jobPrefix, String secretHash, long createdAtMillis) {}
+
+  public Optional<Token> findByName(String name) {
+    return tokens.stream().filter(token -> token.name.equals(name)).findFirst();
+  }
+
+  public Optional<Token> findByHash(String secretHash) {
+    return tokens.stream().filter(token -> token.secretHash.equals(secretHash)).findFirst();
+  }
+
+  TokenTable applyCreation(ControlRecord.TokenCreated creation) {
+    if (creation.revocationCount() != revocationCount || tokens.size() >= MAX_TOKEN_COUNT || findByName(creation.token().name).isPresent()) {
+      return this;
+    }
+    return new TokenTable(Stream.concat(tokens.stream(), Stream.of(creation.token())).sorted(Comparator.comparing(Token::name)).toList(), revocationCount);
+  }
+
+  TokenTable applyRevocation(ControlRecord.TokenRevoked revocation) {
+    List<Token> remaining = tokens.stream().filter(token -> !token.secretHash.equals(revocation.secretHash())).toList();
+    return remaining.size() == tokens.size() ? this : new TokenTable(remaining, revocationCount + 1);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.ridethrough.core.control;
+
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class TokenTableTest {
+  private final ClusterState state = new ClusterState();
+  private long offset;
+
+  @Test
+  void ignoresARepeatedCreationAfterTheRevocationAndASnapshot() {
+    ControlRecord creation = createToken("first", 0);
+    applyRecord(state, creation);
+    applyRecord(state, new ControlRecord.TokenRevoked("first"));
+    ClusterState restored = ClusterState.decodeSnapshot(state.createSnapshot().encodeSnapshot());
+
+    applyRecord(restored, creation);
+
+    assertThat(restored.getTokens().tokens()).isEmpty();
+  }
+
+  @Test
+  void keepsALaterTokenOfTheSameNameAtARepeatedRevocation() {
+    applyRecord(state, createToken("first", 0));
+    applyRecord(state, createToken("concurrent", 0));
+    applyRecord(state, new ControlRecord.TokenRevoked("first"));
+    applyRecord(state, createToken("second", 1));
+
+    applyRecord(state, new ControlRecord.TokenRevoked("first"));
+
+    assertThat(ClusterState.decodeSnapshot(state.createSnapshot().encodeSnapshot()).getTokens().tokens()).map(TokenTable.Token::secretHash).containsExactly("second");
+  }
+
+  private static ControlRecord createToken(String secretHash, long revocationCount) {
+    return new ControlRecord.TokenCreated(new TokenTable.Token("team", List.of("read"), "team-", secretHash, 0), revocationCount);
+  }
+
+  private void applyRecord(ClusterState target, ControlRecord record) {
+    target.applyRecord(ControlRecord.decodeRecord(record.encodeRecord()), offset++, 0);
+  }
+}
