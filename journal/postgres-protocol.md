@@ -42,6 +42,13 @@ or if a canceled query does not stop in 10 s. That ends all sessions of that gat
 - The engine rejects `pg_catalog.text` as a type, reads `numeric` as three fractional digits, and matches the whole text in `~`. `QueryText` and `FunctionRewriter` correct these.
 - `x = ANY(column)` becomes a correlated `unnest`, which the engine refuses. psql's `\d` needs it, so it becomes `array_contains`.
 
+## Averages and quotients
+
+The engine divides decimals as doubles, and gives NULL for a zero divisor. A macro around each divisor that is not a constant now raises PostgreSQL's error.
+An exact quotient as `DECIMAL(38,18)` was rejected: the product of two would overflow at 100, and a small one would keep fewer digits than a double.
+So the engine still computes a double. `NumericColumns` plans the query a second time with `sum` for `avg` and `*` for `/`, which shows the columns that no double has entered,
+and sends those as `numeric` with 15 digits.
+
 ## Measurements
 
 An hour of 4,000 feeders in 10 s windows, 1.44M rows, on a cluster of eight processes. The client was psycopg, or psql for `COPY`. Values were checked, and row counts for the full scans.
@@ -64,9 +71,5 @@ In a scan, about a quarter of the Java samples fill the engine's vectors, over a
 
 ## Open
 
-- `results.kafka.format: rows` is still refused. It must delete the rows of the last version that the sink *wrote*, and the sink skips versions and changes gateways.
-  So it needs that version's keys after a failover: either its fragments stay in the log until the sink has passed its successor, or the sink reads its topic back.
-  `SinkMessages.findPosition` must also find a position in a message without a value.
 - Grafana itself was not run; tests have queries with the constructs that its source shows. DBeaver's catalogs and `regclass` are missing.
-- All sessions read through one principal with the read right. Tokens that are limited to some jobs must be passed to `SourceServer`.
 - The relay's buffers, a few hundred kB for each session at most, are not in the gateway's memory pool.

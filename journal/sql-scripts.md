@@ -16,7 +16,11 @@ None of five Flink scripts ran, because a job had to be YAML. A script must have
 | `table.local-time-zone` | Applied, as Flink does, to windows over `TIMESTAMP_LTZ`. | A warning, like other Flink settings. Daily totals would silently have followed UTC. |
 | Kafka credentials in `WITH` | Refused, without repeating the value. | Storing them: the read token shows a job's text. |
 
+## What went wrong
+
+A declared table was a table only while a query joined it. An update that removed the last join therefore deleted its acknowledged rows, although the script still declared it.
+An update now keeps every running table that the script declares. A new one without a join is a table only if it has no connector, since it may otherwise be an unused target.
+
 ## Open
 
-A Kafka table is refused as a target. It needs `results.kafka.format: rows`, and a topic for each query. The sink's position, retention and takeover are all per topic.
 `GROUP BY TUMBLE(ts, ...)`, which Flink has deprecated, is not translated.

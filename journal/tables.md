@@ -20,6 +20,19 @@ must not wait for a quiet table, and must cost little beside the aggregation. Fl
 A standby follows the tables, so a takeover loads nothing. A join after an aggregation waits until the publications are complete up to the window's end, and every gateway publishes that at each close.
 A Kafka table has one reading gateway, whose commits compare and set the offsets.
 
+## The limit of keys
+
+An upsert adds a key only if the table lacks it, which neither the request nor the ledger shows.
+
+| option | verdict |
+| --- | --- |
+| Count the written rows in the ledger | It would refuse updates of a table that never grows. |
+| A distinct-count sketch in the ledger | It cannot delete, and is not exact at 1M. |
+| Workers report their counts | The report follows the acknowledgement, and a full table could not tell an update from an insert. |
+| **The writing gateway follows one shard** | Chosen. It keeps 64-bit hashes: of all keys of a copied table, at most 22 MB, or of one in 512 of a partitioned one. |
+
+Below half of the limit, a request does not wait for that reader. The limit of 100M is estimated within about 1%, and has not been run.
+
 ## What went wrong
 
 An expression of source columns is computed in the gateway, guarded by the query's `WHERE`. Behind a join, the first version handled its overflow differently from the reference model,
@@ -51,4 +64,4 @@ A `GET` of one key took 40 to 70 ms.
 
 - `GET` scans the key's shard, so its time grows with the table.
 - A key's earlier rows stay until the longest window that may need them is final.
-- Nothing refuses a request for the size of a table. A job whose tables exceed a worker's memory is suspended, until an update removes them and discards their queries.
+- The limits count keys, not bytes. A job whose tables exceed a worker's memory is suspended, until an update removes them and discards their queries.

@@ -493,6 +493,39 @@ paths:
       responses:
         "204": {description: The broker is active.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List the named tokens, without their secrets
+      responses:
+        "200":
+          description: The tokens, by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: createToken
+      summary: Create a token that is limited to a job prefix
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+      responses:
+        "201":
+          description: The only response with the secret. It is refused with 409 if the name is taken.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{token}:
+    parameters: [{name: token, in: path, required: true, description: The token's name., schema: {type: string}}]
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token, and end its streams
+      responses:
+        "204": {description: It is revoked.}
+        default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
       operationId: getMetrics
@@ -546,6 +579,15 @@ components:
               status: {type: integer}
               detail: {type: string}
   schemas:
+    Token:
+      type: object
+      required: [name, rights, job_prefix]
+      properties:
+        name: {type: string}
+        rights: {type: array, items: {type: string, enum: [ingest, read, admin]}}
+        job_prefix: {type: string, description: Empty for all jobs.}
+        created_at: {type: string, format: date-time, readOnly: true}
+        token: {type: string, description: The secret., readOnly: true}
     Time: {type: string, format: date-time}
     OptionalTime: {type: [string, "null"], format: date-time}
     Status: {type: string, enum: [unavailable, approximate, exact]}

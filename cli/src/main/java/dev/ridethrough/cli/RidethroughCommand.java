@@ -1,7 +1,5 @@
 package dev.ridethrough.cli;
 
-import dev.ridethrough.cli.job.TokenCommand;
-
 import dev.ridethrough.cli.cluster.ClusterCommand;
 import dev.ridethrough.cli.config.CredentialsCommand;
 import dev.ridethrough.cli.config.OptionDefaults;
@@ -11,6 +9,7 @@ import dev.ridethrough.cli.job.IngestCommand;
 import dev.ridethrough.cli.job.JobCommand;
 import dev.ridethrough.cli.job.ResultsCommand;
 import dev.ridethrough.cli.job.TableCommand;
+import dev.ridethrough.cli.job.TokenCommand;
 import dev.ridethrough.cli.node.BrokerCommand;
 import dev.ridethrough.cli.node.GatewayCommand;
 import dev.ridethrough.cli.node.InitialHeap;
@@ -42,7 +41,7 @@ import picocli.CommandLine.ScopeType;
       WorkerCommand.class,
       CredentialsCommand.class,
       BrokersCommand.class,
-TokenCommand.class,
+      TokenCommand.class,
       LogCommand.class,
       JobCommand.class,
       IngestCommand.class,

@@ -440,7 +440,9 @@ public final class RidethroughClient {
 
   /** Returns the token's secret, which nothing returns again. An empty prefix permits all jobs. */
   public String createToken(String name, List<String> rights, String jobPrefix) {
-    String body = Json.MAPPER.writeValueAsString(Map.of("name", name, "rights", rights, "job_prefix", jobPrefix));
+    String body =
+        Json.MAPPER.writeValueAsString(
+            Map.of("name", name, "rights", rights, "job_prefix", jobPrefix));
     Response response = sendRequest(ApiRequest.createPost("/v1/tokens", "application/json", body));
     return Json.parseResponse(response.requireSuccess().body()).path("token").asString();
   }
@@ -450,7 +452,8 @@ public final class RidethroughClient {
   }
 
   public void revokeToken(String name) {
-    deleteResource(ApiRequest.withoutBody("DELETE", "/v1/tokens/" + ApiRequest.encodeComponent(name)));
+    deleteResource(
+        ApiRequest.withoutBody("DELETE", "/v1/tokens/" + ApiRequest.encodeComponent(name)));
   }
 
   private JsonNode getJson(String path) {

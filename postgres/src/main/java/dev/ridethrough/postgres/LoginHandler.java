@@ -7,8 +7,6 @@ import dev.ridethrough.postgres.transport.ClientChannel;
 import dev.ridethrough.postgres.transport.Messages;
 import dev.ridethrough.postgres.type.PostgresException;
 import dev.ridethrough.postgres.type.SqlState;
-import dev.ridethrough.runtime.api.Principal;
-import dev.ridethrough.runtime.security.AccessRight;
 import dev.ridethrough.runtime.security.Credentials;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -182,7 +180,7 @@ final class LoginHandler extends ByteToMessageDecoder {
 
   private void startSession(
       ChannelHandlerContext context, Map<String, String> values, @Nullable String token) {
-    
+
     client = sessions.startSession(context.channel(), values, token);
   }
 }

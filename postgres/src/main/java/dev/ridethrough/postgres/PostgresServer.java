@@ -1,10 +1,5 @@
 package dev.ridethrough.postgres;
 
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import java.util.Map;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.runtime.api.ResultSource;
@@ -17,7 +12,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +33,13 @@ public final class PostgresServer implements AutoCloseable {
    * @param sourceOpener returns what a token may read, or throws; it must not block
    */
   public PostgresServer(
-      Endpoint listen, @Nullable Credentials credentials, Function<@Nullable String, ResultSource> sourceOpener, QueryLimits limits) {
+      Endpoint listen,
+      @Nullable Credentials credentials,
+      Function<@Nullable String, ResultSource> sourceOpener,
+      QueryLimits limits) {
     NodeConfig.checkExposure(listen, credentials);
     Map<UUID, ResultSource> sourcesByKey = new ConcurrentHashMap<>();
-process = new QueryProcess(sourcesByKey, limits);
+    process = new QueryProcess(sourcesByKey, limits);
     listener =
         Listener.startListener(
             NioServerSocketChannel.class,

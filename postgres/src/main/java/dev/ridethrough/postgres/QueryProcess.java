@@ -1,8 +1,5 @@
 package dev.ridethrough.postgres;
 
-import java.util.UUID;
-import java.util.Map;
-
 import dev.ridethrough.postgres.remote.SourceServer;
 import dev.ridethrough.runtime.api.ResultSource;
 import java.io.BufferedReader;
@@ -16,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;

@@ -1,9 +1,5 @@
 package dev.ridethrough.postgres;
 
-import java.util.Objects;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
-
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.postgres.engine.Cancellation;
 import dev.ridethrough.postgres.engine.Engine;
@@ -20,16 +16,20 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the sessions of the query process, each on a thread of its own. */
 final class SessionPool implements SessionHost {
   /** The engine's parser and planner recurse on this stack, up to their own limit of depth. */
   private static final long STACK_BYTES = 16 << 20;
 
-  private static final Set<String> LOGIN_PARAMETERS = Set.of("user", "database", "options", SessionRelay.SOURCE_KEY_PARAMETER);
+  private static final Set<String> LOGIN_PARAMETERS =
+      Set.of("user", "database", "options", SessionRelay.SOURCE_KEY_PARAMETER);
   private static final Pattern OPTION =
       Pattern.compile("(?:-c\\s*|--)([\\w.]+)=((?:\\\\.|[^\\s\\\\])*+)");
 
@@ -47,8 +47,10 @@ final class SessionPool implements SessionHost {
   }
 
   @Override
-  public ClientChannel startSession(Channel channel, Map<String, String> parameters, @Nullable String token) {
-UUID sourceKey = UUID.fromString(Objects.requireNonNull(parameters.get(SessionRelay.SOURCE_KEY_PARAMETER)));
+  public ClientChannel startSession(
+      Channel channel, Map<String, String> parameters, @Nullable String token) {
+    UUID sourceKey =
+        UUID.fromString(Objects.requireNonNull(parameters.get(SessionRelay.SOURCE_KEY_PARAMETER)));
     // The first half of the key is a process ID, which clients expect to be positive.
     Login login = new Login(parseSettings(parameters), random.nextLong() >>> 1, new Cancellation());
     ClientChannel client = new ClientChannel(channel);

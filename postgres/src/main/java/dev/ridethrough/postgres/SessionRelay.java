@@ -1,14 +1,9 @@
 package dev.ridethrough.postgres;
 
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
-import dev.ridethrough.runtime.api.ResultSource;
-import java.util.UUID;
-import java.util.function.Function;
-
 import dev.ridethrough.postgres.transport.ClientChannel;
 import dev.ridethrough.postgres.transport.Messages;
 import dev.ridethrough.postgres.type.SqlState;
+import dev.ridethrough.runtime.api.ResultSource;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -16,8 +11,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the bytes of each session between its client and the query process, on virtual threads.
@@ -25,7 +24,6 @@ import java.util.concurrent.Semaphore;
 final class SessionRelay implements SessionHost {
   static final int MAX_SESSION_COUNT = 100;
 
-  
   /** The startup parameter with the random key by which a session opens its own source. */
   static final String SOURCE_KEY_PARAMETER = "ridethrough.source_key";
 
@@ -33,19 +31,23 @@ final class SessionRelay implements SessionHost {
   private static final Duration WAIT_INTERVAL = Duration.ofHours(1);
 
   private final QueryProcess process;
-private final Function<@Nullable String, ResultSource> sourceOpener;
-private final Map<UUID, ResultSource> sourcesByKey;
+  private final Function<@Nullable String, ResultSource> sourceOpener;
+  private final Map<UUID, ResultSource> sourcesByKey;
   private final Semaphore permits = new Semaphore(MAX_SESSION_COUNT);
 
-  SessionRelay(QueryProcess process, Function<@Nullable String, ResultSource> sourceOpener, Map<UUID, ResultSource> sourcesByKey) {
-this.sourceOpener = sourceOpener;
-this.sourcesByKey = sourcesByKey;
+  SessionRelay(
+      QueryProcess process,
+      Function<@Nullable String, ResultSource> sourceOpener,
+      Map<UUID, ResultSource> sourcesByKey) {
+    this.sourceOpener = sourceOpener;
+    this.sourcesByKey = sourcesByKey;
     this.process = process;
   }
 
   @Override
-  public ClientChannel startSession(Channel channel, Map<String, String> clientParameters, @Nullable String token) {
-ResultSource source = sourceOpener.apply(token);
+  public ClientChannel startSession(
+      Channel channel, Map<String, String> clientParameters, @Nullable String token) {
+    ResultSource source = sourceOpener.apply(token);
     if (!permits.tryAcquire()) {
       throw SqlState.TOO_MANY_CONNECTIONS.createError(
           "the gateway has its limit of %d PostgreSQL sessions; use another gateway",

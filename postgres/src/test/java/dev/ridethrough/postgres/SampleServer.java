@@ -1,11 +1,10 @@
 package dev.ridethrough.postgres;
 
-import dev.ridethrough.runtime.api.Authenticator;
-import dev.ridethrough.runtime.security.AccessRight;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ridethrough.runtime.api.Authenticator;
 import dev.ridethrough.runtime.config.Endpoint;
+import dev.ridethrough.runtime.security.AccessRight;
 import dev.ridethrough.runtime.security.Credentials;
 import java.io.IOException;
 import java.sql.Connection;
@@ -23,10 +22,13 @@ record SampleServer(SampleSource source, PostgresServer server) implements AutoC
     return new SampleServer(
         source,
         new PostgresServer(
-            new Endpoint("127.0.0.1", 0), credentials, token -> {
- new Authenticator(credentials).findPrincipal(token).checkRight(AccessRight.READ);
- return source;
- }, new QueryLimits(128 << 20, 2)));
+            new Endpoint("127.0.0.1", 0),
+            credentials,
+            token -> {
+              new Authenticator(credentials).findPrincipal(token).checkRight(AccessRight.READ);
+              return source;
+            },
+            new QueryLimits(128 << 20, 2)));
   }
 
   /** Returns each row's values, joined by a vertical bar. */

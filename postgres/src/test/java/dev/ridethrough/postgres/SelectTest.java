@@ -55,20 +55,29 @@ class SelectTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
-      avg(energy_wh)                       | numeric | 499.5
-      round(avg(feeder_id) / 7, 2)         | numeric | 71.36
-      sum(energy_wh) / count(*)            | numeric | 499.5
-      0.3 / 0.1                            | numeric | 3
-      avg(energy_wh::float8)               | float8  | 499.5
-      7 / 2                                | int4    | 3
-      NULL::int / 0                        | int4    |
-      sum(CASE WHEN feeder_id > 0 THEN 1 / feeder_id END)::int | int4 | 1
-      (SELECT count(*) FROM generate_series(0, 9) AS g WHERE g <> 0 AND 6 / g > 1) | int8 | 3
-      """)
-  void dividesAsPostgresDoes(String expression, String typeName, String expected) throws SQLException {
-    ResultSet row = connection.createStatement().executeQuery(
-        "SELECT " + expression + ", count(*) FROM grid.feeder_load WHERE window_end = '2027-01-01 00:00:10Z'");
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          avg(energy_wh)                       | numeric | 499.5
+          round(avg(feeder_id) / 7, 2)         | numeric | 71.36
+          sum(energy_wh) / count(*)            | numeric | 499.5
+          0.3 / 0.1                            | numeric | 3
+          avg(energy_wh::float8)               | float8  | 499.5
+          7 / 2                                | int4    | 3
+          NULL::int / 0                        | int4    |
+          sum(CASE WHEN feeder_id > 0 THEN 1 / feeder_id END)::int | int4 | 1
+          (SELECT count(*) FROM generate_series(0, 9) AS g WHERE g <> 0 AND 6 / g > 1) | int8 | 3
+          """)
+  void dividesAsPostgresDoes(String expression, String typeName, String expected)
+      throws SQLException {
+    ResultSet row =
+        connection
+            .createStatement()
+            .executeQuery(
+                "SELECT "
+                    + expression
+                    + ", count(*) FROM grid.feeder_load WHERE window_end = '2027-01-01 00:00:10Z'");
 
     assertThat(row.next()).isTrue();
     assertThat(row.getMetaData().getColumnTypeName(1)).isEqualTo(typeName);
@@ -76,9 +85,21 @@ class SelectTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1 / 0", "1.5 / 0.0", "energy_wh / feeder_id", "1::float8 / feeder_id", "7 % feeder_id", "mod(7, feeder_id)"})
+  @ValueSource(
+      strings = {
+        "1 / 0",
+        "1.5 / 0.0",
+        "energy_wh / feeder_id",
+        "1::float8 / feeder_id",
+        "7 % feeder_id",
+        "mod(7, feeder_id)"
+      })
   void failsAtADivisionByZero(String expression) {
-    assertThatThrownBy(() -> connection.createStatement().executeQuery("SELECT " + expression + " FROM grid.feeder_load"))
+    assertThatThrownBy(
+            () ->
+                connection
+                    .createStatement()
+                    .executeQuery("SELECT " + expression + " FROM grid.feeder_load"))
         .hasMessageContaining("division by zero")
         .hasFieldOrPropertyWithValue("SQLState", "22012");
   }

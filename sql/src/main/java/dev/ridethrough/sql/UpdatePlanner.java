@@ -200,13 +200,12 @@ public final class UpdatePlanner {
     String difference =
         hasSameText
             ? "a literal, in which an earlier release kept a line break"
-            
-                : !running.resultSchema().equals(successor.resultSchema())
-                        || !running
-                            .listAggregatedRowColumns()
-                            .equals(successor.listAggregatedRowColumns())
-                    ? "the names, types or roles of its result columns"
-                    : null;
+            : !running.resultSchema().equals(successor.resultSchema())
+                    || !running
+                        .listAggregatedRowColumns()
+                        .equals(successor.listAggregatedRowColumns())
+                ? "the names, types or roles of its result columns"
+                : null;
     if (difference != null) {
       throw file.getChild("queries")
           .getChild(running.name())

@@ -1,13 +1,12 @@
 package dev.ridethrough.cli.job;
 
-import picocli.CommandLine.Mixin;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
-import picocli.CommandLine.Parameters;
 import java.util.stream.Collectors;
-
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** The commands that manage named tokens. They need the token in admin.token. */
 @Command(name = "token", description = "Create, list and revoke the tokens of teams.")
@@ -15,19 +14,39 @@ public final class TokenCommand {
   @Command(name = "create", description = "Create a token, and print its secret once.")
   void createToken(
       @Parameters(paramLabel = "NAME") String name,
-      @Option(names = "--rights", required = true, paramLabel = "RIGHT", split = ",", description = "ingest, read or admin, which includes both.") List<String> rights,
-      @Option(names = "--job-prefix", required = true, paramLabel = "PREFIX", description = "Start of the names of the jobs that it may use; empty for all.") String jobPrefix,
+      @Option(
+              names = "--rights",
+              required = true,
+              paramLabel = "RIGHT",
+              split = ",",
+              description = "ingest, read or admin, which includes both.")
+          List<String> rights,
+      @Option(
+              names = "--job-prefix",
+              required = true,
+              paramLabel = "PREFIX",
+              description = "Start of the names of the jobs that it may use; empty for all.")
+          String jobPrefix,
       @Mixin GatewayOptions gateways) {
     System.out.println(gateways.createClient().createToken(name, rights, jobPrefix));
   }
 
   @Command(name = "list", description = "List the tokens, without their secrets.")
   void listTokens(@Mixin GatewayOptions gateways) {
-    TextTable table = new TextTable(TextTable.openStandardOutput(), List.of("NAME", "RIGHTS", "JOB_PREFIX", "CREATED_AT"));
+    TextTable table =
+        new TextTable(
+            TextTable.openStandardOutput(), List.of("NAME", "RIGHTS", "JOB_PREFIX", "CREATED_AT"));
     for (JsonNode token : gateways.createClient().listTokens()) {
-      table.addRow(List.of(token.path("name").asString(),
-          token.path("rights").valueStream().map(JsonNode::asString).collect(Collectors.joining(",")),
-          token.path("job_prefix").asString(), token.path("created_at").asString()));
+      table.addRow(
+          List.of(
+              token.path("name").asString(),
+              token
+                  .path("rights")
+                  .valueStream()
+                  .map(JsonNode::asString)
+                  .collect(Collectors.joining(",")),
+              token.path("job_prefix").asString(),
+              token.path("created_at").asString()));
     }
     table.flushRows();
   }

@@ -27,7 +27,8 @@ record ClusterSnapshot(
     List<JobSnapshot> jobs,
     List<UUID> retiredJobIds,
     RebalanceSchedule.Snapshot schedule,
-    @Nullable DepartureExpiry departureExpiry, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TokenTable tokens) {
+    @Nullable DepartureExpiry departureExpiry,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TokenTable tokens) {
   private static final int FORMAT_VERSION = 4;
 
   /** The first byte of a zlib stream. Version 1 is not compressed. */

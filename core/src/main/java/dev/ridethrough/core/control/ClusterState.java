@@ -59,7 +59,7 @@ public final class ClusterState {
   private TimeRanges outages = TimeRanges.EMPTY;
 
   private volatile TokenTable tokens = TokenTable.EMPTY;
-private long version;
+  private long version;
   private long membershipVersion;
 
   /** The version of the last change that may concern every job. */
@@ -76,11 +76,11 @@ private long version;
   }
 
   /** Unlike the other methods, it may be called on any thread. */
-public TokenTable getTokens() {
-return tokens;
-}
+  public TokenTable getTokens() {
+    return tokens;
+  }
 
-/** Returns a number that grows with every change. */
+  /** Returns a number that grows with every change. */
   public long getVersion() {
     return version;
   }
@@ -231,8 +231,9 @@ return tokens;
       case NodeSuspected report -> applyReport(report, placement);
       case SuspicionRefuted refutation -> membership.applyRefutation(refutation, offset);
       case ControlRecord.TokenCreated creation -> tokens = getTokens().applyCreation(creation);
-case ControlRecord.TokenRevoked revocation -> tokens = getTokens().applyRevocation(revocation);
-case Tick tick -> changed = applyTick(tick, offset, placement);
+      case ControlRecord.TokenRevoked revocation ->
+          tokens = getTokens().applyRevocation(revocation);
+      case Tick tick -> changed = applyTick(tick, offset, placement);
       case Barrier _, SnapshotChunk _ -> changed = false;
     }
     if (changed) {
@@ -285,7 +286,8 @@ case Tick tick -> changed = applyTick(tick, offset, placement);
         jobList.stream().map(JobState::createSnapshot).toList(),
         List.copyOf(retiredJobIds),
         schedule.createSnapshot(),
-        departureExpiry, tokens.equals(TokenTable.EMPTY) ? null : tokens);
+        departureExpiry,
+        tokens.equals(TokenTable.EMPTY) ? null : tokens);
   }
 
   /** Returns whether this node has seen a job named {@code name} deleted. Nodes may differ. */
@@ -300,7 +302,7 @@ case Tick tick -> changed = applyTick(tick, offset, placement);
     membershipVersion = version;
     lastTickOffset = snapshot.lastTickOffset();
     falseSuspicionCount = snapshot.falseSuspicionCount();
-tokens = Objects.requireNonNullElse(snapshot.tokens(), TokenTable.EMPTY);
+    tokens = Objects.requireNonNullElse(snapshot.tokens(), TokenTable.EMPTY);
     membership = new Membership(snapshot.nodes());
     schedule.restoreSnapshot(snapshot.schedule());
     if (membership.getWorkerCount() == 0) {

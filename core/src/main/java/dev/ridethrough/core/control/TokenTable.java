@@ -1,9 +1,9 @@
 package dev.ridethrough.core.control;
 
-import java.util.Optional;
-import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The named access tokens of a cluster, by name. It is immutable, so any thread may read it.
@@ -22,7 +22,12 @@ public record TokenTable(List<Token> tokens, long revocationCount) {
    * @param jobPrefix starts the name of every job that it may use; empty for all jobs
    * @param secretHash the SHA-256 of the secret, in hexadecimal
    */
-  public record Token(String name, List<String> rights, String jobPrefix, String secretHash, long createdAtMillis) {}
+  public record Token(
+      String name,
+      List<String> rights,
+      String jobPrefix,
+      String secretHash,
+      long createdAtMillis) {}
 
   public Optional<Token> findByName(String name) {
     return tokens.stream().filter(token -> token.name.equals(name)).findFirst();
@@ -33,14 +38,23 @@ public record TokenTable(List<Token> tokens, long revocationCount) {
   }
 
   TokenTable applyCreation(ControlRecord.TokenCreated creation) {
-    if (creation.revocationCount() != revocationCount || tokens.size() >= MAX_TOKEN_COUNT || findByName(creation.token().name).isPresent()) {
+    if (creation.revocationCount() != revocationCount
+        || tokens.size() >= MAX_TOKEN_COUNT
+        || findByName(creation.token().name).isPresent()) {
       return this;
     }
-    return new TokenTable(Stream.concat(tokens.stream(), Stream.of(creation.token())).sorted(Comparator.comparing(Token::name)).toList(), revocationCount);
+    return new TokenTable(
+        Stream.concat(tokens.stream(), Stream.of(creation.token()))
+            .sorted(Comparator.comparing(Token::name))
+            .toList(),
+        revocationCount);
   }
 
   TokenTable applyRevocation(ControlRecord.TokenRevoked revocation) {
-    List<Token> remaining = tokens.stream().filter(token -> !token.secretHash.equals(revocation.secretHash())).toList();
-    return remaining.size() == tokens.size() ? this : new TokenTable(remaining, revocationCount + 1);
+    List<Token> remaining =
+        tokens.stream().filter(token -> !token.secretHash.equals(revocation.secretHash())).toList();
+    return remaining.size() == tokens.size()
+        ? this
+        : new TokenTable(remaining, revocationCount + 1);
   }
 }

@@ -334,7 +334,8 @@ public record JobPlan(
 
   /**
    * Returns the queries that are served under the name of a query, oldest first. There are several
-   * once an update has changed its SQL. They have equal result columns, and their windows follow each other by start and by end.
+   * once an update has changed its SQL. They have equal result columns, and their windows follow
+   * each other by start and by end.
    */
   public List<Integer> listDefinitionIndexes(int queryIndex) {
     String queryName = queries.get(queryIndex).name();

@@ -91,7 +91,9 @@ public record JobUpdate(
   private List<QueryLifetime> listLifetimes(int version, long boundaryMillis) {
     List<QueryLifetime> lifetimes = new ArrayList<>(plan.history().lifetimes());
     for (int index : removedQueryIndexes) {
-      lifetimes.set(index, lifetimes.get(index).endAt(getWindow(index), findHandoverMillis(index, boundaryMillis)));
+      lifetimes.set(
+          index,
+          lifetimes.get(index).endAt(getWindow(index), findHandoverMillis(index, boundaryMillis)));
     }
     for (int index : discardedQueryIndexes) {
       lifetimes.set(index, lifetimes.get(index).discardAt(boundaryMillis));
@@ -102,21 +104,30 @@ public record JobUpdate(
       // Under one name, a window is identified by its end.
       long precedingEndMillis =
           IntStream.range(0, lifetimes.size())
-              .filter(index -> plan.queries().get(index).name().equals(name) && !lifetimes.get(index).isDiscarded())
+              .filter(
+                  index ->
+                      plan.queries().get(index).name().equals(name)
+                          && !lifetimes.get(index).isDiscarded())
               .mapToLong(index -> lifetimes.get(index).lastEndMillis())
               .max()
               .orElse(0);
-      lifetimes.add(QueryLifetime.startAt(version, window, boundaryMillis).startAfter(window, precedingEndMillis));
+      lifetimes.add(
+          QueryLifetime.startAt(version, window, boundaryMillis)
+              .startAfter(window, precedingEndMillis));
     }
     return List.copyOf(lifetimes);
   }
 
-  /** A query with new SQL continues until the first window of that starts, so that there is no gap. */
+  /**
+   * A query with new SQL continues until the first window of that starts, so that there is no gap.
+   */
   private long findHandoverMillis(int queryIndex, long boundaryMillis) {
     String name = plan.queries().get(queryIndex).name();
     int lastIndex = plan.queries().stream().map(QueryPlan::name).toList().lastIndexOf(name);
     WindowSpec window = getWindow(lastIndex);
-    return boundaryMillis == 0 || discardedQueryIndexes.contains(queryIndex) || window.equals(getWindow(queryIndex))
+    return boundaryMillis == 0
+            || discardedQueryIndexes.contains(queryIndex)
+            || window.equals(getWindow(queryIndex))
         ? boundaryMillis
         : window.getStart(window.getFirstEndStartingFrom(boundaryMillis));
   }

@@ -27,7 +27,11 @@ public record QueryLifetime(
 
   /** Returns this lifetime without the windows that end by {@code endMillis}. */
   QueryLifetime startAfter(WindowSpec window, long endMillis) {
-    return new QueryLifetime(planVersion, Math.max(afterEndMillis, window.getSliceStart(endMillis)), lastEndMillis, discardedMillis);
+    return new QueryLifetime(
+        planVersion,
+        Math.max(afterEndMillis, window.getSliceStart(endMillis)),
+        lastEndMillis,
+        discardedMillis);
   }
 
   /** Returns this lifetime without the windows that start at or after {@code boundaryMillis}. */

@@ -84,9 +84,9 @@ public sealed interface TableRecord {
 
   static TableRecord decodeRecord(LogRecord record) {
     return decodeRecord(new ByteReader(record.buffer(), record.startIndex(), record.byteCount()));
-}
+  }
 
-static TableRecord decodeRecord(ByteReader reader) {
+  static TableRecord decodeRecord(ByteReader reader) {
     reader.checkVersion("table record", VERSION);
     int tag = reader.readByte();
     return switch (tag) {

@@ -1,8 +1,9 @@
 package dev.ridethrough.core.control;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class TokenTableTest {
   private final ClusterState state = new ClusterState();
@@ -29,11 +30,17 @@ class TokenTableTest {
 
     applyRecord(state, new ControlRecord.TokenRevoked("first"));
 
-    assertThat(ClusterState.decodeSnapshot(state.createSnapshot().encodeSnapshot()).getTokens().tokens()).map(TokenTable.Token::secretHash).containsExactly("second");
+    assertThat(
+            ClusterState.decodeSnapshot(state.createSnapshot().encodeSnapshot())
+                .getTokens()
+                .tokens())
+        .map(TokenTable.Token::secretHash)
+        .containsExactly("second");
   }
 
   private static ControlRecord createToken(String secretHash, long revocationCount) {
-    return new ControlRecord.TokenCreated(new TokenTable.Token("team", List.of("read"), "team-", secretHash, 0), revocationCount);
+    return new ControlRecord.TokenCreated(
+        new TokenTable.Token("team", List.of("read"), "team-", secretHash, 0), revocationCount);
   }
 
   private void applyRecord(ClusterState target, ControlRecord record) {

@@ -10,8 +10,8 @@ public final class IngestRefusedException extends RuntimeException {
     OVERLOADED,
     /** The batch must be parsed again, with the new plan. */
     JOB_UPDATED,
-/** The change would give a table more keys than its limit. */
-TABLE_FULL,
+    /** The change would give a table more keys than its limit. */
+    TABLE_FULL,
     /** An earlier attempt has decided the batch, and its response cannot be rebuilt. */
     RESPONSE_UNAVAILABLE
   }

@@ -12,7 +12,7 @@ public enum ErrorCode {
   JOB_NOT_FOUND,
   QUERY_NOT_FOUND,
   BROKER_NOT_FOUND,
-TOKEN_NOT_FOUND,
+  TOKEN_NOT_FOUND,
   /** The job's name is taken. */
   JOB_EXISTS,
   /** The current state forbids the operation, for example because another update came first. */

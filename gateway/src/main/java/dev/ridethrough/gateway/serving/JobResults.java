@@ -429,8 +429,9 @@ final class JobResults {
                 List<byte[]> fragments =
                     listFirstOffsets(version).stream().map(records::get).toList();
                 long endMillis = version.windowEndMillis();
-long startMillis = createHandle(query.queryIndex()).findWindow(endMillis).getStart(endMillis);
-results.add(new ServedResult(query, version, fragments, startMillis));
+                long startMillis =
+                    createHandle(query.queryIndex()).findWindow(endMillis).getStart(endMillis);
+                results.add(new ServedResult(query, version, fragments, startMillis));
               }
               callback.handleSuccess(wrapper.apply(results));
             },

@@ -1,10 +1,9 @@
 package dev.ridethrough.gateway.serving;
 
-import java.util.List;
-import dev.ridethrough.core.plan.WindowSpec;
-
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.WindowSpec;
+import java.util.List;
 import java.util.UUID;
 
 /** One query of one submission of a job. A later job of the same name has another ID. */
@@ -34,23 +33,36 @@ public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
     return plan.queries().get(queryIndex);
   }
 
-  /** Returns the end of the earliest window of any definition that starts at or after {@code startMillis}. */
+  /**
+   * Returns the end of the earliest window of any definition that starts at or after {@code
+   * startMillis}.
+   */
   public long getWindowEnd(long startMillis) {
     long minEndMillis = Long.MIN_VALUE;
     for (int index : listEarlierDefinitions()) {
-      long endMillis = Math.max(minEndMillis, getWindow(index).getFirstEndStartingFrom(startMillis));
+      long endMillis =
+          Math.max(minEndMillis, getWindow(index).getFirstEndStartingFrom(startMillis));
       if (endMillis <= getLastEndMillis(index)) {
         return endMillis;
       }
       minEndMillis = Math.max(minEndMillis, getLastEndMillis(index) + 1);
     }
-    return Math.max(minEndMillis, getWindow(plan.listDefinitionIndexes(queryIndex).getLast()).getFirstEndStartingFrom(startMillis));
+    return Math.max(
+        minEndMillis,
+        getWindow(plan.listDefinitionIndexes(queryIndex).getLast())
+            .getFirstEndStartingFrom(startMillis));
   }
 
-  /** Returns the windows of the definition that publishes the window that ends at {@code endMillis}. */
+  /**
+   * Returns the windows of the definition that publishes the window that ends at {@code endMillis}.
+   */
   public WindowSpec findWindow(long endMillis) {
     List<Integer> indexes = plan.listDefinitionIndexes(queryIndex);
-    return getWindow(indexes.stream().filter(index -> endMillis <= getLastEndMillis(index)).findFirst().orElse(indexes.getLast()));
+    return getWindow(
+        indexes.stream()
+            .filter(index -> endMillis <= getLastEndMillis(index))
+            .findFirst()
+            .orElse(indexes.getLast()));
   }
 
   private List<Integer> listEarlierDefinitions() {

@@ -12,16 +12,23 @@ import java.util.List;
  * @param records the undecoded records of its first fragments; {@link ResultService#readRecords}
  *     provides the others
  */
-public record ServedResult(QueryHandle query, ResultVersion version, List<byte[]> records, long windowStartMillis) {
+public record ServedResult(
+    QueryHandle query, ResultVersion version, List<byte[]> records, long windowStartMillis) {
   /** The plan of {@code query} must have the definition that has published {@code version}. */
   public ServedResult(QueryHandle query, ResultVersion version, List<byte[]> records) {
-    this(query, version, records, query.findWindow(version.windowEndMillis()).getStart(version.windowEndMillis()));
+    this(
+        query,
+        version,
+        records,
+        query.findWindow(version.windowEndMillis()).getStart(version.windowEndMillis()));
   }
 
   /** Returns copies without records, for a caller that may block for long while it holds them. */
   public static List<ServedResult> dropRecords(List<ServedResult> results) {
     return results.stream()
-        .map(result -> new ServedResult(result.query, result.version, List.of(), result.windowStartMillis))
+        .map(
+            result ->
+                new ServedResult(result.query, result.version, List.of(), result.windowStartMillis))
         .toList();
   }
 

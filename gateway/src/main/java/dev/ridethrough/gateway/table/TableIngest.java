@@ -1,8 +1,5 @@
 package dev.ridethrough.gateway.table;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
-
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -24,6 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -43,7 +42,7 @@ public final class TableIngest {
   private final LedgerClient ledger;
   private final TablePublisher publisher;
   private final SortedMap<Integer, TableKeyLimit> limitsByTable = new TreeMap<>();
-private final List<RowQuery> runningQueries = new ArrayList<>();
+  private final List<RowQuery> runningQueries = new ArrayList<>();
   private final Deque<Supplier<RowQuery>> waitingQueries = new ArrayDeque<>();
 
   public TableIngest(NodeEnvironment environment, UUID jobId, LedgerClient ledger) {
@@ -157,9 +156,9 @@ private final List<RowQuery> runningQueries = new ArrayList<>();
     waitingQueries.clear();
     runningQueries.forEach(query -> query.failQuery(cause));
     runningQueries.clear();
-limitsByTable.values().forEach(limit -> limit.failRequests(cause));
-limitsByTable.values().forEach(TableKeyLimit::close);
-limitsByTable.clear();
+    limitsByTable.values().forEach(limit -> limit.failRequests(cause));
+    limitsByTable.values().forEach(TableKeyLimit::close);
+    limitsByTable.clear();
   }
 
   private void storeChange(
@@ -168,21 +167,31 @@ limitsByTable.clear();
       Runnable continuation,
       Callback<?> failureCallback) {
     limitsByTable
-        .computeIfAbsent(change.tableIndex(), index -> new TableKeyLimit(environment, jobId, ledger, index))
-        .admitChange(change, Callback.of(
-            admitted -> appendChange(change, commitFactory,
-                () -> {
-                  admitted.finishChange();
-                  continuation.run();
-                },
-                cause -> {
-                  admitted.finishChange();
-                  failureCallback.handleFailure(cause);
-                }),
-            failureCallback::handleFailure));
+        .computeIfAbsent(
+            change.tableIndex(), index -> new TableKeyLimit(environment, jobId, ledger, index))
+        .admitChange(
+            change,
+            Callback.of(
+                admitted ->
+                    appendChange(
+                        change,
+                        commitFactory,
+                        () -> {
+                          admitted.finishChange();
+                          continuation.run();
+                        },
+                        cause -> {
+                          admitted.finishChange();
+                          failureCallback.handleFailure(cause);
+                        }),
+                failureCallback::handleFailure));
   }
 
-  private void appendChange(TableChange change, Function<List<List<Long>>, TableCommit> commitFactory, Runnable continuation, Consumer<Exception> failureHandler) {
+  private void appendChange(
+      TableChange change,
+      Function<List<List<Long>>, TableCommit> commitFactory,
+      Runnable continuation,
+      Consumer<Exception> failureHandler) {
     Consumer<LedgerWriter.Submission> commitHandler =
         _ -> {
           publisher.takeOwnership(ledger.getState().getTables().getVersion());
@@ -196,7 +205,9 @@ limitsByTable.clear();
             offsets ->
                 ledger.submitCommand(
                     new LedgerCommand.CommitTable(commitFactory.apply(offsets)),
-                    commitHandler, failureHandler::accept), failureHandler::accept));
+                    commitHandler,
+                    failureHandler::accept),
+            failureHandler::accept));
   }
 
   private void reportOutcome(

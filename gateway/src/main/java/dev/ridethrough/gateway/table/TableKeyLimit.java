@@ -1,38 +1,37 @@
 package dev.ridethrough.gateway.table;
 
-import dev.ridethrough.gateway.ledger.LedgerClient;
-import java.util.ArrayDeque;
-import dev.ridethrough.core.block.PlainBlocks;
-import dev.ridethrough.core.node.NodeEnvironment;
-import dev.ridethrough.core.codec.ByteReader;
-import java.util.Deque;
-import dev.ridethrough.core.node.MemoryPool;
-import dev.ridethrough.core.table.TableShards;
-import dev.ridethrough.gateway.batch.IngestRefusedException;
-import java.util.UUID;
-import dev.ridethrough.core.table.TableChange;
-import dev.ridethrough.core.node.Callback;
-import java.util.ArrayList;
-import java.util.Iterator;
-import dev.ridethrough.core.plan.TablePlan;
-import java.util.Locale;
-import dev.ridethrough.core.plan.JobPlan;
-import java.util.List;
-import dev.ridethrough.core.log.Topics;
-import dev.ridethrough.core.table.TableSink;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.ridethrough.core.node.StepDeadline;
-import dev.ridethrough.core.table.TableRecord;
-import java.util.function.LongConsumer;
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.PlainBlocks;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.StepDeadline;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.table.ShardReader;
-import java.util.Objects;
-
+import dev.ridethrough.core.table.TableChange;
+import dev.ridethrough.core.table.TableRecord;
+import dev.ridethrough.core.table.TableShards;
+import dev.ridethrough.core.table.TableSink;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
+import dev.ridethrough.gateway.ledger.LedgerClient;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import dev.ridethrough.core.node.Clock;
-import dev.ridethrough.core.block.Block;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongConsumer;
 
 /**
  * Refuses the changes that would take one table past its limit of keys. While this gateway writes
@@ -119,8 +118,19 @@ final class TableKeyLimit {
     int partitionCount = shards.getPartitionCount(table);
     hashModulus = table.partitioned() ? Math.ceilDiv(SAMPLE_INTERVAL, partitionCount) : 1;
     long expectedCount = getMaxKeyCount() / partitionCount / hashModulus;
-    maxSampleCount = expectedCount + (table.partitioned() ? SAMPLE_TOLERANCE * (long) Math.sqrt((double) expectedCount) : 0);
-    reader = new ShardReader<>(environment.log(), Topics.getTableShard(jobId, shard), Log.ReadClass.REPLAY, () -> ledger.getState().getPlan(), List.of(PARTITION), _ -> new Keys());
+    maxSampleCount =
+        expectedCount
+            + (table.partitioned()
+                ? SAMPLE_TOLERANCE * (long) Math.sqrt((double) expectedCount)
+                : 0);
+    reader =
+        new ShardReader<>(
+            environment.log(),
+            Topics.getTableShard(jobId, shard),
+            Log.ReadClass.REPLAY,
+            () -> ledger.getState().getPlan(),
+            List.of(PARTITION),
+            _ -> new Keys());
     memory = environment.memory().createReservation("table keys of job=" + plan.name());
   }
 
@@ -133,18 +143,24 @@ final class TableKeyLimit {
 
   /** Works for a few milliseconds, and returns 0 if there was no work. */
   int doWork() {
-    int workCount = StepDeadline.startStep(clock).repeatAction(() -> advanceRequest() || reader.runStep());
+    int workCount =
+        StepDeadline.startStep(clock).repeatAction(() -> advanceRequest() || reader.runStep());
     if (workCount > 0) {
       progressMillis = clock.getMonotonicMillis();
       memory.forceResize((long) KEY_BYTES * getHashes().size() + reader.getPendingBytes());
-    } else if (clock.getMonotonicMillis() - progressMillis >= STALL_TIMEOUT_MILLIS && !waitingRequests.isEmpty()) {
-      failRequests(new TimeoutException("the log returned no record of table=%s for %d ms".formatted(table.name(), STALL_TIMEOUT_MILLIS)));
+    } else if (clock.getMonotonicMillis() - progressMillis >= STALL_TIMEOUT_MILLIS
+        && !waitingRequests.isEmpty()) {
+      failRequests(
+          new TimeoutException(
+              "the log returned no record of table=%s for %d ms"
+                  .formatted(table.name(), STALL_TIMEOUT_MILLIS)));
     }
     return workCount;
   }
 
   boolean isIdle() {
-    return waitingRequests.isEmpty() && clock.getMonotonicMillis() - requestMillis >= IDLE_TIMEOUT_MILLIS;
+    return waitingRequests.isEmpty()
+        && clock.getMonotonicMillis() - requestMillis >= IDLE_TIMEOUT_MILLIS;
   }
 
   void failRequests(Exception cause) {
@@ -161,8 +177,8 @@ final class TableKeyLimit {
   /** Counts one record of the first request or decides it, or returns false. */
   private boolean advanceRequest() {
     long readVersion = reader.getVersion(PARTITION);
-admittedRequests.removeIf(admitted -> admitted.version <= readVersion);
-Request request = waitingRequests.peek();
+    admittedRequests.removeIf(admitted -> admitted.version <= readVersion);
+    Request request = waitingRequests.peek();
     if (request == null) {
       return false;
     }
@@ -172,16 +188,21 @@ Request request = waitingRequests.peek();
     }
     hasCaughtUp |= readVersion >= request.version;
     if (request.awaitsAdmitted && !admittedRequests.isEmpty()) {
- return false; }
-    long reservedCount = getHashes().size() + admittedRequests.stream().mapToLong(admitted -> admitted.addedCount).sum();
+      return false;
+    }
+    long reservedCount =
+        getHashes().size()
+            + admittedRequests.stream().mapToLong(admitted -> admitted.addedCount).sum();
     request.addedCount = request.addedHashes.size();
     // Far below the limit, the changes of other gateways in the last moments do not matter.
-    if (request.addedCount > 0 && (!hasCaughtUp || reservedCount + request.addedCount > maxSampleCount / 2)) {
+    if (request.addedCount > 0
+        && (!hasCaughtUp || reservedCount + request.addedCount > maxSampleCount / 2)) {
       if (readVersion < request.version) {
         return false;
       }
-      request.addedCount = request.addedHashes.longStream().filter(hash -> !getHashes().contains(hash)).count()
-          - request.removedHashes.longStream().filter(getHashes()::contains).count();
+      request.addedCount =
+          request.addedHashes.longStream().filter(hash -> !getHashes().contains(hash)).count()
+              - request.removedHashes.longStream().filter(getHashes()::contains).count();
       if (request.addedCount > 0 && reservedCount + request.addedCount > maxSampleCount) {
         return refuseUnlessPending(request);
       }
@@ -202,15 +223,26 @@ Request request = waitingRequests.peek();
       return false;
     }
     waitingRequests.remove();
-    request.callback.handleFailure(new IngestRefusedException(IngestRefusedException.Reason.TABLE_FULL,
-        String.format(Locale.ROOT, "the change would give table=%s more than %,d keys, so nothing of it was stored; %s", table.name(), getMaxKeyCount(),
-            table.partitioned() ? "delete keys, or split the job" : "delete keys, or join the table only on the source's partition_key, which partitions it")));
+    request.callback.handleFailure(
+        new IngestRefusedException(
+            IngestRefusedException.Reason.TABLE_FULL,
+            String.format(
+                Locale.ROOT,
+                "the change would give table=%s more than %,d keys, so nothing of it was stored;"
+                    + " %s",
+                table.name(),
+                getMaxKeyCount(),
+                table.partitioned()
+                    ? "delete keys, or split the job"
+                    : "delete keys, or join the table only on the source's partition_key, which"
+                          + " partitions it")));
     return true;
   }
 
   private void countRecord(Request request, byte[] record) {
     TableRecord.Rows rows = (TableRecord.Rows) TableRecord.decodeRecord(new ByteReader(record));
-    visitSample(PlainBlocks.decodeBlock(TableShards.listStoredColumns(table), rows.block()),
+    visitSample(
+        PlainBlocks.decodeBlock(TableShards.listStoredColumns(table), rows.block()),
         hash -> {
           request.addedHashes.add(hash);
           request.removedHashes.remove(hash);
@@ -237,6 +269,8 @@ Request request = waitingRequests.peek();
   }
 
   private long getMaxKeyCount() {
-    return table.partitioned() ? TablePlan.MAX_PARTITIONED_KEY_COUNT : TablePlan.MAX_COPIED_KEY_COUNT;
+    return table.partitioned()
+        ? TablePlan.MAX_PARTITIONED_KEY_COUNT
+        : TablePlan.MAX_COPIED_KEY_COUNT;
   }
 }

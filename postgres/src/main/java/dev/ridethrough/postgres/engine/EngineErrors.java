@@ -19,7 +19,7 @@ final class EngineErrors {
       List.of(
           createRule("expression depth", SqlState.LIMIT_EXCEEDED),
           createRule("^Invalid Input: division by zero", SqlState.DIVISION_BY_ZERO),
-createRule("^Parser", SqlState.SYNTAX_ERROR),
+          createRule("^Parser", SqlState.SYNTAX_ERROR),
           createRule("^Out of Range|out of range", SqlState.NUMBER_OUT_OF_RANGE),
           createRule("^Conversion", SqlState.INVALID_TEXT),
           createRule("^Not implemented", SqlState.NOT_SUPPORTED),

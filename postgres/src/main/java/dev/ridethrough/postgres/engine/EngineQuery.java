@@ -39,7 +39,11 @@ public final class EngineQuery implements RowCursor {
       rewriter = new QueryRewriter(connection, context);
       rewriter.rewriteQuery(query);
       statement = connection.prepareQuery(query);
-      fields = NumericColumns.correctTypes(describeStatement(statement), query, tree -> describeStatement(connection.prepareQuery(tree)));
+      fields =
+          NumericColumns.correctTypes(
+              describeStatement(statement),
+              query,
+              tree -> describeStatement(connection.prepareQuery(tree)));
     } catch (RuntimeException | StackOverflowError e) {
       connection.close();
       throw e;

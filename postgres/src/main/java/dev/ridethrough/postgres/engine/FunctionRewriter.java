@@ -1,7 +1,5 @@
 package dev.ridethrough.postgres.engine;
 
-import java.util.Set;
-
 import static dev.ridethrough.postgres.engine.SyntaxNodes.createCall;
 import static dev.ridethrough.postgres.engine.SyntaxNodes.createCast;
 import static dev.ridethrough.postgres.engine.SyntaxNodes.createString;
@@ -16,6 +14,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -28,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
 record FunctionRewriter(Engine engine, StatementContext context, LongSupplier catalogScanId) {
   private static final Set<String> DIVISIONS = Set.of("/", "//", "%", "mod");
 
-/** The arguments of {@code call} must have been rewritten. */
+  /** The arguments of {@code call} must have been rewritten. */
   void rewriteCall(ObjectNode call) {
     String name = getText(call, "function_name").toLowerCase(Locale.ROOT);
     List<JsonNode> arguments = listChildren(call);
@@ -39,9 +38,13 @@ record FunctionRewriter(Engine engine, StatementContext context, LongSupplier ca
       replaceNode(call, createCall(Engine.NAME_PREFIX + name, arguments));
     } else if (!engine.builtInFunctionNames().contains(name)) {
       throw SqlState.FUNCTION_NOT_FOUND.createError("function %s does not exist", name);
-    } else if (DIVISIONS.contains(name) && arguments.size() == 2 && !isNonZeroConstant(arguments.getLast())) {
+    } else if (DIVISIONS.contains(name)
+        && arguments.size() == 2
+        && !isNonZeroConstant(arguments.getLast())) {
       // The engine would return NULL or infinity.
-      call.putArray("children").add(arguments.getFirst()).add(createCall(Engine.NAME_PREFIX + "check_divisor", arguments));
+      call.putArray("children")
+          .add(arguments.getFirst())
+          .add(createCall(Engine.NAME_PREFIX + "check_divisor", arguments));
     }
   }
 

@@ -7,7 +7,6 @@ import static dev.ridethrough.postgres.engine.SyntaxNodes.hasClass;
 import static dev.ridethrough.postgres.engine.SyntaxNodes.listChildren;
 
 import dev.ridethrough.core.plan.ColumnType.Kind;
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.runtime.api.RowSelection;
 import dev.ridethrough.runtime.result.KeyFilter;
 import dev.ridethrough.runtime.result.RowCursor;

@@ -46,7 +46,7 @@ public final class RemoteResultSource implements ResultSource, AutoCloseable {
   public RemoteResultSource(Path socketFile, UUID sourceKey, Cache cache) throws IOException {
     this.channel = SocketChannel.open(UnixDomainSocketAddress.of(socketFile));
     this.cache = cache;
-SourceProtocol.writeFrame(channel, new ByteWriter().writeUuid(sourceKey));
+    SourceProtocol.writeFrame(channel, new ByteWriter().writeUuid(sourceKey));
   }
 
   @Override

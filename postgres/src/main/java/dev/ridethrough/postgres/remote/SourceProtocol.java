@@ -17,7 +17,8 @@ import java.util.List;
 
 /**
  * The calls of a {@code ResultSource} between a gateway and its query process. Both run the same
- * build, so there is no version. The first frame has the key of the session's source. A response starts with whether the call has succeeded.
+ * build, so there is no version. The first frame has the key of the session's source. A response
+ * starts with whether the call has succeeded.
  */
 final class SourceProtocol {
   static final int PLAN_FORMAT_VERSION = 1;
@@ -50,7 +51,7 @@ final class SourceProtocol {
   }
 
   static ByteWriter writeResult(ByteWriter writer, ServedResult result) {
-ResultVersion version = result.version();
+    ResultVersion version = result.version();
     return writer
         .writeLong(version.windowEndMillis())
         .writeLong(version.version())
@@ -61,7 +62,8 @@ ResultVersion version = result.version();
         .writeLong(version.byteCount())
         .writeLong(version.revision().round())
         .writeLong(version.revision().number())
-        .writeBoolean(version.revision().isFinal()).writeLong(result.windowStartMillis());
+        .writeBoolean(version.revision().isFinal())
+        .writeLong(result.windowStartMillis());
   }
 
   static ServedResult readResult(ByteReader reader, QueryHandle query) {

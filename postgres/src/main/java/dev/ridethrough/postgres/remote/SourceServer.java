@@ -1,7 +1,5 @@
 package dev.ridethrough.postgres.remote;
 
-import java.util.Map;
-
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.JsonCodec;
@@ -15,6 +13,7 @@ import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** The gateway's end of one {@link RemoteResultSource}. */
@@ -29,7 +28,8 @@ public final class SourceServer {
   }
 
   /** Serves each connection on a virtual thread, until {@code listener} is closed. */
-  public static void acceptConnections(ServerSocketChannel listener, Map<UUID, ResultSource> sourcesByKey) {
+  public static void acceptConnections(
+      ServerSocketChannel listener, Map<UUID, ResultSource> sourcesByKey) {
     try {
       while (true) {
         SocketChannel channel = listener.accept();
@@ -51,7 +51,8 @@ public final class SourceServer {
         ByteReader request = SourceProtocol.readFrame(channel);
         ByteWriter response = new ByteWriter().writeBoolean(true);
         try {
-          server.handleRequest(request, response); } catch (ServingException e) {
+          server.handleRequest(request, response);
+        } catch (ServingException e) {
           response = new ByteWriter().writeBoolean(false);
           response.writeString(e.getCode().name()).writeString(String.valueOf(e.getMessage()));
         }
@@ -110,7 +111,6 @@ public final class SourceServer {
   }
 
   private static ByteWriter writeResults(ByteWriter response, List<ServedResult> results) {
-    return response.writeList(
-        results, result -> SourceProtocol.writeResult(response, result));
+    return response.writeList(results, result -> SourceProtocol.writeResult(response, result));
   }
 }

@@ -1,17 +1,17 @@
 package dev.ridethrough.runtime.api;
 
-import java.util.HexFormat;
-import java.security.MessageDigest;
-import dev.ridethrough.runtime.security.AccessRight;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import dev.ridethrough.core.control.TokenTable;
-import java.util.EnumSet;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ridethrough.core.control.TokenTable;
+import dev.ridethrough.runtime.security.AccessRight;
 import dev.ridethrough.runtime.security.Credentials;
+import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the {@link Principal} of a token: one of the credentials directory, or a named one.
@@ -19,7 +19,8 @@ import java.security.NoSuchAlgorithmException;
  * @param credentials without them a node listens on loopback, and grants every right
  * @param barrier blocks until {@code tokens} has every token that was created before the call
  */
-public record Authenticator(@Nullable Credentials credentials, Supplier<TokenTable> tokens, Runnable barrier) {
+public record Authenticator(
+    @Nullable Credentials credentials, Supplier<TokenTable> tokens, Runnable barrier) {
   /** Starts the secret of a named token. */
   static final String SECRET_PREFIX = "rt_";
 
@@ -48,14 +49,19 @@ public record Authenticator(@Nullable Credentials credentials, Supplier<TokenTab
     }
     Set<AccessRight> rights = credentials.resolveRights(secret);
     return rights.isEmpty()
-        ? tokens.get().findByHash(hashSecret(secret)).map(this::createPrincipal).orElseGet(() -> new Principal(rights))
+        ? tokens
+            .get()
+            .findByHash(hashSecret(secret))
+            .map(this::createPrincipal)
+            .orElseGet(() -> new Principal(rights))
         : new Principal(rights);
   }
 
   /** A secret has 256 random bits, so its hash needs no salt, and may be compared in any time. */
   static String hashSecret(String secret) {
     try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
@@ -66,6 +72,10 @@ public record Authenticator(@Nullable Credentials credentials, Supplier<TokenTab
     if (!token.rights().contains(AccessRight.ADMIN.formatName())) {
       rights.removeIf(right -> !token.rights().contains(right.formatName()));
     }
-    return new Principal(rights, token.name(), token.jobPrefix(), () -> tokens.get().findByHash(token.secretHash()).isEmpty());
+    return new Principal(
+        rights,
+        token.name(),
+        token.jobPrefix(),
+        () -> tokens.get().findByHash(token.secretHash()).isEmpty());
   }
 }

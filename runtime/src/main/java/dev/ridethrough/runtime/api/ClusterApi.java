@@ -33,7 +33,8 @@ public final class ClusterApi {
     principal.checkRight(AccessRight.READ);
     return caller.callAndRead(
         gateway::readClusterState,
-        state -> ClusterView.fromState(config.id(), state, describeBrokers(), principal::mayUseJob));
+        state ->
+            ClusterView.fromState(config.id(), state, describeBrokers(), principal::mayUseJob));
   }
 
   /** Needs no barrier, so it names the failed brokers while the log has no quorum. */

@@ -15,7 +15,13 @@ import dev.ridethrough.runtime.node.NodeRuntime;
  * ServingException} with an {@code ErrorCode}. Calls block, so an adapter makes them on a virtual
  * thread, and never on the event loop.
  */
-public record GatewayApi(JobApi jobs, StatusApi status, ResultApi results, ClusterApi cluster, TokenApi tokens, Authenticator authenticator) {
+public record GatewayApi(
+    JobApi jobs,
+    StatusApi status,
+    ResultApi results,
+    ClusterApi cluster,
+    TokenApi tokens,
+    Authenticator authenticator) {
   public static GatewayApi createApi(
       NodeConfig config,
       NodeRuntime runtime,
@@ -31,7 +37,11 @@ public record GatewayApi(JobApi jobs, StatusApi status, ResultApi results, Clust
             new JobSubmitter(caller, gateway, environment.log(), endpointSettings)),
         new StatusApi(caller, gateway),
         new ResultApi(caller, gateway, environment.memory(), streamLimits),
-        new ClusterApi(config, runtime, gateway), new TokenApi(caller, gateway, config.credentials() != null),
-new Authenticator(config.credentials(), gateway.getMember().getControlClient().getState()::getTokens, () -> caller.callAgent(gateway::readClusterState)));
+        new ClusterApi(config, runtime, gateway),
+        new TokenApi(caller, gateway, config.credentials() != null),
+        new Authenticator(
+            config.credentials(),
+            gateway.getMember().getControlClient().getState()::getTokens,
+            () -> caller.callAgent(gateway::readClusterState)));
   }
 }

@@ -91,13 +91,15 @@ public final class JobApi {
   public Explanation explainJob(Principal principal, String sourceText) {
     principal.checkRight(AccessRight.ADMIN);
     JobPlan plan = submitter.planJob(sourceText);
-principal.checkJobRight(AccessRight.ADMIN, plan.name());
+    principal.checkJobRight(AccessRight.ADMIN, plan.name());
     return new Explanation(
         plan.name(), PlanExplainer.explainPlan(plan), JobSubmitter.listWarnings(sourceText, plan));
   }
 
   public UpdateResponse updateJob(
-      Principal principal, String jobName, UpdateRequest request, JobIdentityCheck identityCheck) { principal.checkJobRight(AccessRight.ADMIN, jobName); JobState job = findJob(jobName);
+      Principal principal, String jobName, UpdateRequest request, JobIdentityCheck identityCheck) {
+    principal.checkJobRight(AccessRight.ADMIN, jobName);
+    JobState job = findJob(jobName);
     identityCheck.checkJob(job);
     Definition definition = caller.readState(() -> Definition.fromJob(job));
     int expectedVersion = requireNonNullElse(request.expectedVersion, definition.plan.getVersion());
@@ -120,7 +122,9 @@ principal.checkJobRight(AccessRight.ADMIN, plan.name());
         JobDefinition.parseText(request.sourceText).warnings());
   }
 
-  public void deleteJob(Principal principal, String jobName, JobIdentityCheck identityCheck) { principal.checkJobRight(AccessRight.ADMIN, jobName); JobState job = findJob(jobName);
+  public void deleteJob(Principal principal, String jobName, JobIdentityCheck identityCheck) {
+    principal.checkJobRight(AccessRight.ADMIN, jobName);
+    JobState job = findJob(jobName);
     identityCheck.checkJob(job);
     caller.<UUID>callAgent(
         JobSubmitter.TOPIC_CHANGE_TIMEOUT, callback -> gateway.deleteJob(job.getId(), callback));

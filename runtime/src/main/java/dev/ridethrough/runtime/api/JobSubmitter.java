@@ -1,7 +1,5 @@
 package dev.ridethrough.runtime.api;
 
-import dev.ridethrough.runtime.security.AccessRight;
-
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Log;
@@ -17,6 +15,7 @@ import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.AgentCaller;
+import dev.ridethrough.runtime.security.AccessRight;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobDefinition;
 import dev.ridethrough.sql.JobFileException;
@@ -40,8 +39,10 @@ record JobSubmitter(
    */
   private static final Duration REPEATED_SOURCE_START_TIMEOUT = Duration.ofSeconds(2);
 
-  JobApi.Submission submitJob(Principal principal, String sourceText, JobIdentityCheck identityCheck) { JobPlan plan = planJob(sourceText);
-principal.checkJobRight(AccessRight.ADMIN, plan.name());
+  JobApi.Submission submitJob(
+      Principal principal, String sourceText, JobIdentityCheck identityCheck) {
+    JobPlan plan = planJob(sourceText);
+    principal.checkJobRight(AccessRight.ADMIN, plan.name());
     if (identityCheck.expectedId() instanceof UUID jobId) {
       // The retry of a submission must not create its job again after a deletion.
       if (!jobId.equals(findSubmittedJobId(plan, sourceText))) {

@@ -1,7 +1,5 @@
 package dev.ridethrough.runtime.api;
 
-import dev.ridethrough.runtime.security.AccessRight;
-
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
@@ -13,13 +11,15 @@ import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.gateway.serving.Subscription;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.result.RecordLoader;
+import dev.ridethrough.runtime.security.AccessRight;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** The results of this gateway. */
-record LocalResultSource(Principal principal, AgentCaller caller, GatewayNode gateway, MemoryPool pool)
+record LocalResultSource(
+    Principal principal, AgentCaller caller, GatewayNode gateway, MemoryPool pool)
     implements ResultSource {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
 
@@ -31,9 +31,13 @@ record LocalResultSource(Principal principal, AgentCaller caller, GatewayNode ga
   @Override
   public List<QueryHandle> listQueries() {
     principal.checkRight(AccessRight.READ);
-return caller.callAndRead(
+    return caller.callAndRead(
         gateway::readClusterState,
-        state -> state.listUserJobs().stream().filter(job -> principal.mayUseJob(job.getPlan().name())).flatMap(LocalResultSource::streamQueries).toList());
+        state ->
+            state.listUserJobs().stream()
+                .filter(job -> principal.mayUseJob(job.getPlan().name()))
+                .flatMap(LocalResultSource::streamQueries)
+                .toList());
   }
 
   @Override
@@ -76,7 +80,13 @@ return caller.callAndRead(
 
   private QueryContext createContext(QueryHandle query) {
     principal.checkJobRight(AccessRight.READ, query.plan().name());
-return new QueryContext(principal, caller, gateway.getResultService(), pool, query, ResultService.BARRIER_TIMEOUT_MILLIS);
+    return new QueryContext(
+        principal,
+        caller,
+        gateway.getResultService(),
+        pool,
+        query,
+        ResultService.BARRIER_TIMEOUT_MILLIS);
   }
 
   private static Stream<QueryHandle> streamQueries(JobState job) {

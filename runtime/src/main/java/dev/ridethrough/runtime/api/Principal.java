@@ -1,11 +1,10 @@
 package dev.ridethrough.runtime.api;
 
-import java.util.function.BooleanSupplier;
-
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.security.AccessRight;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param tokenName null unless it has a named token
  * @param jobPrefix starts the name of every job that it may use
  */
-public record Principal(Set<AccessRight> rights, @Nullable String tokenName, String jobPrefix, BooleanSupplier revocationCheck) {
+public record Principal(
+    Set<AccessRight> rights,
+    @Nullable String tokenName,
+    String jobPrefix,
+    BooleanSupplier revocationCheck) {
   /** Creates the principal of a token from the credentials directory. */
   public Principal(Set<AccessRight> rights) {
     this(rights, null, "", () -> false);
@@ -23,14 +26,19 @@ public record Principal(Set<AccessRight> rights, @Nullable String tokenName, Str
   /** A long operation repeats this check, so that a revocation ends it. */
   public void checkRight(AccessRight right) {
     if (rights.isEmpty()) {
-      throw new ServingException(ErrorCode.UNAUTHENTICATED, "the request needs the token in " + right.getTokenFileName());
+      throw new ServingException(
+          ErrorCode.UNAUTHENTICATED, "the request needs the token in " + right.getTokenFileName());
     }
     if (revocationCheck.getAsBoolean()) {
-      throw new ServingException(ErrorCode.UNAUTHENTICATED, "token=%s is revoked; use another".formatted(tokenName));
+      throw new ServingException(
+          ErrorCode.UNAUTHENTICATED, "token=%s is revoked; use another".formatted(tokenName));
     }
     if (!rights.contains(right)) {
-      throw new ServingException(ErrorCode.PERMISSION_DENIED,
-          tokenName == null ? "the token does not permit this request; use the one in " + right.getTokenFileName() : "token=%s lacks the right %s".formatted(tokenName, right.formatName()));
+      throw new ServingException(
+          ErrorCode.PERMISSION_DENIED,
+          tokenName == null
+              ? "the token does not permit this request; use the one in " + right.getTokenFileName()
+              : "token=%s lacks the right %s".formatted(tokenName, right.formatName()));
     }
   }
 
@@ -55,6 +63,9 @@ public record Principal(Set<AccessRight> rights, @Nullable String tokenName, Str
   }
 
   private ServingException createScopeRefusal() {
-    return new ServingException(ErrorCode.PERMISSION_DENIED, "token=%s permits only the jobs whose names start with '%s'".formatted(tokenName, jobPrefix));
+    return new ServingException(
+        ErrorCode.PERMISSION_DENIED,
+        "token=%s permits only the jobs whose names start with '%s'"
+            .formatted(tokenName, jobPrefix));
   }
 }

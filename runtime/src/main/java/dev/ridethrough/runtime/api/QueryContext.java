@@ -12,7 +12,8 @@ import dev.ridethrough.runtime.node.AgentCaller;
  *     first barrier on the results topic
  */
 record QueryContext(
-    Principal principal, AgentCaller caller,
+    Principal principal,
+    AgentCaller caller,
     ResultService results,
     MemoryPool pool,
     QueryHandle query,

@@ -52,7 +52,8 @@ public final class ResultApi {
   /** Holds the memory of one page while {@code reader} runs, so it must also write its response. */
   public void runRead(
       Principal principal, String jobName, String queryName, Consumer<ResultRead> reader) {
-    principal.checkJobRight(AccessRight.READ, jobName); try (MemoryPool.Reservation _ = ResultRead.MEMORY.reserveMemory(pool)) {
+    principal.checkJobRight(AccessRight.READ, jobName);
+    try (MemoryPool.Reservation _ = ResultRead.MEMORY.reserveMemory(pool)) {
       reader.accept(new ResultRead(resolveQuery(principal, jobName, queryName)));
     }
   }
@@ -60,7 +61,8 @@ public final class ResultApi {
   /** Holds the memory of one stream while {@code subscriber} runs. */
   public void runStream(
       Principal principal, String jobName, String queryName, Consumer<ResultStream> subscriber) {
-    principal.checkJobRight(AccessRight.READ, jobName); try (MemoryPool.Reservation _ = streams.reserveMemory(pool)) {
+    principal.checkJobRight(AccessRight.READ, jobName);
+    try (MemoryPool.Reservation _ = streams.reserveMemory(pool)) {
       if (getStreamCount() > maxStreamCount) {
         throw new ServingException(
             ErrorCode.RESOURCE_EXHAUSTED,
@@ -102,6 +104,7 @@ public final class ResultApi {
     QueryHandle query =
         caller.callAgent(timeout, callback -> gateway.findQuery(jobName, queryName, callback));
     long remainingMillis = timeout.minusNanos(System.nanoTime() - startNanos).toMillis();
-    return new QueryContext(principal, caller, gateway.getResultService(), pool, query, remainingMillis);
+    return new QueryContext(
+        principal, caller, gateway.getResultService(), pool, query, remainingMillis);
   }
 }

@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.api;
 
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultPage;
 import dev.ridethrough.gateway.serving.ResultService;
@@ -28,7 +27,7 @@ public final class ResultRead {
 
   /** A page of large versions has fewer than the selection's limit. */
   public ResultPage readPage(WindowSelection selection) {
-    
+
     return readPageByEnd(
         selection.findFromEnd(getQuery()), selection.findToEnd(getQuery()), selection.limit());
   }

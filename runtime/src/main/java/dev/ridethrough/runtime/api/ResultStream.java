@@ -1,7 +1,5 @@
 package dev.ridethrough.runtime.api;
 
-import dev.ridethrough.runtime.security.AccessRight;
-
 import static java.util.Objects.requireNonNullElse;
 
 import dev.ridethrough.core.node.MemoryPool;
@@ -9,6 +7,7 @@ import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.StreamPosition;
 import dev.ridethrough.gateway.serving.Subscription;
 import dev.ridethrough.runtime.result.RecordLoader;
+import dev.ridethrough.runtime.security.AccessRight;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -54,12 +53,15 @@ public final class ResultStream {
    */
   public Subscription.Batch pollBatch(
       Subscription subscription, @Nullable Duration idleInterval, Runnable idleAction) {
-    Subscription.Batch batch = context.caller().<Subscription.Batch>callAgent(
-            RecordLoader.READ_TIMEOUT,
-            callback -> context.results().pollSubscription(subscription, callback),
-            requireNonNullElse(idleInterval, RecordLoader.READ_TIMEOUT),
-            idleAction)
-        .dropRecords();
+    Subscription.Batch batch =
+        context
+            .caller()
+            .<Subscription.Batch>callAgent(
+                RecordLoader.READ_TIMEOUT,
+                callback -> context.results().pollSubscription(subscription, callback),
+                requireNonNullElse(idleInterval, RecordLoader.READ_TIMEOUT),
+                idleAction)
+            .dropRecords();
     // The token may have been revoked during the wait.
     context.principal().checkRight(AccessRight.READ);
     return batch;

@@ -1,10 +1,7 @@
 package dev.ridethrough.runtime.api;
 
-import java.util.ArrayList;
-
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.gateway.GatewayNode;
@@ -18,6 +15,7 @@ import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.security.AccessRight;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +57,12 @@ public final class StatusApi {
   public List<JobSummary> listJobs(Principal principal) {
     principal.checkRight(AccessRight.READ);
     List<JobState> jobs =
-        caller.callAndRead(gateway::readClusterState, state -> state.listUserJobs().stream().filter(job -> principal.mayUseJob(job.getPlan().name())).toList());
+        caller.callAndRead(
+            gateway::readClusterState,
+            state ->
+                state.listUserJobs().stream()
+                    .filter(job -> principal.mayUseJob(job.getPlan().name()))
+                    .toList());
     return jobs.isEmpty()
         ? List.of()
         : readReports(jobs, (job, report) -> JobSummary.fromJob(gateway, job, report));
@@ -91,7 +94,8 @@ public final class StatusApi {
   /** The count of late records is no field of a result, because it grows after the last version. */
   public LateRecordPage listLateRecords(
       Principal principal, String jobName, String queryName, WindowSelection selection) {
-    principal.checkJobRight(AccessRight.READ, jobName); QueryHandle query =
+    principal.checkJobRight(AccessRight.READ, jobName);
+    QueryHandle query =
         caller.callAgent(callback -> gateway.findQuery(jobName, queryName, callback));
     return caller.<RejectionTable, LateRecordPage>callAndRead(
         callback -> gateway.getIngestService().readRejections(query.jobId(), callback),
@@ -105,8 +109,18 @@ public final class StatusApi {
     List<Integer> indexes = query.plan().listDefinitionIndexes(query.queryIndex());
     long fromEndMillis = selection.findFromEnd(query);
     for (int index : indexes) {
-      long toEndMillis = index == indexes.getLast() ? selection.findToEnd(query) : Math.min(selection.findToEnd(query), query.plan().history().lifetimes().get(index).lastEndMillis() + 1);
-      windows.addAll(panes.listWindows(query.plan().queries().get(index).window(), fromEndMillis, toEndMillis, limit + 1 - windows.size()));
+      long toEndMillis =
+          index == indexes.getLast()
+              ? selection.findToEnd(query)
+              : Math.min(
+                  selection.findToEnd(query),
+                  query.plan().history().lifetimes().get(index).lastEndMillis() + 1);
+      windows.addAll(
+          panes.listWindows(
+              query.plan().queries().get(index).window(),
+              fromEndMillis,
+              toEndMillis,
+              limit + 1 - windows.size()));
       fromEndMillis = Math.max(fromEndMillis, toEndMillis);
     }
     return new LateRecordPage(
@@ -117,7 +131,8 @@ public final class StatusApi {
   }
 
   private JobState findJob(Principal principal, String jobName) {
-    principal.checkJobRight(AccessRight.READ, jobName); return caller.callAgent(callback -> gateway.findJob(jobName, callback));
+    principal.checkJobRight(AccessRight.READ, jobName);
+    return caller.callAgent(callback -> gateway.findJob(jobName, callback));
   }
 
   /** Applies {@code reader} on the event loop; to an empty report, if no worker answers. */

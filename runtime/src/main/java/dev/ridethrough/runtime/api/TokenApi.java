@@ -1,22 +1,21 @@
 package dev.ridethrough.runtime.api;
 
-import dev.ridethrough.runtime.security.AccessRight;
-import java.util.List;
-import java.security.SecureRandom;
-import dev.ridethrough.core.control.ControlRecord;
-import java.util.stream.Stream;
-import dev.ridethrough.core.control.TokenTable;
-import dev.ridethrough.core.control.ControlClient;
-import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.ridethrough.gateway.serving.ErrorCode;
-import dev.ridethrough.runtime.node.AgentCaller;
-import dev.ridethrough.gateway.serving.ServingException;
-import dev.ridethrough.gateway.GatewayNode;
-import java.time.Instant;
-
 import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.control.TokenTable;
+import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.serving.ErrorCode;
+import dev.ridethrough.gateway.serving.ServingException;
+import dev.ridethrough.runtime.node.AgentCaller;
+import dev.ridethrough.runtime.security.AccessRight;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes named tokens. See {@link GatewayApi}. */
 public final class TokenApi {
@@ -25,9 +24,19 @@ public final class TokenApi {
 
   /** A token. Only the response to its creation has {@code token}, the secret. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record TokenView(String name, List<String> rights, String jobPrefix, Instant createdAt, @Nullable String token) {
+  public record TokenView(
+      String name,
+      List<String> rights,
+      String jobPrefix,
+      Instant createdAt,
+      @Nullable String token) {
     private static TokenView fromToken(TokenTable.Token token, @Nullable String secret) {
-      return new TokenView(token.name(), token.rights(), token.jobPrefix(), Instant.ofEpochMilli(token.createdAtMillis()), secret);
+      return new TokenView(
+          token.name(),
+          token.rights(),
+          token.jobPrefix(),
+          Instant.ofEpochMilli(token.createdAtMillis()),
+          secret);
     }
   }
 
@@ -43,21 +52,33 @@ public final class TokenApi {
   }
 
   /** An empty {@code jobPrefix} permits all jobs. */
-  public TokenView createToken(Principal principal, String name, List<String> rights, String jobPrefix) {
+  public TokenView createToken(
+      Principal principal, String name, List<String> rights, String jobPrefix) {
     checkAdministrator(principal);
     checkArguments(name, rights, jobPrefix);
     byte[] secretBytes = new byte[SECRET_BYTES];
     random.nextBytes(secretBytes);
     String secret = Authenticator.SECRET_PREFIX + HexFormat.of().formatHex(secretBytes);
-    TokenTable.Token token = new TokenTable.Token(name, rights.stream().distinct().sorted().toList(), jobPrefix, Authenticator.hashSecret(secret), System.currentTimeMillis());
+    TokenTable.Token token =
+        new TokenTable.Token(
+            name,
+            rights.stream().distinct().sorted().toList(),
+            jobPrefix,
+            Authenticator.hashSecret(secret),
+            System.currentTimeMillis());
     TokenTable table = readTokens();
     // A concurrent revocation of another token makes the record ineffective.
     while (table.findByHash(token.secretHash()).isEmpty()) {
       if (table.findByName(name).isPresent()) {
-        throw new ServingException(ErrorCode.CONFLICT, "token=%s exists; if its secret is lost, revoke it and create it again".formatted(name));
+        throw new ServingException(
+            ErrorCode.CONFLICT,
+            "token=%s exists; if its secret is lost, revoke it and create it again"
+                .formatted(name));
       }
       if (table.tokens().size() >= TokenTable.MAX_TOKEN_COUNT) {
-        throw new ServingException(ErrorCode.CONFLICT, "the cluster has its limit of %d tokens".formatted(TokenTable.MAX_TOKEN_COUNT));
+        throw new ServingException(
+            ErrorCode.CONFLICT,
+            "the cluster has its limit of %d tokens".formatted(TokenTable.MAX_TOKEN_COUNT));
       }
       table = appendRecord(new ControlRecord.TokenCreated(token, table.revocationCount()));
     }
@@ -71,7 +92,13 @@ public final class TokenApi {
 
   public void revokeToken(Principal principal, String name) {
     checkAdministrator(principal);
-    TokenTable.Token token = readTokens().findByName(name).orElseThrow(() -> new ServingException(ErrorCode.TOKEN_NOT_FOUND, "token=%s does not exist".formatted(name)));
+    TokenTable.Token token =
+        readTokens()
+            .findByName(name)
+            .orElseThrow(
+                () ->
+                    new ServingException(
+                        ErrorCode.TOKEN_NOT_FOUND, "token=%s does not exist".formatted(name)));
     appendRecord(new ControlRecord.TokenRevoked(token.secretHash()));
   }
 
@@ -79,20 +106,29 @@ public final class TokenApi {
   private static void checkAdministrator(Principal principal) {
     principal.checkRight(AccessRight.ADMIN);
     if (principal.tokenName() != null) {
-      throw new ServingException(ErrorCode.PERMISSION_DENIED, "only the token in admin.token manages tokens");
+      throw new ServingException(
+          ErrorCode.PERMISSION_DENIED, "only the token in admin.token manages tokens");
     }
   }
 
   private void checkArguments(String name, List<String> rights, String jobPrefix) {
     if (!hasCredentials) {
-      throw new ServingException(ErrorCode.CONFLICT, "the cluster has no credentials, so it checks no token; start it with --credentials");
+      throw new ServingException(
+          ErrorCode.CONFLICT,
+          "the cluster has no credentials, so it checks no token; start it with --credentials");
     }
     if (!name.matches(NAME_PATTERN) || !jobPrefix.matches("[\\w.-]{0,64}")) {
-      throw new ServingException(ErrorCode.INVALID_ARGUMENT, "name and job_prefix have at most 64 ASCII letters, digits, '_', '-' and '.', and name starts with neither of the last two");
+      throw new ServingException(
+          ErrorCode.INVALID_ARGUMENT,
+          "name and job_prefix have at most 64 ASCII letters, digits, '_', '-' and '.', and name"
+              + " starts with neither of the last two");
     }
     List<String> rightNames = Stream.of(AccessRight.values()).map(AccessRight::formatName).toList();
-    if (rights.isEmpty() || !rights.stream().allMatch(right -> right != null && rightNames.contains(right))) {
-      throw new ServingException(ErrorCode.INVALID_ARGUMENT, "rights=%s must list one or more of %s".formatted(rights, rightNames));
+    if (rights.isEmpty()
+        || !rights.stream().allMatch(right -> right != null && rightNames.contains(right))) {
+      throw new ServingException(
+          ErrorCode.INVALID_ARGUMENT,
+          "rights=%s must list one or more of %s".formatted(rights, rightNames));
     }
   }
 
@@ -102,6 +138,7 @@ public final class TokenApi {
 
   private TokenTable appendRecord(ControlRecord record) {
     ControlClient control = gateway.getMember().getControlClient();
-    return caller.<Long, TokenTable>callAndRead(callback -> control.appendRecord(record, callback), _ -> control.getState().getTokens());
+    return caller.<Long, TokenTable>callAndRead(
+        callback -> control.appendRecord(record, callback), _ -> control.getState().getTokens());
   }
 }

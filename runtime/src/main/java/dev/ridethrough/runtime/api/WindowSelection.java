@@ -1,9 +1,7 @@
 package dev.ridethrough.runtime.api;
 
-import dev.ridethrough.gateway.serving.QueryHandle;
-
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.gateway.serving.ErrorCode;
+import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServingException;
 
 /**

@@ -1,11 +1,9 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.runtime.api.Authenticator;
-
 import static java.util.Objects.requireNonNullElse;
 
+import dev.ridethrough.runtime.api.Authenticator;
 import dev.ridethrough.runtime.api.Principal;
-import dev.ridethrough.runtime.security.Credentials;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a request's {@link Principal} from its bearer token. */
@@ -15,8 +13,7 @@ public final class Authentication {
   private Authentication() {}
 
   /** Also stores the principal for {@link #getPrincipal}. */
-  public static Principal authenticateRequest(
-      Authenticator authenticator, ServerRequest request) {
+  public static Principal authenticateRequest(Authenticator authenticator, ServerRequest request) {
     String token = findBearerToken(requireNonNullElse(request.findHeader("Authorization"), ""));
     Principal principal = authenticator.resolvePrincipal(token);
     request.setPrincipal(principal);

@@ -42,10 +42,10 @@ public final class ServerResponse {
   }
 
   public @Nullable String findHeader(CharSequence name) {
-return headers.get(name);
-}
+    return headers.get(name);
+  }
 
-public void setHeader(CharSequence name, String value) {
+  public void setHeader(CharSequence name, String value) {
     headers.set(name, value);
   }
 

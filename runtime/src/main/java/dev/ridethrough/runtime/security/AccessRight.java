@@ -13,7 +13,8 @@ public enum AccessRight {
 
   /** Returns the name of the file in a credentials directory that holds this right's token. */
   public String getTokenFileName() {
-    return formatName() + ".token"; }
+    return formatName() + ".token";
+  }
 
   public String formatName() {
     return name().toLowerCase(Locale.ROOT);

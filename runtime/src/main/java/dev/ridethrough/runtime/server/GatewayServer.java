@@ -1,7 +1,5 @@
 package dev.ridethrough.runtime.server;
 
-import dev.ridethrough.runtime.http.routes.TokenRoutes;
-
 import dev.ridethrough.core.control.NodeState;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.gateway.GatewayNode;
@@ -15,6 +13,7 @@ import dev.ridethrough.runtime.http.routes.JobRoutes;
 import dev.ridethrough.runtime.http.routes.ResultRoutes;
 import dev.ridethrough.runtime.http.routes.StaticRoutes;
 import dev.ridethrough.runtime.http.routes.StreamRoutes;
+import dev.ridethrough.runtime.http.routes.TokenRoutes;
 import dev.ridethrough.runtime.http.server.NodeRouting;
 import dev.ridethrough.runtime.ingest.AcceptQueueMonitor;
 import dev.ridethrough.runtime.ingest.IngestRoutes;
@@ -80,7 +79,7 @@ public final class GatewayServer {
   }
 
   private void startServer(Consumer<GatewayApi> adapterStarter) {
-    
+
     IngestRoutes ingestRoutes =
         new IngestRoutes(
             runtime,
@@ -88,7 +87,8 @@ public final class GatewayServer {
             gateway.getIngestService(),
             name -> caller.callAgent(callback -> gateway.findJob(name, callback)));
     GatewayApi api = createApi();
-NodeRouting routing = new NodeRouting(config, this::checkReadiness, this::listGatewayUrls, api.authenticator());
+    NodeRouting routing =
+        new NodeRouting(config, this::checkReadiness, this::listGatewayUrls, api.authenticator());
     adapterStarter.accept(api);
     int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_HTTP_THREAD_COUNT);
     NettyHttpServer server =
@@ -139,7 +139,7 @@ NodeRouting routing = new NodeRouting(config, this::checkReadiness, this::listGa
     new StreamRoutes(api.results(), streamer).addRoutes(router);
     new JobRoutes(api.jobs(), api.status()).addRoutes(router);
     new ClusterRoutes(api.cluster()).addRoutes(router);
-new TokenRoutes(api.tokens()).addRoutes(router);
+    new TokenRoutes(api.tokens()).addRoutes(router);
     StaticRoutes.addRoutes(router);
     return router;
   }

@@ -73,10 +73,10 @@ record Machine(Path directory, List<String> joinArguments) implements AutoClosea
   }
 
   String getPostgresUrl() {
-return getNode("gateway").get("postgres_url").asString();
-}
+    return getNode("gateway").get("postgres_url").asString();
+  }
 
-void signalNode(String role, String signal) {
+  void signalNode(String role, String signal) {
     Commands.runChecked("kill", signal, getNode(role).get("pid").asString());
   }
 

@@ -1,8 +1,6 @@
 package dev.ridethrough.verification.deployment;
 
-import dev.ridethrough.verification.http.EventStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +10,7 @@ import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.PortRange;
 import dev.ridethrough.verification.cluster.StockKafka;
 import dev.ridethrough.verification.http.ApiClient;
+import dev.ridethrough.verification.http.EventStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -136,42 +135,56 @@ class SecureClusterIT {
   @Test
   void limitsANamedTokenToItsJobsUntilItIsRevoked() throws IOException {
     ApiClient admin = createClient(machines.getFirst().getUrl("gateway"), "admin");
-    String secret = runTokenCommand("create", "north", "--rights=admin", "--job-prefix=north-").strip();
-    ApiClient team = new ApiClient(machines.getLast().getUrl("gateway"), new Credentials(secret, credentials.resolve("ca.pem")));
+    String secret =
+        runTokenCommand("create", "north", "--rights=admin", "--job-prefix=north-").strip();
+    ApiClient team =
+        new ApiClient(
+            machines.getLast().getUrl("gateway"),
+            new Credentials(secret, credentials.resolve("ca.pem")));
     admin.submitJob(ENDPOINT_JOB.formatted("south-grid", "", "")).requireStatus(201);
 
     team.submitJob(ENDPOINT_JOB.formatted("north-grid", "", "")).requireStatus(201);
     team.postRecords("north-grid", "text/csv", "id,ts\n1,1000\n").requireStatus(200);
     team.postWatermark("north-grid", 2_000).requireStatus(200);
     team.waitForExactResult("north-grid", "totals", 1_000);
-    assertThat(List.of(
-            team.submitJob(ENDPOINT_JOB.formatted("south-new", "", "")),
-            team.updateJob("south-grid", "", ENDPOINT_JOB.formatted("south-grid", "", "")),
-            team.postRecords("south-grid", "text/csv", "id,ts\n1,1000\n"),
-            team.deleteJob("south-grid"),
-            team.sendGet("/v1/jobs/south-grid/rejected"),
-            team.sendGet("/v1/jobs/south-missing"),
-            team.sendGet("/metrics"),
-            team.sendGet("/v1/tokens"),
-            team.sendDelete("/v1/brokers/broker-0/drain")))
+    assertThat(
+            List.of(
+                team.submitJob(ENDPOINT_JOB.formatted("south-new", "", "")),
+                team.updateJob("south-grid", "", ENDPOINT_JOB.formatted("south-grid", "", "")),
+                team.postRecords("south-grid", "text/csv", "id,ts\n1,1000\n"),
+                team.deleteJob("south-grid"),
+                team.sendGet("/v1/jobs/south-grid/rejected"),
+                team.sendGet("/v1/jobs/south-missing"),
+                team.sendGet("/metrics"),
+                team.sendGet("/v1/tokens"),
+                team.sendDelete("/v1/brokers/broker-0/drain")))
         .allSatisfy(response -> response.requireStatus(403));
     for (String path : List.of("/v1/jobs", "/v1/cluster")) {
       assertThat(team.sendGet(path).body()).contains("north-grid").doesNotContain("south-grid");
     }
     String query = "SELECT external_count FROM \"north-grid\".totals";
-    assertThat(runPsql(secret, query, "\\dn")).startsWith("1\n").contains("north-grid").doesNotContain("south");
+    assertThat(runPsql(secret, query, "\\dn"))
+        .startsWith("1\n")
+        .contains("north-grid")
+        .doesNotContain("south");
     assertThat(runPsql(secret, query.replace("north", "south"))).contains("does not exist");
     assertThat(runPsql(readToken("read"), "\\dn")).contains("north-grid", "south-grid");
     assertThat(runTokenCommand("list")).contains("north-").doesNotContain(secret);
 
-    try (EventStream stream = team.openEventStream(ApiClient.getResultsPath("north-grid", "totals") + "/stream")) {
+    try (EventStream stream =
+        team.openEventStream(ApiClient.getResultsPath("north-grid", "totals") + "/stream")) {
       runTokenCommand("revoke", "north");
-      assertThatThrownBy(() -> stream.pollEvent(Duration.ofSeconds(30))).hasMessageContaining("has ended");
+      assertThatThrownBy(() -> stream.pollEvent(Duration.ofSeconds(30)))
+          .hasMessageContaining("has ended");
     }
     team.sendGet("/v1/jobs").requireStatus(401);
     assertThat(runPsql(secret, query)).contains("FATAL");
-    assertThat(machines.getLast().readLog("gateway")).contains("token=north method=POST path=/v1/jobs status=201 created=/v1/jobs/north-grid").doesNotContain(secret);
-    assertThat(machines.getFirst().readLog("gateway")).contains("token=(admin.token) method=DELETE path=/v1/tokens/north status=204").doesNotContain(secret);
+    assertThat(machines.getLast().readLog("gateway"))
+        .contains("token=north method=POST path=/v1/jobs status=201 created=/v1/jobs/north-grid")
+        .doesNotContain(secret);
+    assertThat(machines.getFirst().readLog("gateway"))
+        .contains("token=(admin.token) method=DELETE path=/v1/tokens/north status=204")
+        .doesNotContain(secret);
     List.of("north-grid", "south-grid").forEach(admin::deleteJob);
   }
 
@@ -226,10 +239,12 @@ class SecureClusterIT {
 
   /** Returns standard output and standard error. */
   private static String runPsql(String token, String... statements) throws IOException {
-    ProcessBuilder builder = new ProcessBuilder("psql", "-XAt", machines.getLast().getPostgresUrl());
+    ProcessBuilder builder =
+        new ProcessBuilder("psql", "-XAt", machines.getLast().getPostgresUrl());
     Stream.of(statements).forEach(statement -> builder.command().addAll(List.of("-c", statement)));
     builder.environment().put("PGPASSWORD", token);
-    return new String(builder.redirectErrorStream(true).start().getInputStream().readAllBytes(), UTF_8);
+    return new String(
+        builder.redirectErrorStream(true).start().getInputStream().readAllBytes(), UTF_8);
   }
 
   private static Path writeExternalConfig() throws IOException {

@@ -1,8 +1,5 @@
 package dev.ridethrough.verification.ingest;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
@@ -17,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -111,15 +110,22 @@ class TablesIT {
 
   @Test
   void refusesTheKeyPastTheLimitOfACopiedTableOnEveryGateway() {
-    gateway.submitJob(formatJob(METERS + TRANSFORMERS.formatted(""), LOAD_QUERY)).requireStatus(201);
+    gateway
+        .submitJob(formatJob(METERS + TRANSFORMERS.formatted(""), LOAD_QUERY))
+        .requireStatus(201);
     String header = "transformer_id,feeder_id\n";
     for (int first = 0; first < 1_000_000; first += 250_000) {
-      changeRows("transformers", IntStream.range(first, first + 250_000).mapToObj(id -> id + ",1\n").collect(Collectors.joining("", header, "")));
+      changeRows(
+          "transformers",
+          IntStream.range(first, first + 250_000)
+              .mapToObj(id -> id + ",1\n")
+              .collect(Collectors.joining("", header, "")));
     }
     String path = getRowsPath("transformers");
 
     for (ApiClient client : List.of(gateway, cluster.getGateway(1))) {
-      assertThat(client.sendPost(path, "text/csv", header + "0,2\n-1,2").requireStatus(409).body()).contains("more than 1,000,000 keys");
+      assertThat(client.sendPost(path, "text/csv", header + "0,2\n-1,2").requireStatus(409).body())
+          .contains("more than 1,000,000 keys");
     }
     assertThat(gateway.sendGet(path + "?key=0").body()).contains("\"feeder_id\":1");
     changeRows("transformers", header + "0,2");

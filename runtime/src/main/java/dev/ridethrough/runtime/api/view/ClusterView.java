@@ -1,7 +1,5 @@
 package dev.ridethrough.runtime.api.view;
 
-import java.util.function.Predicate;
-
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
@@ -11,6 +9,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The body of {@code GET /v1/cluster}.
@@ -66,7 +65,8 @@ public record ClusterView(
                         primaryCounts.getOrDefault(node.identity(), 0),
                         standbyCounts.getOrDefault(node.identity(), 0)))
             .toList();
-    List<String> jobNames = state.listUserJobs().stream().map(job -> job.getPlan().name()).filter(jobFilter).toList();
+    List<String> jobNames =
+        state.listUserJobs().stream().map(job -> job.getPlan().name()).filter(jobFilter).toList();
     int rackCount =
         Math.min(
             countRacks(nodes, NodeIdentity.Role.GATEWAY),

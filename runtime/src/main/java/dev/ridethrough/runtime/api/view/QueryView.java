@@ -118,7 +118,10 @@ public record QueryView(
             ? null
             : new Latest(
                 Instant.ofEpochMilli(latest.windowEndMillis()),
-                Instant.ofEpochMilli(handle.findWindow(latest.windowEndMillis() + 1).getFirstEnd(latest.windowEndMillis())),
+                Instant.ofEpochMilli(
+                    handle
+                        .findWindow(latest.windowEndMillis() + 1)
+                        .getFirstEnd(latest.windowEndMillis())),
                 latest.status(),
                 Instant.ofEpochMilli(latest.publishedAtMillis())),
         latePanes == null ? null : latePanes.findNewestWindow(window));

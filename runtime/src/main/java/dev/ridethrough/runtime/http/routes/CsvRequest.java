@@ -1,9 +1,7 @@
 package dev.ridethrough.runtime.http.routes;
 
-import dev.ridethrough.gateway.serving.QueryHandle;
-
-import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.gateway.serving.ErrorCode;
+import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.api.RowSelection;
 import dev.ridethrough.runtime.api.WindowSelection;
@@ -42,8 +40,7 @@ final class CsvRequest {
     WindowSelection windows = parameters.parseWindowSelection();
     return isLatestOnly
         ? RowSelection.ofLatestWindow(keys)
-        : new RowSelection(
-            windows.findFromEnd(query), windows.findToEnd(query), false, keys);
+        : new RowSelection(windows.findFromEnd(query), windows.findToEnd(query), false, keys);
   }
 
   /** Returns 0 if {@code mediaType} is not listed. */

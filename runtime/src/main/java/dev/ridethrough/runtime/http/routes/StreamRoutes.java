@@ -59,10 +59,7 @@ public record StreamRoutes(ResultApi api, ResultStreamer streamer) {
     Long fromEndMillis =
         parameters.findText("from") == null && parameters.findText("end_from") == null
             ? null
-            : Long.valueOf(
-                parameters
-                    .parseWindowSelection()
-                    .findFromEnd(stream.getQuery()));
+            : Long.valueOf(parameters.parseWindowSelection().findFromEnd(stream.getQuery()));
     StreamPosition lastPosition =
         Optional.ofNullable(request.findHeader(LAST_EVENT_ID))
             .filter(eventId -> !eventId.isEmpty())

@@ -1,31 +1,31 @@
 package dev.ridethrough.runtime.http.routes;
 
-import dev.ridethrough.runtime.api.TokenApi;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.ridethrough.runtime.http.ServerResponse;
-import java.io.IOException;
-import java.util.List;
-import dev.ridethrough.runtime.http.ProblemException;
-import dev.ridethrough.runtime.http.ServerRequest;
-import dev.ridethrough.runtime.http.JsonResponses;
-import tools.jackson.core.JacksonException;
-import dev.ridethrough.runtime.result.ApiJson;
-import io.netty.handler.codec.http.HttpResponseStatus;
-
 import static dev.ridethrough.runtime.http.Authentication.getPrincipal;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import dev.ridethrough.runtime.api.TokenApi;
+import dev.ridethrough.runtime.http.JsonResponses;
+import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.Router;
+import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
+import dev.ridethrough.runtime.result.ApiJson;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 
 /** The named tokens, under {@code /v1/tokens}. */
 public record TokenRoutes(TokenApi api) {
   private static final int MAX_BODY_BYTES = 4 << 10;
 
-  private record CreationBody(@Nullable String name, @Nullable List<String> rights, @Nullable String jobPrefix) {}
+  private record CreationBody(
+      @Nullable String name, @Nullable List<String> rights, @Nullable String jobPrefix) {}
 
   public void addRoutes(Router router) {
     router
@@ -37,16 +37,20 @@ public record TokenRoutes(TokenApi api) {
   private void createToken(ServerRequest request, ServerResponse response) throws IOException {
     CreationBody body = parseBody(request.openBody().readNBytes(MAX_BODY_BYTES));
     if (body == null || body.name == null || body.rights == null || body.jobPrefix == null) {
-      throw new ProblemException(HttpResponseStatus.BAD_REQUEST,
-          "the body must be a JSON object with exactly name, rights and job_prefix, which is empty for all jobs");
+      throw new ProblemException(
+          HttpResponseStatus.BAD_REQUEST,
+          "the body must be a JSON object with exactly name, rights and job_prefix, which is empty"
+              + " for all jobs");
     }
-    TokenApi.TokenView token = api.createToken(getPrincipal(request), body.name, body.rights, body.jobPrefix);
+    TokenApi.TokenView token =
+        api.createToken(getPrincipal(request), body.name, body.rights, body.jobPrefix);
     response.setHeader("Location", "/v1/tokens/" + token.name());
     JsonResponses.sendJson(response, HttpResponseStatus.CREATED, token);
   }
 
   private void listTokens(ServerRequest request, ServerResponse response) {
-    JsonResponses.sendJson(response, HttpResponseStatus.OK, Map.of("tokens", api.listTokens(getPrincipal(request))));
+    JsonResponses.sendJson(
+        response, HttpResponseStatus.OK, Map.of("tokens", api.listTokens(getPrincipal(request))));
   }
 
   private void revokeToken(ServerRequest request, ServerResponse response) {
@@ -56,7 +60,10 @@ public record TokenRoutes(TokenApi api) {
 
   private static @Nullable CreationBody parseBody(byte[] json) {
     try {
-      return ApiJson.MAPPER.readerFor(CreationBody.class).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).readValue(json);
+      return ApiJson.MAPPER
+          .readerFor(CreationBody.class)
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .readValue(json);
     } catch (JacksonException _) {
       return null;
     }

@@ -1,10 +1,8 @@
 package dev.ridethrough.runtime.http.server;
 
-import dev.ridethrough.runtime.api.Authenticator;
-import java.util.regex.Matcher;
-
 import static java.util.Objects.requireNonNullElse;
 
+import dev.ridethrough.runtime.api.Authenticator;
 import dev.ridethrough.runtime.api.Principal;
 import dev.ridethrough.runtime.http.Authentication;
 import dev.ridethrough.runtime.http.Handler;
@@ -20,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -48,13 +47,17 @@ final class AccessFilter implements Handler {
   private static final Pattern PORT_SUFFIX = Pattern.compile(":\\d+$");
 
   private final Handler next;
-private final Authenticator authenticator;
+  private final Authenticator authenticator;
   private final NodeConfig config;
   private final Supplier<List<String>> gatewayUrls;
 
   /** {@code gatewayUrls} lists the origins from which the dashboard may fail over to this one. */
-  AccessFilter(NodeConfig config, Supplier<List<String>> gatewayUrls, Authenticator authenticator, Handler next) {
-this.authenticator = authenticator;
+  AccessFilter(
+      NodeConfig config,
+      Supplier<List<String>> gatewayUrls,
+      Authenticator authenticator,
+      Handler next) {
+    this.authenticator = authenticator;
     this.next = next;
     this.config = config;
     this.gatewayUrls = gatewayUrls;

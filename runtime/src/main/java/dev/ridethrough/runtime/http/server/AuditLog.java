@@ -1,17 +1,16 @@
 package dev.ridethrough.runtime.http.server;
 
 import dev.ridethrough.runtime.api.Principal;
-import dev.ridethrough.runtime.security.AccessRight;
-import org.slf4j.Logger;
-import dev.ridethrough.runtime.http.ServerResponse;
-import java.util.regex.Pattern;
-import io.netty.handler.codec.http.HttpMethod;
-import java.util.Collections;
-import dev.ridethrough.runtime.result.CsvFormat;
-import org.slf4j.LoggerFactory;
-import io.netty.handler.codec.http.HttpResponseStatus;
-
 import dev.ridethrough.runtime.http.ServerRequest;
+import dev.ridethrough.runtime.http.ServerResponse;
+import dev.ridethrough.runtime.result.CsvFormat;
+import dev.ridethrough.runtime.security.AccessRight;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Collections;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Logs who has changed a job, a token or a broker. Records and rows are data, and are omitted. */
 final class AuditLog {
@@ -21,19 +20,27 @@ final class AuditLog {
   private AuditLog() {}
 
   /** Also logs a failed request, which may have had its effect. */
-  static void logChange(Principal principal, AccessRight right, ServerRequest request, ServerResponse response) {
-    if ((right != AccessRight.ADMIN && !request.getMethod().equals(HttpMethod.DELETE)) || !CHANGE_PATH.matcher(request.getPath()).matches()) {
+  static void logChange(
+      Principal principal, AccessRight right, ServerRequest request, ServerResponse response) {
+    if ((right != AccessRight.ADMIN && !request.getMethod().equals(HttpMethod.DELETE))
+        || !CHANGE_PATH.matcher(request.getPath()).matches()) {
       return;
     }
     HttpResponseStatus status = response.findStatus();
     String location = response.findHeader("Location");
-    LOGGER.info("Audit: token={} method={} path={} status={}{}",
-        formatToken(principal), request.getMethod(), CsvFormat.escapeControlCharacters(request.getRawPath()),
-        status == null ? "error" : status.code(), location == null ? "" : " created=" + location);
+    LOGGER.info(
+        "Audit: token={} method={} path={} status={}{}",
+        formatToken(principal),
+        request.getMethod(),
+        CsvFormat.escapeControlCharacters(request.getRawPath()),
+        status == null ? "error" : status.code(),
+        location == null ? "" : " created=" + location);
   }
 
   /** The parentheses are in no token's name. */
   private static String formatToken(Principal principal) {
-    return principal.tokenName() instanceof String name ? name : "(" + Collections.max(principal.rights()).getTokenFileName() + ")";
+    return principal.tokenName() instanceof String name
+        ? name
+        : "(" + Collections.max(principal.rights()).getTokenFileName() + ")";
   }
 }

@@ -1,9 +1,8 @@
 package dev.ridethrough.runtime.http.server;
 
-import dev.ridethrough.runtime.api.Authenticator;
-
 import static io.netty.handler.codec.http.HttpMethod.GET;
 
+import dev.ridethrough.runtime.api.Authenticator;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.NettyHttpServer;
 import dev.ridethrough.runtime.http.NettyHttpServer.Limits;
@@ -28,12 +27,15 @@ import java.util.function.Supplier;
  * @param gatewayUrls lists the other origins whose pages may call this node
  */
 public record NodeRouting(
-    NodeConfig config, BooleanSupplier readiness, Supplier<List<String>> gatewayUrls, Authenticator authenticator) {
+    NodeConfig config,
+    BooleanSupplier readiness,
+    Supplier<List<String>> gatewayUrls,
+    Authenticator authenticator) {
   /** For a node that accepts only the tokens of its credentials directory. */
-  public NodeRouting(NodeConfig config, BooleanSupplier readiness, Supplier<List<String>> gatewayUrls) {
+  public NodeRouting(
+      NodeConfig config, BooleanSupplier readiness, Supplier<List<String>> gatewayUrls) {
     this(config, readiness, gatewayUrls, new Authenticator(config.credentials()));
   }
-
 
   /** Starts the server of a node that has only the shared routes. */
   public void startServer() {
@@ -60,7 +62,8 @@ public record NodeRouting(
         credentials == null ? null : credentials.getSslContext(),
         limits,
         new RequestMetrics(
-            registry, new ProblemHandler(new AccessFilter(config, gatewayUrls, authenticator, router))));
+            registry,
+            new ProblemHandler(new AccessFilter(config, gatewayUrls, authenticator, router))));
   }
 
   private static void sendStatus(ServerResponse response, String status) {

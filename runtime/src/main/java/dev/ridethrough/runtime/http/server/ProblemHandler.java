@@ -59,7 +59,8 @@ record ProblemHandler(Handler next) implements Handler {
       case INVALID_ARGUMENT, INVALID_JOB_DEFINITION -> HttpResponseStatus.BAD_REQUEST;
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
-      case JOB_NOT_FOUND, QUERY_NOT_FOUND, BROKER_NOT_FOUND, TOKEN_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+      case JOB_NOT_FOUND, QUERY_NOT_FOUND, BROKER_NOT_FOUND, TOKEN_NOT_FOUND ->
+          HttpResponseStatus.NOT_FOUND;
       case JOB_EXISTS, CONFLICT -> HttpResponseStatus.CONFLICT;
       case RESOURCE_EXHAUSTED -> HttpResponseStatus.TOO_MANY_REQUESTS;
       case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
