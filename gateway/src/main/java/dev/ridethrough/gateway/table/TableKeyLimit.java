@@ -235,7 +235,7 @@ final class TableKeyLimit {
                 table.partitioned()
                     ? "delete keys, or split the job"
                     : "delete keys, or join the table only on the source's partition_key, which"
-                          + " partitions it")));
+                        + " partitions it")));
     return true;
   }
 
