@@ -22,9 +22,6 @@ import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
-import dev.ridethrough.gateway.ingest.IngestStatus;
-import dev.ridethrough.gateway.serving.QueryHandle;
-import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
@@ -40,10 +37,9 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class JobUpdateTest extends GatewayFixture {
+class JobUpdateTest extends UpdateFixture {
   @Test
   void keepsWindowOfRemovedQueryThatClocksAheadHavePublished() {
     UUID jobId = awaitOutcome(submitJob(first));
@@ -62,65 +58,6 @@ class JobUpdateTest extends GatewayFixture {
         awaitOutcome(updateJob(first, SOURCE_TEXT.replace("totals", "renamed"), Set.of()));
 
     assertThat(job.getPlan().getActiveEnds(0).containsTime(endMillis)).isTrue();
-  }
-
-  /** Each second has one row. A result is its start, its end and its count. */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          TUMBLE(2)     | TUMBLE(6)     | 0-2=2 2-4=2 4-6=2 6-12=6
-          TUMBLE(8)     | TUMBLE(2)     | 0-8=8 8-10=2 10-12=2
-          HOP(4, 8)     | TUMBLE(2)     | -4-4=4 0-8=8 8-10=2 10-12=2
-          TUMBLE(7)     | CUMULATE(2, 4)| 0-7=7 4-8=4 8-10=2 8-12=4
-          CUMULATE(2, 4)| TUMBLE(3)     | 0-2=2 0-4=4 3-6=3 6-9=3 9-12=3
-          """)
-  void continuesAQueryWithOtherWindowsWithoutAGap(
-      String oldWindow, String newWindow, String expected) {
-    cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
-    String added =
-        SOURCE_TEXT.substring(SOURCE_TEXT.indexOf("  totals:")).replace("totals", "changed");
-    submitJobWithQueries(replaceWindow(added, oldWindow));
-    ingestRows(first, LongStream.range(0, 3).mapToObj(time -> List.of(1L, time * 1_000)).toList());
-    awaitOutcome(updateJob(first, SOURCE_TEXT + replaceWindow(added, newWindow), Set.of()));
-    ingestRows(first, LongStream.range(3, 12).mapToObj(time -> List.of(1L, time * 1_000)).toList());
-    closeWindows(first, 12_000);
-    cluster.getScheduler().runFor(10_000);
-
-    List<ServedResult> results = listResults(first, "changed");
-    assertThat(results)
-        .map(
-            result ->
-                "%d-%d=%s"
-                    .formatted(
-                        result.getWindowStartMillis() / 1_000,
-                        result.version().windowEndMillis() / 1_000,
-                        result
-                            .decodeResult()
-                            .groups()
-                            .getFirst()
-                            .rows()
-                            .getFirst()
-                            .values()
-                            .getFirst()))
-        .containsExactly(expected.split(" "));
-    for (long startMillis = -5_000; startMillis <= 6_000; startMillis += 500) {
-      for (ServedResult result : results) {
-        assertThat(result.version().windowEndMillis() >= result.query().getWindowEnd(startMillis))
-            .isEqualTo(result.getWindowStartMillis() >= startMillis);
-      }
-    }
-  }
-
-  /** {@code window} has its intervals in seconds, as in {@code HOP(4, 8)}. */
-  private static String replaceWindow(String query, String window) {
-    String call =
-        window
-            .replaceAll("\\d+", "INTERVAL '$0' SECOND")
-            .replace("(", "(TABLE $1, DESCRIPTOR(ts), ");
-    return query.replaceFirst(
-        "TUMBLE\\(TABLE (\\w+), DESCRIPTOR\\(ts\\), INTERVAL '1' SECOND\\)", call);
   }
 
   @Test
@@ -416,14 +353,6 @@ class JobUpdateTest extends GatewayFixture {
         .replace("COUNT(*)", "SUM(100 / (id - %d))".formatted(invalidId));
   }
 
-  private JobPlan submitJobWithQueries(String addedQueries) {
-    String text = SOURCE_TEXT + addedQueries;
-    JobPlan plan = JobPlanner.planJob(text, new ClusterSize(1, 1));
-    awaitOutcome(
-        this.<UUID>startCall(first, (node, callback) -> node.submitJob(text, plan, callback)));
-    return plan;
-  }
-
   /** Returns an attempt that was parsed with {@code plan}. All attempts have the same batch ID. */
   private PreparedBatch prepareBatch(JobPlan plan, List<List<Long>> values) {
     UUID jobId = findJob(first).getId();
@@ -452,49 +381,6 @@ class JobUpdateTest extends GatewayFixture {
                 first,
                 (gateway, callback) -> gateway.getIngestService().commitBatch(batch, callback)))
         .get();
-  }
-
-  private CompletableFuture<JobState> updateJob(
-      SimulatedProcess<GatewayNode> process, String text, Set<String> discardedNames) {
-    JobState job = findJob(process);
-    JobUpdate update =
-        UpdatePlanner.planUpdate(job.getSourceText(), job.getPlan(), text, discardedNames);
-    return startCall(
-        process, (gateway, callback) -> gateway.updateJob(job.getId(), update, callback));
-  }
-
-  private void ingestRows(SimulatedProcess<GatewayNode> process, List<List<Long>> values) {
-    JobState job = findJob(process);
-    RowBatch rows = RowBatch.fromRows(job.getPlan(), values);
-    new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(rows);
-    awaitOutcome(
-        this.<IngestReply>startCall(
-            process,
-            (gateway, callback) ->
-                gateway
-                    .getIngestService()
-                    .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, callback)));
-  }
-
-  private void closeWindows(SimulatedProcess<GatewayNode> process, long timeMillis) {
-    UUID jobId = findJob(process).getId();
-    awaitOutcome(
-        this.<IngestStatus>startCall(
-            process,
-            (gateway, callback) ->
-                gateway.getIngestService().closeWindows(jobId, timeMillis, callback)));
-  }
-
-  private List<ServedResult> listResults(SimulatedProcess<GatewayNode> process, String queryName) {
-    QueryHandle query =
-        awaitOutcome(
-            this.<QueryHandle>startCall(
-                process, (gateway, callback) -> gateway.findQuery("clicks", queryName, callback)));
-    return awaitOutcome(
-        this.<List<ServedResult>>startCall(
-            process,
-            (gateway, callback) ->
-                gateway.getResultService().listLatestResults(query, 10, callback)));
   }
 
   @ParameterizedTest
