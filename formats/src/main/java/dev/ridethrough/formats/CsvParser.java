@@ -23,6 +23,8 @@ final class CsvParser {
   private final SourcePlan source;
   private final BatchBuilder builder;
   private final CsvFieldScanner fields;
+  private final PlainValueScanner[] scanners;
+  private final byte fieldSeparator;
   private final NumberScanner number = new NumberScanner();
   private final IntArrayList recordStarts;
   private final IntArrayList recordEnds;
@@ -44,7 +46,9 @@ final class CsvParser {
     builder = new BatchBuilder(schema, expectedRowCount);
     recordStarts = new IntArrayList(expectedRowCount);
     recordEnds = new IntArrayList(expectedRowCount);
-    fields = new CsvFieldScanner(body, (byte) source.textFormat().separator());
+    fieldSeparator = (byte) source.textFormat().separator();
+    fields = new CsvFieldScanner(body, fieldSeparator);
+    scanners = PlainValueScanner.createScanners(builder);
   }
 
   ParsedText parseRecords() {
@@ -187,6 +191,41 @@ final class CsvParser {
   }
 
   private int parseField(int column, int start) {
+    if (column != ColumnNames.UNDECLARED) {
+      PlainValueScanner scanner = scanners[column];
+      int end =
+          scanner.isText ? appendPlainText(scanner, start) : appendPlainNumber(scanner, start);
+      if (end != PlainValueScanner.DECLINED) {
+        return end;
+      }
+    }
+    return parseAnyField(column, start);
+  }
+
+  private int appendPlainNumber(PlainValueScanner scanner, int start) {
+    int end = scanner.scanNumber(body, start);
+    if (end == PlainValueScanner.DECLINED || !fields.isFieldEnd(end)) {
+      return PlainValueScanner.DECLINED;
+    }
+    scanner.appendNumber();
+    return end;
+  }
+
+  private int appendPlainText(PlainValueScanner scanner, int start) {
+    int quoteCount = start < body.length && body[start] == '"' ? 1 : 0;
+    int textStart = start + quoteCount;
+    int textEnd =
+        PlainValueScanner.scanText(body, textStart, quoteCount == 1 ? (byte) '"' : fieldSeparator);
+    if (textEnd == PlainValueScanner.DECLINED
+        || (quoteCount == 1 ? body[textEnd] != '"' : body[start] == ' ' || body[textEnd - 1] == ' ')
+        || !fields.isFieldEnd(textEnd + quoteCount)) {
+      return PlainValueScanner.DECLINED;
+    }
+    scanner.vector.appendText(body, textStart, textEnd - textStart);
+    return textEnd + quoteCount;
+  }
+
+  private int parseAnyField(int column, int start) {
     if (column != ColumnNames.UNDECLARED
         && !builder.getVector(column).isText()
         && number.scanNumber(body, start, body.length)

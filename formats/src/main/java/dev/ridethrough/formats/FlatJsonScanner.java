@@ -20,7 +20,7 @@ final class FlatJsonScanner {
   private static final byte[] FALSE = "false".getBytes(US_ASCII);
 
   private final BatchBuilder builder;
-  private final JsonIntegerScanner integers;
+  private final PlainValueScanner[] scanners;
   private final ColumnNames names;
   private final boolean multiLine;
   private final NumberScanner number = new NumberScanner();
@@ -34,7 +34,7 @@ final class FlatJsonScanner {
     this.multiLine = multiLine;
     this.builder = builder;
     this.names = names;
-    integers = new JsonIntegerScanner(builder);
+    scanners = PlainValueScanner.createScanners(builder);
   }
 
   /** Returns the index after the object that {@link #scanObject} accepted. */
@@ -50,7 +50,7 @@ final class FlatJsonScanner {
     position = start;
     int undeclaredCount = 0;
     for (int field = 0; field < MAX_FIELD_COUNT; field++) {
-      field = scanNumberFields(bytes, limit, field);
+      field = scanPlainFields(bytes, limit, field);
       if (field > 0 && skipRecordEnd(bytes, limit, prefixes[field - 1].getScope())) {
         // With both a missing column and an undeclared key, the key may be a misspelling.
         return undeclaredCount == 0 || field - undeclaredCount == builder.getColumnCount();
@@ -74,26 +74,56 @@ final class FlatJsonScanner {
   }
 
   /**
-   * Appends the fields from {@code firstField} on that have a known prefix and a plain number, and
+   * Appends the fields from {@code firstField} on that have a known prefix and a plain value, and
    * returns the index of the next field. It is the inner loop; see journal/text-parsers.md.
    */
-  private int scanNumberFields(byte[] bytes, int limit, int firstField) {
-    int field = integers.scanFields(prefixes, firstField, bytes, position, limit);
-    int start = integers.getEnd();
-    for (; field < prefixes.length; field++) {
-      JsonFieldPrefix prefix = prefixes[field];
-      int column = prefix.getColumn();
-      if (column == ColumnNames.UNDECLARED
-          || !prefix.isAt(bytes, start, limit)
-          || builder.hasValue(column)
-          || !number.scanNumber(bytes, start + prefix.getLength(), limit)
-          || !builder.tryAppendNumber(column, number)) {
+  private int scanPlainFields(byte[] bytes, int limit, int firstField) {
+    JsonFieldPrefix[] knownPrefixes = prefixes;
+    int rowCount = builder.getRowCount();
+    int start = position;
+    int field = firstField;
+    for (; field < knownPrefixes.length; field++) {
+      JsonFieldPrefix prefix = knownPrefixes[field];
+      // Words are loaded beyond the limit, so that the last fields of a Kafka message qualify too.
+      if (prefix.getColumn() == ColumnNames.UNDECLARED
+          || !prefix.isAt(bytes, start, bytes.length)) {
         break;
       }
-      start = number.getEnd();
+      PlainValueScanner scanner = scanners[prefix.getColumn()];
+      if (scanner.vector.getRowCount() > rowCount) {
+        break;
+      }
+      int valueStart = start + prefix.getLength();
+      int end;
+      if (scanner.isText) {
+        end = appendPlainText(scanner, bytes, valueStart, limit);
+      } else {
+        end = scanner.scanNumber(bytes, valueStart);
+        if (end == PlainValueScanner.DECLINED || end >= limit) {
+          break;
+        }
+        scanner.appendNumber();
+      }
+      if (end == PlainValueScanner.DECLINED) {
+        break;
+      }
+      start = end;
     }
     position = start;
     return field;
+  }
+
+  /** Returns the index after the closing quote, or {@link PlainValueScanner#DECLINED}. */
+  private static int appendPlainText(
+      PlainValueScanner scanner, byte[] bytes, int start, int limit) {
+    int end = PlainValueScanner.scanText(bytes, start + 1, (byte) '"');
+    if (end == PlainValueScanner.DECLINED
+        || !isByte(bytes, end, limit, '"')
+        || bytes[start] != '"') {
+      return PlainValueScanner.DECLINED;
+    }
+    scanner.vector.appendText(bytes, start + 1, end - start - 1);
+    return end + 1;
   }
 
   /** Advances over the brackets that close {@code scope} and all around it, if they follow. */

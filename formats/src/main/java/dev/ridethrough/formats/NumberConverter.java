@@ -94,9 +94,13 @@ final class NumberConverter {
     return NUMBER.matcher(text).matches();
   }
 
-  /** Returns the integers that are valid and equal to their stored form. */
-  ValueRange getVerbatimRange() {
-    return scale == 0 ? new ValueRange(minimum, maximum) : ValueRange.EMPTY;
+  int getScale() {
+    return scale;
+  }
+
+  /** Returns the range of the stored form. */
+  ValueRange getUnscaledRange() {
+    return new ValueRange(minimum, maximum);
   }
 
   /** Returns whether {@link #rescaleValue} is exact and in range for these arguments. */

@@ -62,6 +62,17 @@ final class Utf8 {
     return position;
   }
 
+  /**
+   * Like {@link #markBytesBelow}, for {@code delimiter}, a backslash, a control or a non-ASCII
+   * byte.
+   */
+  static long markTextEnd(long word, byte delimiter) {
+    return markBytesBelow(word, ' ')
+        | markBytesBelow(word ^ LOW_BITS * delimiter, 1)
+        | markBytesBelow(word ^ LOW_BITS * '\\', 1)
+        | word & HIGH_BITS;
+  }
+
   /** Returns at least the number of bytes that equal {@code first} or {@code second}. */
   static int countDelimiters(byte[] bytes, char first, char second) {
     int count = bytes.length % Long.BYTES;

@@ -47,8 +47,8 @@ final class ValueParser {
   private final NumberScanner numberScanner = new NumberScanner();
   private final IsoTimestampScanner isoScanner = new IsoTimestampScanner();
 
-  /** Integers in this range need no conversion and no further check. */
-  private final ValueRange verbatimRange;
+  /** Numbers with the column's scale need no conversion and no further check in this range. */
+  private final ValueRange unscaledRange;
 
   /** The last text that took the slow path, because timestamps often repeat. */
   private String lastText = "";
@@ -76,11 +76,11 @@ final class ValueParser {
         kind == Kind.TIMESTAMP
             ? timestampParserFactory.get()
             : new TimestampParser(TextFormat.DEFAULT);
-    verbatimRange =
+    unscaledRange =
         switch (kind) {
           case TIMESTAMP -> timestamps.getVerbatimRange();
           case VARCHAR, DOUBLE -> ValueRange.EMPTY;
-          default -> numbers.getVerbatimRange();
+          default -> numbers.getUnscaledRange();
         };
   }
 
@@ -88,8 +88,8 @@ final class ValueParser {
     return column;
   }
 
-  ValueRange getVerbatimRange() {
-    return verbatimRange;
+  ValueRange getUnscaledRange() {
+    return unscaledRange;
   }
 
   NumberConverter getNumbers() {
@@ -106,7 +106,7 @@ final class ValueParser {
 
   /** Appends a number if it is valid as it stands. Otherwise, pass its text to appendText. */
   boolean tryAppendNumber(ColumnVector target, long unscaledValue, int scale) {
-    if (scale == 0 && verbatimRange.containsValue(unscaledValue)) {
+    if (scale == numbers.getScale() && unscaledRange.containsValue(unscaledValue)) {
       target.appendLong(unscaledValue);
       return true;
     }

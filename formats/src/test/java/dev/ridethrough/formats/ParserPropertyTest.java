@@ -101,6 +101,35 @@ class ParserPropertyTest {
         .isEqualTo(parseLatin1("{" + first + "{\t" + second + "{\t" + second));
   }
 
+  @Property(seed = "5", tries = 20_000)
+  void plainValuesAgreeWithTheGeneralParsers(@ForAll long seed) {
+    Random random = new Random(seed);
+    String price =
+        drawNumber(random, 9) + (random.nextBoolean() ? "." + drawNumber(random, 3) : "");
+    String count = drawNumber(random, 4);
+    StringBuilder name = new StringBuilder();
+    for (int length = random.nextInt(20); length > 0; length--) {
+      name.append(random.nextInt(12) == 0 ? " ,\"\\\té".charAt(random.nextInt(6)) : 'a');
+    }
+    String template =
+        "\"id\":1,\"ts\":%d,\"count\":%s,\"price\":%s,%20s\"name\":\"%s\",\"flag\":1}%30s\n";
+    String first = template.formatted(TIME_MILLIS, 1, 1, "", "a", "").replace("} ", "}\n");
+    String second =
+        template.formatted(TIME_MILLIS, count, price, "", name, "").replace("} ", "}\n");
+    assertThat(listValidRows(parseBody(InputFormat.NDJSON, "{" + first + "{" + second)))
+        .isEqualTo(listValidRows(parseBody(InputFormat.NDJSON, "{" + first + "{\t" + second)));
+
+    // Only the general parser takes a field that starts with padding.
+    String field = random.nextBoolean() ? "\"" + name + "\"" : name.toString();
+    String line = TestSources.HEADER + "1,%2$d,%1$s%3$s,%1$s%4$s,%1$s%5$s,1" + "\n".repeat(30);
+    assertThat(
+            listValidRows(
+                parseBody(InputFormat.CSV, line.formatted("", TIME_MILLIS, count, price, field))))
+        .isEqualTo(
+            listValidRows(
+                parseBody(InputFormat.CSV, line.formatted(" ", TIME_MILLIS, count, price, field))));
+  }
+
   /** Returns up to {@code maxDigitCount} digits, which may start with 0 or have a suffix. */
   private static String drawNumber(Random random, int maxDigitCount) {
     StringBuilder text = new StringBuilder(random.nextBoolean() ? "-" : "");

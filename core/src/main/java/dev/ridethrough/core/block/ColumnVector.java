@@ -151,8 +151,11 @@ public final class ColumnVector {
 
   /** Appends a VARCHAR value. The caller guarantees that the bytes are valid UTF-8. */
   public void appendText(byte[] source, int offset, int byteCount) {
-    long expectedBytes = Math.min((long) values.length * byteCount, MAX_PRESIZED_TEXT_BYTES);
-    int start = reserveText(byteCount, (int) expectedBytes);
+    int start = getTextOffset(rowCount);
+    if (byteCount > textBytes.length - TextPattern.MAX_TEXT_BYTES - start) {
+      reserveText(
+          byteCount, (int) Math.min((long) values.length * byteCount, MAX_PRESIZED_TEXT_BYTES));
+    }
     System.arraycopy(source, offset, textBytes, start, byteCount);
     appendLong(start + byteCount);
     recordTextLength(byteCount);

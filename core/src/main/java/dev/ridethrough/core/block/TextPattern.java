@@ -27,6 +27,10 @@ final class TextPattern {
   private static final long DIGIT_ZEROS = '0' * LOW_BITS;
   private static final long LOWER_CASE_OFFSETS = ('a' - '0' - 10) * LOW_BITS;
   private static final long UPPER_CASE_OFFSETS = ('A' - '0' - 10) * LOW_BITS;
+
+  /** Digits and lower-case letters have this bit. */
+  private static final long LOWER_CASE_BITS = 0x20 * LOW_BITS;
+
   private static final int CHUNK_ROW_COUNT = 512;
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -167,39 +171,50 @@ final class TextPattern {
   private void analyzeWord(ColumnVector column, int offset) {
     long ones = 0;
     long zeros = 0;
-    long lowerCaseErrors = 0;
-    long upperCaseErrors = 0;
+    long letterOffsets = 0;
+    long hexErrors = 0;
     WordChunk chunk = new WordChunk(column);
-    for (int firstRow = 0; firstRow < column.getRowCount(); firstRow += CHUNK_ROW_COUNT) {
+    int firstRow = 0;
+    while (firstRow < column.getRowCount()) {
       chunk.loadWords(firstRow, offset);
       ones |= chunk.findSetBits(0);
       zeros |= chunk.findSetBits(-1);
-      // A byte that is no digit of a letter case stays so, and need not be checked again.
-      if (!hasAllBytes(lowerCaseErrors)) {
-        lowerCaseErrors |= chunk.findHexErrors(LOWER_CASE_OFFSETS);
+      long candidateOffsets = chooseLetterOffsets(ones, zeros);
+      if (candidateOffsets != letterOffsets) {
+        // The bits only accumulate, so each byte causes at most two restarts.
+        letterOffsets = candidateOffsets;
+        hexErrors = 0;
+        firstRow = 0;
+        continue;
       }
-      if (!hasAllBytes(upperCaseErrors)) {
-        upperCaseErrors |= chunk.findHexErrors(UPPER_CASE_OFFSETS);
+      if ((letterOffsets & ~selectNonzeroBytes(hexErrors)) != 0) {
+        hexErrors |= chunk.findHexErrors(letterOffsets);
       }
+      firstRow += CHUNK_ROW_COUNT;
     }
-    long letterOffsets = 0;
-    long hexBytes = 0;
-    for (long byteMask = 0xFF; byteMask != 0; byteMask <<= Byte.SIZE) {
-      boolean isLowerCase = (lowerCaseErrors & byteMask) == 0;
-      if (Long.bitCount(ones & zeros & byteMask) > 4
-          && (isLowerCase || (upperCaseErrors & byteMask) == 0)) {
-        hexBytes |= byteMask;
-        letterOffsets |= (isLowerCase ? LOWER_CASE_OFFSETS : UPPER_CASE_OFFSETS) & byteMask;
-      }
-    }
+    long hexBytes = selectNonzeroBytes(letterOffsets) & ~selectNonzeroBytes(hexErrors);
     addWord(
-        letterOffsets,
+        letterOffsets & hexBytes,
         (ones & zeros & ~hexBytes) | (LOW_NIBBLES & hexBytes),
         (ones & ~zeros & ~hexBytes) | (DIGIT_ZEROS & hexBytes));
   }
 
-  private static boolean hasAllBytes(long word) {
-    return ((word - LOW_BITS) & ~word & LOW_BITS << 7) == 0;
+  /** Returns the letter offsets of the bytes that would be shorter as hexadecimal digits. */
+  private static long chooseLetterOffsets(long ones, long zeros) {
+    long letterOffsets = 0;
+    for (long byteMask = 0xFF; byteMask != 0; byteMask <<= Byte.SIZE) {
+      if (Long.bitCount(ones & zeros & byteMask) > 4) {
+        boolean isLowerCase = (zeros & byteMask & LOWER_CASE_BITS) == 0;
+        letterOffsets |= (isLowerCase ? LOWER_CASE_OFFSETS : UPPER_CASE_OFFSETS) & byteMask;
+      }
+    }
+    return letterOffsets;
+  }
+
+  /** Returns a mask of the bytes of {@code word} that are not 0. */
+  private static long selectNonzeroBytes(long word) {
+    long lowBits = 0x7F * LOW_BITS;
+    return (((word & lowBits) + lowBits | word) >>> 7 & LOW_BITS) * 0xFF;
   }
 
   private static void compressWords(
