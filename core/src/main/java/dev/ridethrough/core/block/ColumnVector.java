@@ -289,7 +289,7 @@ public final class ColumnVector {
   /** Stores {@link #getLong} of {@code rows[0..count)} in {@code target}. */
   void gatherLongs(int[] rows, int count, long[] target) {
     if (view != null) {
-      view.gatherValues(rows, 0, count, target);
+      view.gatherValues(rows, count, target);
       return;
     }
     long[] source = values;

@@ -1,9 +1,8 @@
 package dev.ridethrough.core.block;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 
 /**
  * Signed integers of 4, 8 or 16 bytes each, from index 0 of a little-endian buffer, which may be
@@ -12,16 +11,10 @@ import java.nio.ByteOrder;
 record IntegerView(ByteBuffer bytes, int valueBytes) {
   private static final int CHUNK_VALUE_COUNT = 512;
 
-  // Unlike the buffer's own methods, these need no dispatch on its class.
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INT_VIEW =
-      MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-
   long getValue(int index) {
     return valueBytes == Integer.BYTES
-        ? (int) INT_VIEW.get(bytes, index * Integer.BYTES)
-        : (long) LONG_VIEW.get(bytes, index * valueBytes);
+        ? bytes.getInt(index * Integer.BYTES)
+        : bytes.getLong(index * valueBytes);
   }
 
   /** Stores {@code count} values from {@code firstIndex} on in {@code target}. */
@@ -35,31 +28,39 @@ record IntegerView(ByteBuffer bytes, int valueBytes) {
     }
   }
 
-  /** Stores the values at {@code indexes[fromIndex..fromIndex + count)} in {@code target}. */
-  void gatherValues(int[] indexes, int fromIndex, int count, long[] target) {
-    ByteBuffer source = bytes;
-    int stride = valueBytes;
-    if (stride == Integer.BYTES) {
-      for (int position = 0; position < count; position++) {
-        target[position] =
-            (int) INT_VIEW.get(source, indexes[fromIndex + position] * Integer.BYTES);
-      }
+  /**
+   * Stores the values at {@code indexes[0..count)} in {@code target}. A typed view of a direct
+   * buffer is read as fast as an array. The buffer itself, or a VarHandle, takes twice as long.
+   */
+  void gatherValues(int[] indexes, int count, long[] target) {
+    if (valueBytes == Integer.BYTES) {
+      gatherInts(bytes.asIntBuffer(), indexes, count, target);
     } else {
-      for (int position = 0; position < count; position++) {
-        target[position] = (long) LONG_VIEW.get(source, indexes[fromIndex + position] * stride);
-      }
+      gatherLongs(bytes.asLongBuffer(), valueBytes / (2 * Long.BYTES), indexes, count, target);
     }
   }
 
-  /** Returns a sum of one word in each cache line of the first {@code count} values. */
-  long loadCacheLines(int count) {
-    ByteBuffer source = bytes;
-    int byteCount = count * valueBytes;
-    long sum = 0;
-    for (int index = 0; index < byteCount; index += ColumnVector.CACHE_LINE_BYTES) {
-      sum += (int) INT_VIEW.get(source, index);
+  private static void gatherInts(IntBuffer source, int[] indexes, int count, long[] target) {
+    for (int position = 0; position < count; position++) {
+      target[position] = source.get(indexes[position]);
     }
-    return sum;
+  }
+
+  private static void gatherLongs(
+      LongBuffer source, int indexShift, int[] indexes, int count, long[] target) {
+    for (int position = 0; position < count; position++) {
+      target[position] = source.get(indexes[position] << indexShift);
+    }
+  }
+
+  /** Reads the first {@code count} values into the cache, and returns a word of them. */
+  long loadCacheLines(int count) {
+    byte[] chunk = new byte[Math.min(count, CHUNK_VALUE_COUNT) * valueBytes];
+    int byteCount = count * valueBytes;
+    for (int index = 0; index < byteCount; index += chunk.length) {
+      bytes.get(index, chunk, 0, Math.min(chunk.length, byteCount - index));
+    }
+    return count == 0 ? 0 : chunk[0];
   }
 
   ValueRange computeRange(int fromIndex, int toIndex) {
