@@ -5,6 +5,8 @@ import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.merge.MergeRelay;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
@@ -176,6 +178,23 @@ public final class GatewayNode implements Agent {
       callback.handleFailure(new ServingException(ErrorCode.INVALID_JOB_DEFINITION, message));
       return;
     }
+    JobState job = controlClient.getState().findJob(jobId);
+    boolean changesLayout =
+        job != null && update.plan().layout().version() > job.getPlan().layout().version();
+    if (job != null && changesLayout && job.isReplacingLayout()) {
+      String message =
+          "the job is still changing to partitions=%d; repeat the update once its status has no previous_partition_count"
+              .formatted(job.getPlan().layout().partitionCount());
+      callback.handleFailure(new ServingException(ErrorCode.CONFLICT, message));
+      return;
+    }
+    List<TopicSpec> topics = new ArrayList<>();
+    if (changesLayout) {
+      topics.add(Topics.createInputSpec(jobId, update.plan().layout().logPartitionCount()));
+    }
+    if (!update.plan().tables().isEmpty()) {
+      topics.addAll(TableShards.fromPlan(update.plan()).listTopics(jobId));
+    }
     Runnable proposal =
         () ->
             ingestService.updatePlan(
@@ -184,14 +203,10 @@ public final class GatewayNode implements Agent {
                 acceptedBoundaryMillis,
                 resultService.findLastEndMillis(jobId, update.removedQueryIndexes()),
                 continueWith(callback, outcome -> confirmUpdate(jobId, update, outcome, callback)));
-    if (update.plan().tables().isEmpty()) {
+    if (topics.isEmpty()) {
       proposal.run();
     } else {
-      environment
-          .log()
-          .createTopics(
-              new TableShards(update.plan().layout()).listTopics(jobId),
-              continueWith(callback, _ -> proposal.run()));
+      environment.log().createTopics(topics, continueWith(callback, _ -> proposal.run()));
     }
   }
 

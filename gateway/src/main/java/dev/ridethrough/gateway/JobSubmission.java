@@ -90,7 +90,7 @@ final class JobSubmission {
         new ArrayList<>(
             Topics.listJobTopics(record.jobId(), record.plan().layout().logPartitionCount()));
     if (!record.plan().tables().isEmpty()) {
-      topics.addAll(new TableShards(record.plan().layout()).listTopics(record.jobId()));
+      topics.addAll(TableShards.fromPlan(record.plan()).listTopics(record.jobId()));
     }
     environment.log().createTopics(topics, Callback.of(_ -> appendRecord(), this::abandonTopics));
   }

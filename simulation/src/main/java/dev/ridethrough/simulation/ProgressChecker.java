@@ -39,6 +39,9 @@ record ProgressChecker(
     waitUntilDone(brokers::findIncompleteBroker, deadlineMillis);
     boolean checksCleanup = cluster.getScheduler().drawBoolean(CLEANUP_CHECK_PROBABILITY);
     for (JobState job : fleet.getClusterState().listJobs()) {
+      waitUntilDone(
+          () -> exists(job) && job.isReplacingLayout() ? "the previous layout still runs" : null,
+          deadlineMillis);
       waitUntilDone(() -> findOpenRecovery(job), deadlineMillis);
       if (checksCleanup) {
         waitUntilDone(() -> findUnsettledPlacement(job), deadlineMillis);

@@ -149,11 +149,14 @@ public final class SimulatedBroker {
   }
 
   public boolean createTopic(TopicSpec topic) {
+    List<StoredPartition> existing = topics.getOrDefault(topic.name(), List.of());
     List<StoredPartition> partitions =
-        Stream.generate(() -> new StoredPartition(topic.usesAppendTime()))
-            .limit(topic.partitionCount())
+        Stream.concat(
+                existing.stream(),
+                Stream.generate(() -> new StoredPartition(topic.usesAppendTime())))
+            .limit(Math.max(existing.size(), topic.partitionCount()))
             .toList();
-    return topics.putIfAbsent(topic.name(), partitions) == null;
+    return topics.put(topic.name(), partitions) == null;
   }
 
   boolean deleteTopic(String topic) {

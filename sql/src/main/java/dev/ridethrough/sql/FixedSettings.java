@@ -47,7 +47,7 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
         current.source().withUpdatableSettings(plan.source()).selectColumns(columnCount),
         plan.source().selectColumns(columnCount),
         SOURCE_KEYS);
-    checkEqual(current.layout(), plan.layout(), "source\\.(log_)?partitions|merge\\..*");
+    checkEqual(current.layout().mergeFanIn(), plan.layout().mergeFanIn(), "merge\\..*");
     checkEqual(
         current.recovery().withDelayTarget(null),
         plan.recovery().withDelayTarget(null),
@@ -98,8 +98,9 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
         ("an update cannot change %s; it can change the queries, the list of tables, error_budget,"
              + " recovery.delay_target and results, add columns, and change these keys of source:"
              + " watermark_delay, allowed_lateness, revision_interval, producer_timeout,"
-             + " max_log_size, optional_columns, rounded_columns, kafka.compacted, .subject and"
-             + " .unknown_schema. Otherwise, submit the file as a new job under another name")
+             + " partitions, log_partitions, max_log_size, optional_columns, rounded_columns,"
+             + " kafka.compacted, .subject and .unknown_schema. Otherwise, submit the file as a new"
+             + " job under another name")
             .formatted(differences));
   }
 

@@ -1,7 +1,6 @@
 package dev.ridethrough.sql;
 
 import dev.ridethrough.core.codec.JsonCodec;
-import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
@@ -155,7 +154,7 @@ public final class JobPlanner {
   /** Below this size, the segments that trimming cannot free could refuse all input for good. */
   private static void checkLogSize(DefinitionValue source, JobPlan plan) {
     int logPartitionCount = plan.layout().logPartitionCount();
-    long minLogBytes = 2L * Log.MAX_SEGMENT_BYTES * logPartitionCount;
+    long minLogBytes = LayoutUpdate.MIN_LOG_PARTITION_BYTES * logPartitionCount;
     if (plan.source().maxLogBytes() < minLogBytes) {
       throw source
           .findChild("max_log_size")

@@ -70,6 +70,11 @@ final class SettingChanges {
         JobChange.Kind.INPUT_SETTING,
         "source.rounded_columns",
         plan -> plan.source().textFormat().roundedColumns());
+    compareSetting("source.partitions", plan -> plan.layout().partitionCount());
+    compareSetting(
+        JobChange.Kind.INPUT_SETTING,
+        "source.log_partitions",
+        plan -> plan.layout().logPartitionCount());
     compareSetting(
         "source.max_log_size", plan -> Settings.formatBytes(plan.source().maxLogBytes()));
     compareSetting(

@@ -8,6 +8,7 @@ import dev.ridethrough.core.plan.JobChange.Kind;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
@@ -121,7 +122,11 @@ public final class UpdatePlanner {
 
     KafkaEndpoint sink =
         SinkSection.retainTopics(current.resultSink(), target.resultSink(), listRemovedNames());
-    changes.addAll(SettingChanges.listChanges(current, target.withSink(sink, target.sinkFormat())));
+    PartitionLayout layout =
+        LayoutUpdate.planLayout(file.getChild("source"), current.layout(), target);
+    changes.addAll(
+        SettingChanges.listChanges(
+            current, target.withLayout(layout).withSink(sink, target.sinkFormat())));
     JobPlan plan =
         new JobPlan(
             current.name(),
@@ -129,7 +134,7 @@ public final class UpdatePlanner {
                 .source()
                 .withKafka(current.source().withUpdatableSettings(target.source()).kafka()),
             catalog.listDerivedColumns(),
-            current.layout(),
+            layout,
             target.paneMillis(),
             catalog.listAggregations(),
             List.copyOf(queries),

@@ -30,7 +30,6 @@ class UnsupportedPlanTest {
       delimiter = '|',
       textBlock =
           """
-          "version":0  | "version":1                      | a layout with version=1
           "ROW_NUMBER" | "RANK"                           | a ranking reduction that is not the input of a TopN
           """)
   void refusesStoredConstructByName(String json, String newJson, String expectedConstruct) {

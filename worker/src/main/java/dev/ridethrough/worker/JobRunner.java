@@ -225,7 +225,7 @@ final class JobRunner {
 
   /** Returns for how long a live job's partition has not sealed a pane that is closed. */
   long getOverdueMillis() {
-    return hedges.getOverdueMillis();
+    return applied.getJob().isReplacingLayout() ? 0 : hedges.getOverdueMillis();
   }
 
   /** Returns whether no result was due, and no recovery in progress, at the last timer. */

@@ -85,8 +85,9 @@ final class LiveComponent implements JobComponent {
     return inputStalled;
   }
 
+  /** No result waits for a new layout while the previous one runs. */
   WorkScheduler.Priority getPriority() {
-    return applied.getJob().isLive()
+    return applied.getJob().isLive() && !applied.getJob().isReplacingLayout()
         ? WorkScheduler.Priority.LIVE
         : WorkScheduler.Priority.BACKGROUND;
   }

@@ -5,7 +5,6 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
-import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.worker.state.partition.PaneAssembler;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import dev.ridethrough.worker.table.WorkerTables;
@@ -27,7 +26,7 @@ final class LiveReader {
 
   private final NodeEnvironment environment;
   private final JobState job;
-  private final PartitionLayout layout;
+
   private final InputRecordCodec codec;
   private final WorkerTables tables;
   private final ReadCounters counters = new ReadCounters();
@@ -41,7 +40,6 @@ final class LiveReader {
     this.environment = environment;
     this.codec = codec;
     this.job = job;
-    layout = job.getPlan().layout();
   }
 
   ReadCounters getCounters() {
@@ -56,7 +54,7 @@ final class LiveReader {
     Map<Integer, List<PaneAssembler>> assemblersByLogPartition = new TreeMap<>();
     for (PartitionState partition : partitions) {
       assemblersByLogPartition
-          .computeIfAbsent(layout.getLogPartition(partition.getPartition()), _ -> new ArrayList<>())
+          .computeIfAbsent(partition.getLiveLogPartition(), _ -> new ArrayList<>())
           .add(partition.getLiveAssembler());
     }
     assemblersByLogPartition.forEach(

@@ -37,7 +37,7 @@ final class LoadReporter {
     intervalIndex = index;
     ClusterState state = controlClient.getState();
     int partitionCount =
-        state.listJobs().stream()
+        state.listLayouts().stream()
             .mapToInt(
                 job ->
                     JobSuspension.Load.countAssignments(job, environment.identity())

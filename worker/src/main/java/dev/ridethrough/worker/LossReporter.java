@@ -91,7 +91,7 @@ final class LossReporter {
     isReportInFlight = true;
     if (followsBarrier) {
       controlClient.appendRecord(
-          new ControlRecord.PanesLost(job.getId(), changes),
+          new ControlRecord.PanesLost(job.getLayoutId(), changes),
           Callback.of(_ -> isReportInFlight = false, _ -> isReportInFlight = false));
     } else {
       // A worker that has not read its own eviction finds the finished input trimmed.

@@ -59,7 +59,7 @@ final class ReadinessReporter {
       isReportInFlight = true;
       controlClient.appendRecord(
           new ControlRecord.PartitionsReady(
-              job.getId(), partitions, environment.identity(), isStalled ? true : null),
+              job.getLayoutId(), partitions, environment.identity(), isStalled ? true : null),
           Callback.of(_ -> isReportInFlight = false, _ -> isReportInFlight = false));
     }
   }

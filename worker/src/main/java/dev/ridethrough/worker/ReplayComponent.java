@@ -73,7 +73,9 @@ final class ReplayComponent implements JobComponent {
   }
 
   WorkScheduler.Priority getPriority() {
-    return replayPolicy.hasLiveWeight() && applied.getJob().isLive()
+    return replayPolicy.hasLiveWeight()
+            && applied.getJob().isLive()
+            && !applied.getJob().isReplacingLayout()
         ? WorkScheduler.Priority.LIVE
         : WorkScheduler.Priority.BACKGROUND;
   }

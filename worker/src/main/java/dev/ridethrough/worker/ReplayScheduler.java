@@ -6,7 +6,6 @@ import dev.ridethrough.core.control.Recovery;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
-import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.time.TokenBucket;
@@ -85,7 +84,7 @@ final class ReplayScheduler {
   private final NodeEnvironment environment;
   private final ToLongFunction<Recovery> recoveryAgeMillis;
   private final JobState job;
-  private final PartitionLayout layout;
+
   private final InputRecordCodec codec;
   private final WorkerTables tables;
   private final WorkerSpeed speed;
@@ -121,7 +120,7 @@ final class ReplayScheduler {
     lastRunMillis = environment.clock().getMonotonicMillis();
     idleAtMillis = lastRunMillis;
     this.job = job;
-    layout = job.getPlan().layout();
+
     Long maxRowsPerSecond = job.getPlan().recovery().maxReplayRowsPerSecond();
     rowLimit =
         maxRowsPerSecond == null
@@ -251,9 +250,15 @@ final class ReplayScheduler {
   }
 
   private TimeRanges findUnretriedPanes(PartitionState state) {
-    long endMillis =
-        retriedEndMillis.getOrDefault(layout.getLogPartition(state.getPartition()), 0L);
-    return state.getBacklog().findLostPanes().subtractRanges(TimeRanges.of(0, endMillis));
+    TimeRanges panes = state.getBacklog().findLostPanes();
+    for (Map.Entry<Integer, Long> retried : retriedEndMillis.entrySet()) {
+      panes =
+          panes.subtractRanges(
+              state
+                  .findLogPartitionTimes(retried.getKey())
+                  .intersectRanges(TimeRanges.of(0, retried.getValue())));
+    }
+    return panes;
   }
 
   /** Returns the age of the recovery that caused the backlog, perhaps on another worker, or 0. */
@@ -278,7 +283,7 @@ final class ReplayScheduler {
           && !isNearSeal(state)
           && environment.identity().equals(job.getAssignment(state.getPartition()).primary())) {
         targetsByLogPartition
-            .computeIfAbsent(layout.getLogPartition(state.getPartition()), _ -> new ArrayList<>())
+            .computeIfAbsent(state.getLiveLogPartition(), _ -> new ArrayList<>())
             .add(live);
       }
     }
@@ -377,11 +382,13 @@ final class ReplayScheduler {
     Map<Integer, Map<PartitionState, TimeRanges>> unreadByLogPartition = new TreeMap<>();
     for (PartitionState partition : partitions) {
       TimeRanges unread = paneSelector.apply(partition);
-      if (unread.hasAny()) {
+      while (unread.hasAny()) {
+        int logPartition = partition.findLogPartition(unread.ranges().getFirst().startMillis());
+        TimeRanges times = partition.findLogPartitionTimes(logPartition);
         unreadByLogPartition
-            .computeIfAbsent(
-                layout.getLogPartition(partition.getPartition()), _ -> new LinkedHashMap<>())
-            .put(partition, unread);
+            .computeIfAbsent(logPartition, _ -> new LinkedHashMap<>())
+            .put(partition, unread.intersectRanges(times));
+        unread = unread.subtractRanges(times);
       }
     }
     return unreadByLogPartition.entrySet().stream()
@@ -394,13 +401,17 @@ final class ReplayScheduler {
 
   private static Task createTask(
       int logPartition, Map<PartitionState, TimeRanges> unread, boolean allowsUrgent) {
+    TimeRanges allUnread = TimeRanges.computeUnion(unread.values().stream());
     TimeRanges missing =
         unread.keySet().stream()
-            .map(each -> each.getBacklog().findMissingPanes())
+            .map(
+                each ->
+                    each.getBacklog()
+                        .findMissingPanes()
+                        .intersectRanges(each.findLogPartitionTimes(logPartition)))
             .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
     boolean urgent = allowsUrgent && missing.hasAny();
-    TimeRanges candidates =
-        urgent ? missing : unread.values().stream().reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+    TimeRanges candidates = urgent ? missing : allUnread;
     TimeRange range = candidates.ranges().getFirst();
     Map<PartitionState, TimeRanges> panes = new LinkedHashMap<>(unread);
     panes.replaceAll((_, all) -> all.intersectRanges(new TimeRanges(List.of(range))));

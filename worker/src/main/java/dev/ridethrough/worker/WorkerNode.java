@@ -47,7 +47,10 @@ public final class WorkerNode implements Agent {
   private final WorkerContext context;
   private final LoadReporter loadReporter;
   private final MemoryReclaimer reclaimer;
+
+  /** By {@link JobState#getLayoutId}. */
   private final Map<UUID, JobHost> jobs = new LinkedHashMap<>();
+
   private Consumer<Throwable> jobFailureListener = _ -> {};
   private long nextApplyNanos;
   private boolean wasAnyPeerSilent;
@@ -186,20 +189,23 @@ public final class WorkerNode implements Agent {
 
   private void applyClusterState(ControlClient controlClient) {
     ClusterState state = controlClient.getState();
-    List<JobState> changedJobs = state.listChangedJobs(appliedVersion);
+    List<JobState> changedJobs =
+        state.listChangedJobs(appliedVersion).stream()
+            .flatMap(job -> job.listLayouts().stream())
+            .toList();
     appliedVersion = state.getVersion();
     nextApplyNanos =
         environment.clock().getNanos()
             + APPLY_PAUSE_NANOS_PER_WORKER * state.getWorkerCount()
             + APPLY_PAUSE_NANOS_PER_FURTHER_JOB * Math.max(0, jobs.size() - 1);
     for (UUID jobId : List.copyOf(jobs.keySet())) {
-      if (state.findJob(jobId) == null) {
+      if (state.findLayout(jobId) == null) {
         Objects.requireNonNull(jobs.remove(jobId)).close();
       }
     }
     for (JobState job : changedJobs) {
       jobs.computeIfAbsent(
-              job.getId(),
+              job.getLayoutId(),
               _ ->
                   new JobHost(
                       environment,
@@ -212,8 +218,16 @@ public final class WorkerNode implements Agent {
   }
 
   private void wakeJob(UUID jobId) {
-    if (jobs.get(jobId) instanceof JobHost job) {
-      job.wakeUp();
+    forEachLayout(jobId, JobHost::wakeUp);
+  }
+
+  private void forEachLayout(UUID jobId, Consumer<JobHost> action) {
+    if (member.getControlClient().getState().findJob(jobId) instanceof JobState job) {
+      for (JobState layout : job.listLayouts()) {
+        if (jobs.get(layout.getLayoutId()) instanceof JobHost host) {
+          action.accept(host);
+        }
+      }
     }
   }
 
@@ -244,7 +258,12 @@ public final class WorkerNode implements Agent {
   }
 
   private void handleMergeMessage(MergeRelay.Route returnRoute, MergeMessage message) {
-    callRunner(message.jobId(), runner -> runner.handleMergeMessage(returnRoute, message));
+    Consumer<JobRunner> handler = runner -> runner.handleMergeMessage(returnRoute, message);
+    if (message instanceof MergeMessage.AppendResponse) {
+      forEachLayout(message.jobId(), host -> host.callRunner(handler));
+    } else {
+      callRunner(message.jobId(), handler);
+    }
   }
 
   private void handleBackupMessage(String senderAddress, byte[] bytes) {

@@ -153,8 +153,10 @@ final class MetadataState {
     }
     long previousCount = metadata.topics().size();
     for (Command.NewTopic topic : newTopics) {
-      if (metadata.findTopic(topic.name()).isEmpty()) {
-        int storeSetCount = Topics.isBlockTopic(topic.name()) ? topic.partitionCount() : 0;
+      int storeSetCount = Topics.isBlockTopic(topic.name()) ? topic.partitionCount() : 0;
+      if (metadata.findTopic(topic.name()).orElse(null) instanceof Topic existing) {
+        addPartitions(existing, storeSetCount);
+      } else {
         List<Topic> topics = new ArrayList<>(metadata.topics());
         topics.add(
             new Topic(
@@ -166,6 +168,20 @@ final class MetadataState {
       }
     }
     return Outcome.fromValues(metadata.topics().size() - previousCount);
+  }
+
+  private void addPartitions(Topic topic, int partitionCount) {
+    List<StoreSet> partitions = new ArrayList<>(topic.partitions());
+    if (partitionCount > partitions.size()) {
+      partitions.addAll(
+          Collections.nCopies(
+              partitionCount - partitions.size(), new StoreSet(List.of(), List.of())));
+      reassignStores(
+          metadata.brokers(),
+          metadata.topics().stream()
+              .map(each -> each.id() == topic.id() ? topic.withPartitions(partitions) : each)
+              .toList());
+    }
   }
 
   private Outcome deleteTopics(List<String> names) {

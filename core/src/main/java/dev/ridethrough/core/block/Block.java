@@ -82,9 +82,19 @@ public final class Block implements InputRecord {
 
   /** Creates the view of a {@link BlockOverlay}. */
   Block(Block base, List<Column> schema, PackedColumn[] columns) {
+    this(base, schema, columns, columns.length, base.firstPartition, base.firstRows);
+  }
+
+  private Block(
+      Block base,
+      List<Column> schema,
+      PackedColumn[] columns,
+      int columnCount,
+      int firstPartition,
+      int[] firstRows) {
     this.schema = schema;
     this.columns = columns;
-    columnCount = columns.length;
+    this.columnCount = columnCount;
     byteCount = base.byteCount;
     eventTimeIndex = base.eventTimeIndex;
     series = base.series;
@@ -93,8 +103,42 @@ public final class Block implements InputRecord {
     blockId = base.blockId;
     paneStartMillis = base.paneStartMillis;
     admittedUntilMillis = base.admittedUntilMillis;
-    firstPartition = base.firstPartition;
-    firstRows = base.firstRows;
+    this.firstPartition = firstPartition;
+    this.firstRows = firstRows;
+  }
+
+  /**
+   * Returns a view in which {@code partition} has the rows of {@code [fromPartition, toPartition)}.
+   */
+  public Block assignRows(int fromPartition, int toPartition, int partition) {
+    int[] bounds = {getFirstRow(fromPartition), getFirstRow(toPartition)};
+    return new Block(this, schema, columns, columnCount, partition, bounds);
+  }
+
+  /**
+   * Returns a copy in which {@code partition} has {@code rows}, with only {@code columnIndexes}.
+   */
+  public Block selectRows(int[] rows, List<Integer> columnIndexes, int partition) {
+    PackedColumn[] selected = new PackedColumn[columns.length];
+    int[] allRows = IntStream.range(0, rows.length).toArray();
+    long[] scratch = new long[rows.length + 1];
+    for (int column : columnIndexes) {
+      ColumnVector values = new ColumnVector(schema.get(column).type(), rows.length);
+      for (int row : rows) {
+        if (values.isText() || isNull(column, row)) {
+          copyValues(column, row, row + 1, values);
+        } else {
+          values.appendLong(getLong(column, row));
+        }
+      }
+      ByteWriter writer = new ByteWriter(Long.BYTES * rows.length);
+      PackedColumn.writeRows(writer, values, allRows, rows.length, scratch);
+      writer.ensureRemaining(PackedLongs.PADDING_BYTES);
+      byte[] bytes = writer.getBuffer();
+      selected[column] =
+          PackedColumn.readFrom(new ByteReader(bytes), bytes, values.isText(), rows.length);
+    }
+    return new Block(this, schema, selected, columnCount, partition, new int[] {0, rows.length});
   }
 
   /** Requires a late series. */

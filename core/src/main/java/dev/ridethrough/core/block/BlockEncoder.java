@@ -29,11 +29,9 @@ public final class BlockEncoder {
   private static final int CACHED_BATCH_BYTES = 3 << 19;
 
   private final JobPlan plan;
-  private final PartitionLayout layout;
 
   public BlockEncoder(JobPlan plan) {
     this.plan = plan;
-    layout = plan.layout();
   }
 
   /**
@@ -43,7 +41,8 @@ public final class BlockEncoder {
   public void rejectOversizedRows(RowBatch batch) {
     List<InputEpoch> epochs = plan.history().epochs();
     for (int index = 0; index < epochs.size(); index++) {
-      new RowSizes(plan, epochs.get(index), batch).rejectOversizedRows(getEpochTimes(index));
+      new RowSizes(plan, epochs.get(index), plan.layout(), batch)
+          .rejectOversizedRows(getEpochTimes(index));
     }
   }
 
@@ -108,6 +107,7 @@ public final class BlockEncoder {
 
     private final @Nullable LateRange late;
 
+    private final PartitionLayout layout;
     private final RowSizes sizes;
     private final ValueRange batchTimes;
     private final boolean admitsAllRows;
@@ -129,17 +129,25 @@ public final class BlockEncoder {
       this.batch = batch;
       this.batchId = batchId;
       this.admittedUntilMillis = admittedUntilMillis;
-      sizes = new RowSizes(plan, epoch, batch);
+      // The rows of an epoch before the arrival pane's are all late.
+      InputEpoch paneEpoch =
+          late == null || late.arrivalPaneMillis() <= times.maximum()
+              ? epoch
+              : plan.findEpoch(late.arrivalPaneMillis());
+      layout = paneEpoch.findLayout(plan);
+      int planVersion =
+          layout.equals(epoch.findLayout(plan)) ? epoch.planVersion() : paneEpoch.planVersion();
+      sizes = new RowSizes(plan, epoch, layout, batch);
       sizes.rejectOversizedRows(times);
       List<ColumnVector> columns = sizes.listColumns();
       batchTimes = batch.computeEventTimeRange();
       admitsAllRows = batchTimes.maximum() <= admittedUntilMillis;
-      order = RowOrder.sortRows(plan, batch, late);
+      order = RowOrder.sortRows(plan, layout.partitionCount(), batch, late);
       if (fitsInCache()) {
         // The request has waited for its admission, and has probably moved to another core.
         columns.forEach(ColumnVector::prefetchValues);
       }
-      writer = new BlockWriter(columns, order.partitions(), epoch.planVersion());
+      writer = new BlockWriter(columns, order.partitions(), planVersion);
       writer.findTextPatterns();
     }
 

@@ -2,7 +2,7 @@ package dev.ridethrough.core.block;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.core.plan.PartitionLayout;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRange;
 import java.util.List;
 
@@ -15,12 +15,11 @@ import java.util.List;
  */
 public record PaneDigest(long endMillis, long closedAtMillis, long sum) {
   /** {@code manifests} is indexed by log partition, and {@code pane} is the last that they seal. */
-  public static PaneDigest fromManifests(
-      PartitionLayout layout, TimeRange pane, List<Manifest> manifests) {
+  public static PaneDigest fromManifests(JobPlan plan, TimeRange pane, List<Manifest> manifests) {
     long[] hashes = manifests.stream().mapToLong(each -> hashBlocks(each.blocks(), pane)).toArray();
     long sum = 0;
-    for (int partition = 0; partition < layout.partitionCount(); partition++) {
-      sum += mixPartition(partition, hashes[layout.getLogPartition(partition)]);
+    for (int partition = 0; partition < plan.layout().partitionCount(); partition++) {
+      sum += mixPartition(partition, hashes[plan.findLogPartition(partition, pane.startMillis())]);
     }
     return new PaneDigest(pane.endMillis(), manifests.getFirst().seal().closedAtMillis(), sum);
   }

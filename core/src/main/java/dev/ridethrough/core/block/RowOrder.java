@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
   /** Sorts in two stable counting passes, so the cost is linear in rows, partitions and panes. */
-  static RowOrder sortRows(JobPlan plan, RowBatch batch, @Nullable LateRange late) {
-    int partitionCount = plan.layout().partitionCount();
+  static RowOrder sortRows(
+      JobPlan plan, int partitionCount, RowBatch batch, @Nullable LateRange late) {
     ColumnVector keys = batch.getColumn(plan.source().partitionKeyIndex());
     int[] partitions = Partitioner.computePartitions(keys, partitionCount);
     int[] byPartition =

@@ -3,6 +3,7 @@ package dev.ridethrough.core.block;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PartitionLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,9 +17,11 @@ final class RowSizes {
   private final List<ColumnVector> columns;
   private final ColumnVector[] textColumns;
   private final int maxPayloadBytes;
+  private final int maxValidRowBytes;
   private final long maxRowBytes;
 
-  RowSizes(JobPlan plan, InputEpoch epoch, RowBatch batch) {
+  /** {@code layout} is that of the blocks, which for late rows may be newer than their epoch. */
+  RowSizes(JobPlan plan, InputEpoch epoch, PartitionLayout layout, RowBatch batch) {
     this.batch = batch;
     int columnCount = plan.getSubmittedColumnCount() + epoch.derivedColumnCount();
     columns =
@@ -29,7 +32,11 @@ final class RowSizes {
     textColumns = columns.stream().filter(ColumnVector::isText).toArray(ColumnVector[]::new);
     maxPayloadBytes =
         Log.MAX_RECORD_BYTES
-            - BlockWriter.computeMaxHeaderBytes(columnCount, plan.layout().partitionCount());
+            - BlockWriter.computeMaxHeaderBytes(columnCount, layout.partitionCount());
+    maxValidRowBytes =
+        Log.MAX_RECORD_BYTES
+            - BlockWriter.computeMaxHeaderBytes(
+                columnCount, epoch.findLayout(plan).partitionCount());
     maxRowBytes =
         (long) columnCount * MAX_CELL_BYTES
             + Arrays.stream(textColumns).mapToLong(ColumnVector::getMaxTextLength).sum();
@@ -53,21 +60,22 @@ final class RowSizes {
     for (int index = startIndex; index < endIndex; index++) {
       payloadBytes += computeMaxRowBytes(rows[index]);
       if (payloadBytes > maxPayloadBytes) {
-        return index;
+        // A block of one row has the header of one partition.
+        return Math.max(index, startIndex + 1);
       }
     }
     return endIndex;
   }
 
   void rejectOversizedRows(ValueRange times) {
-    if (maxRowBytes <= maxPayloadBytes) {
+    if (maxRowBytes <= maxValidRowBytes) {
       return;
     }
     for (int row = 0; row < batch.getRowCount(); row++) {
-      if (computeMaxRowBytes(row) > maxPayloadBytes
+      if (computeMaxRowBytes(row) > maxValidRowBytes
           && times.containsValue(batch.getEventTimeMillis(row))) {
         batch.rejectRowByPlan(
-            row, "the record's values exceed %d bytes".formatted(maxPayloadBytes));
+            row, "the record's values exceed %d bytes".formatted(maxValidRowBytes));
       }
     }
   }

@@ -2,7 +2,9 @@ package dev.ridethrough.core.checkpoint;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoints of one operator in all partitions. Immutable.
@@ -77,6 +79,42 @@ public record OperatorCheckpoints(
         verifiedCount + 1,
         writtenBytes + candidate.cost().writtenBytes(),
         totalInputBytes);
+  }
+
+  /** Gives the verified checkpoints of each partition to its {@code childCount} children. */
+  public OperatorCheckpoints splitChains(int childCount) {
+    Map<Integer, CheckpointChain> chains = new TreeMap<>();
+    chainsByPartition.forEach(
+        (partition, chain) -> {
+          CheckpointChain inherited =
+              new CheckpointChain(
+                  divideCost(chain.previous(), childCount),
+                  divideCost(chain.latest(), childCount),
+                  null,
+                  chain.inputBytesAtPrevious(),
+                  chain.inputBytesAtLatest());
+          IntStream.range(0, childCount)
+              .forEach(child -> chains.put(partition * childCount + child, inherited));
+        });
+    return new OperatorCheckpoints(key, chains, verifiedCount, writtenBytes, inputBytes);
+  }
+
+  private static @Nullable Checkpoint divideCost(@Nullable Checkpoint checkpoint, int divisor) {
+    if (checkpoint == null) {
+      return null;
+    }
+    Checkpoint.Cost cost = checkpoint.cost();
+    return new Checkpoint(
+        checkpoint.timeMillis(),
+        checkpoint.lastLatePosition(),
+        checkpoint.index(),
+        checkpoint.minTimestampMillis(),
+        checkpoint.writtenAtMillis(),
+        new Checkpoint.Cost(
+            cost.stateBytes() / divisor,
+            cost.writtenBytes() / divisor,
+            cost.rewrittenBytes() / divisor,
+            cost.inputBytes() / divisor));
   }
 
   private Map<Integer, CheckpointChain> replaceChain(int partition, CheckpointChain chain) {

@@ -151,7 +151,7 @@ public final class ClusterMember implements Agent {
       return new ControlRecord.NodeDraining(identity);
     }
     boolean hasWork =
-        client.getState().listJobs().stream()
+        client.getState().listLayouts().stream()
             .anyMatch(job -> job.getPlacement().hasPrimary(identity));
     return hasWork && hasActiveWorker() ? null : new ControlRecord.NodeLeft(identity);
   }

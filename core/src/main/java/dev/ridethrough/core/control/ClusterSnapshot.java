@@ -6,6 +6,7 @@ import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.time.TimeRanges;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -51,8 +52,11 @@ record ClusterSnapshot(
       @Nullable Long timeToLiveMillis,
       RevisionState.@Nullable Snapshot revisions,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<OversizedWindows.Report> oversized,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY)
-          @Nullable List<OperatorCheckpoints> checkpoints) {}
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<OperatorCheckpoints> checkpoints,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PreviousLayout previous) {}
+
+  /** The layout that runs until the partitions of a job's latest one are ready. */
+  record PreviousLayout(PartitionLayout layout, JobSnapshot state) {}
 
   /** An {@link Assignment} by node IDs, which suffice because only members are assigned. */
   record AssignmentSnapshot(

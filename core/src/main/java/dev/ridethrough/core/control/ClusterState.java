@@ -21,6 +21,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,6 +54,8 @@ public final class ClusterState {
   private final RebalanceSchedule schedule = new RebalanceSchedule();
   private Membership membership = new Membership(List.of());
   private List<JobState> jobList = List.of();
+  private List<JobState> layoutList = List.of();
+  private final Map<UUID, JobState> layoutsById = new HashMap<>();
   private DepartureExpiry departureExpiry = DepartureExpiry.INITIAL;
 
   /** The latest periods without a worker or without control records. No snapshot has them. */
@@ -157,6 +160,15 @@ public final class ClusterState {
         : jobList.stream().filter(job -> job.getChangeVersion() > sinceVersion).toList();
   }
 
+  /** Returns the {@link JobState#listLayouts} of all jobs. */
+  public List<JobState> listLayouts() {
+    return layoutList;
+  }
+
+  public @Nullable JobState findLayout(UUID layoutId) {
+    return layoutsById.get(layoutId);
+  }
+
   /** Omits hidden jobs. */
   public List<JobState> listUserJobs() {
     return listJobs().stream().filter(job -> !job.getPlan().isHidden()).toList();
@@ -193,12 +205,11 @@ public final class ClusterState {
     expireJobs(timeMillis);
     updateOutages(timeMillis);
     schedule.advanceClock(timeMillis);
-    Placement placement = new Placement(membership, jobList, schedule, offset, timeMillis);
+    Placement placement = new Placement(membership, layoutList, schedule, offset, timeMillis);
     boolean changed = true;
     switch (record) {
       case JobSubmitted submission -> addJob(submission, offset, placement);
-      case ControlRecord.JobUpdated update ->
-          updateJob(update.jobId(), job -> job.applyUpdate(update));
+      case ControlRecord.JobUpdated update -> applyUpdate(update, placement);
       case JobDeleted deletion -> retireJob(deletion.jobId());
       case JobAbandoned(UUID jobId) -> {
         if (!jobs.containsKey(jobId)) {
@@ -207,19 +218,18 @@ public final class ClusterState {
       }
       case JobClosed close -> updateJob(close.jobId(), job -> job.getProgress().applyClose(close));
       case ControlRecord.PanesLost loss ->
-          updateJob(loss.jobId(), job -> job.getProgress().setLostPanes(loss.panesByPartition()));
-      case JobProgress progress ->
-          updateJob(progress.jobId(), job -> job.getProgress().applyProgress(progress));
+          updateLayout(
+              loss.jobId(), job -> job.getProgress().setLostPanes(loss.panesByPartition()));
+      case JobProgress progress -> applyProgress(progress);
       case ControlRecord.LateRecordsSealed report ->
           updateJob(report.jobId(), job -> job.getProgress().applyLateRecords(report));
       case ControlRecord.RevisionProgress progress ->
           updateJob(progress.jobId(), job -> job.getProgress().applyRevisionProgress(progress));
       case ControlRecord.CheckpointWritten written ->
-          updateJob(written.jobId(), job -> job.getCheckpoints().addCandidate(written));
+          updateLayout(written.jobId(), job -> job.getCheckpoints().addCandidate(written));
       case ControlRecord.CheckpointVerified verified ->
-          updateJob(verified.jobId(), job -> job.getProgress().applyVerification(verified));
-      case PartitionsReady ready ->
-          updateJob(ready.jobId(), job -> placement.markReady(job, ready));
+          updateLayout(verified.jobId(), job -> job.getProgress().applyVerification(verified));
+      case PartitionsReady ready -> markReady(ready, placement);
       case NodeJoined join -> addMember(join, offset, timeMillis, placement);
       case NodeDraining drain -> drainMember(drain.node());
       case ControlRecord.NodeLoad load -> {
@@ -325,6 +335,7 @@ public final class ClusterState {
     jobList = snapshot.jobs().stream().map(this::restoreJob).toList();
     jobs.clear();
     jobList.forEach(job -> jobs.put(job.getId(), job));
+    indexJobs();
   }
 
   private JobState restoreJob(JobSnapshot snapshot) {
@@ -352,9 +363,9 @@ public final class ClusterState {
       return;
     }
     JobState job = createJob(submission, offset);
-    placement.rebalanceJob(job);
+    job.listLayouts().forEach(placement::rebalanceJob);
     jobs.put(jobId, job);
-    jobList = List.copyOf(jobs.values());
+    indexJobs();
   }
 
   private void updateOutages(long timeMillis) {
@@ -393,7 +404,7 @@ public final class ClusterState {
         deletedJobNames.removeFirst();
       }
     }
-    jobList = List.copyOf(jobs.values());
+    indexJobs();
     retiredJobIds.add(jobId);
     if (retiredJobIds.size() > MAX_RETIRED_JOB_COUNT) {
       retiredJobIds.removeFirst();
@@ -415,9 +426,56 @@ public final class ClusterState {
   private void updateJob(UUID jobId, Consumer<JobState> update) {
     JobState job = jobs.get(jobId);
     if (job != null) {
-      update.accept(job);
+      job.listLayouts().forEach(update);
       job.setChangeVersion(version + 1);
     }
+  }
+
+  private void updateLayout(UUID layoutId, Consumer<JobState> update) {
+    if (layoutsById.get(layoutId) instanceof JobState layout) {
+      updateJob(
+          layout.getId(),
+          each -> {
+            if (each == layout) {
+              update.accept(layout);
+            }
+          });
+    }
+  }
+
+  private void applyUpdate(ControlRecord.JobUpdated update, Placement placement) {
+    if (jobs.get(update.jobId()) instanceof JobState job
+        && job.applyUpdate(update) instanceof JobState added) {
+      placement.rebalanceJob(added);
+      indexJobs();
+    }
+  }
+
+  /** A report of oversized windows concerns the root of one layout, and finishes no window. */
+  private void applyProgress(JobProgress progress) {
+    if (progress.oversized() == null) {
+      updateJob(progress.jobId(), job -> job.getProgress().applyProgress(progress));
+    } else if (layoutsById.get(progress.jobId()) instanceof JobState layout) {
+      JobProgress withoutReport = new JobProgress(progress.jobId(), progress.finishedEnds());
+      updateJob(
+          layout.getId(),
+          job -> job.getProgress().applyProgress(job == layout ? progress : withoutReport));
+    }
+  }
+
+  private void markReady(PartitionsReady ready, Placement placement) {
+    updateLayout(ready.jobId(), layout -> placement.markReady(layout, ready));
+    if (layoutsById.get(ready.jobId()) instanceof JobState layout
+        && Objects.requireNonNull(jobs.get(layout.getId())).retirePreviousLayout()) {
+      indexJobs();
+    }
+  }
+
+  private void indexJobs() {
+    jobList = List.copyOf(jobs.values());
+    layoutList = jobList.stream().flatMap(job -> job.listLayouts().stream()).toList();
+    layoutsById.clear();
+    layoutList.forEach(layout -> layoutsById.put(layout.getLayoutId(), layout));
   }
 
   private void addMember(NodeJoined join, long offset, long timeMillis, Placement placement) {
@@ -462,7 +520,7 @@ public final class ClusterState {
     schedule.recordWorkerCount(membership.getWorkerCount());
     boolean due = schedule.pollRebalance();
     if (due) {
-      jobList.forEach(placement::rebalanceJob);
+      layoutList.forEach(placement::rebalanceJob);
     }
     return due;
   }

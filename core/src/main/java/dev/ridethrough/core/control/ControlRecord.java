@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * A record of the control topic. Any record may be stored twice, out of order, or long after its
  * writer has failed. An {@code observedOffset} is the writer's next offset to apply; the state
  * machine ignores the record if its subject has changed at or after that offset.
+ *
+ * <p>In a record about partitions or a root, {@code jobId} is the {@link JobState#getLayoutId}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({

@@ -56,7 +56,13 @@ public final class WindowProgress {
 
   /** Returns a hint where the records of the panes from {@code timeMillis} on start. */
   public long findStartOffset(int logPartition, long timeMillis) {
-    return startOffsets.findOffset(logPartition, timeMillis);
+    // A hint says nothing about the log partitions that an update has added since.
+    return logPartition
+            < job.getPlan()
+                .findInputLayout(startOffsets.findHintTimeMillis(timeMillis) - 1)
+                .logPartitionCount()
+        ? startOffsets.findOffset(logPartition, timeMillis)
+        : 0;
   }
 
   /** Returns the digest of the last closed pane, if its close had one. */
@@ -178,6 +184,24 @@ public final class WindowProgress {
   }
 
   void restoreSnapshot(JobSnapshot snapshot) {
+    restoreWindows(snapshot);
+    Objects.requireNonNullElse(snapshot.oversized(), List.<OversizedWindows.Report>of())
+        .forEach(oversizedWindows::addReport);
+    checkpoints.restoreSnapshot(Objects.requireNonNullElse(snapshot.checkpoints(), List.of()));
+    lostPanesByPartition.clear();
+    setLostPanes(Objects.requireNonNullElse(snapshot.lostPanes(), Map.of()));
+  }
+
+  /** Continues from the previous layout, each of whose partitions has {@code childCount} here. */
+  void inheritProgress(JobSnapshot previous, int childCount) {
+    restoreWindows(previous);
+    checkpoints.restoreSnapshot(
+        Objects.requireNonNull(previous.checkpoints()).stream()
+            .map(operator -> operator.splitChains(childCount))
+            .toList());
+  }
+
+  private void restoreWindows(JobSnapshot snapshot) {
     finishedEnds = snapshot.finishedEnds();
     closedTimeMillis = snapshot.closedTimeMillis();
     live = snapshot.live();
@@ -186,11 +210,6 @@ public final class WindowProgress {
     }
     Objects.requireNonNullElse(snapshot.startOffsets(), List.<OffsetHints.Hint>of())
         .forEach(startOffsets::addHint);
-    Objects.requireNonNullElse(snapshot.oversized(), List.<OversizedWindows.Report>of())
-        .forEach(oversizedWindows::addReport);
-    checkpoints.restoreSnapshot(Objects.requireNonNullElse(snapshot.checkpoints(), List.of()));
-    lostPanesByPartition.clear();
-    setLostPanes(Objects.requireNonNullElse(snapshot.lostPanes(), Map.of()));
     inputFloorMillis = OptionalLong.empty();
   }
 

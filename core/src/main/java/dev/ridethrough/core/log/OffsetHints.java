@@ -58,9 +58,14 @@ public final class OffsetHints {
     return entry == null ? 0 : entry.getValue().getOffset(logPartition);
   }
 
+  /** Returns the time of the hint that {@link #findOffset} uses, or 0. */
+  public long findHintTimeMillis(long timeMillis) {
+    return Objects.requireNonNullElse(hints.floorKey(timeMillis), 0L);
+  }
+
   /** Removes the hints that no time from {@code timeMillis} on uses. */
   public void removeBefore(long timeMillis) {
-    hints.headMap(Objects.requireNonNullElse(hints.floorKey(timeMillis), 0L)).clear();
+    hints.headMap(findHintTimeMillis(timeMillis)).clear();
   }
 
   public void removeAfter(long timeMillis) {

@@ -77,10 +77,14 @@ public final class Topics {
 
   public static List<TopicSpec> listJobTopics(UUID jobId, int logPartitionCount) {
     return List.of(
-        new TopicSpec(getInput(jobId, 0).topic(), logPartitionCount, false),
+        createInputSpec(jobId, logPartitionCount),
         new TopicSpec(getLedger(jobId).topic(), 1, true),
         new TopicSpec(getResults(jobId).topic(), 1, true),
         new TopicSpec(getRejected(jobId).topic(), 1, true));
+  }
+
+  public static TopicSpec createInputSpec(UUID jobId, int logPartitionCount) {
+    return new TopicSpec(getInput(jobId, 0).topic(), logPartitionCount, false);
   }
 
   private static String formatName(UUID jobId, String suffix) {

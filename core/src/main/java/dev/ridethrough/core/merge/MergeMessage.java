@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface MergeMessage {
   int VERSION = 2;
 
+  /** Returns the ID of the job's layout, except in the messages about appends. */
   UUID jobId();
 
   /**

@@ -146,9 +146,9 @@ public final class ResultAppender {
   private boolean isAssignedRoot() {
     JobState job = controlClient.getState().findJob(jobId);
     return job != null
-        && environment
-            .identity()
-            .equals(job.getMergerAssignment(job.getMergeTree().getRoot()).primary());
+        && job.listLayouts().stream()
+            .map(layout -> layout.getMergerAssignment(layout.getMergeTree().getRoot()).primary())
+            .anyMatch(environment.identity()::equals);
   }
 
   private void appendDirectly(long sequence, byte[] record, long nowMillis) {

@@ -119,7 +119,10 @@ public interface Log {
 
   void getBrokerCount(Callback<Integer> callback);
 
-  /** Creates the topics that do not exist, and reports their count once all accept appends. */
+  /**
+   * Creates the topics that do not exist, and reports their count once all accept appends. It adds
+   * partitions to a block topic that has fewer than requested.
+   */
   void createTopics(List<TopicSpec> topics, Callback<Integer> callback);
 
   /** Reports the names of all topics, also those that are not Ridethrough's. */

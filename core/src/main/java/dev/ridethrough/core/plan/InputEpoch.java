@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param optionalColumns see {@link SourcePlan#optionalColumns}
  * @param roundedColumns see {@link #listRoundedColumns}; null in a plan before format version 4
  * @param splitPaneMillis null unless the panes also end at its multiples; see {@link PaneSplitting}
+ * @param layout that of the blocks in its panes; null until an update changes the layout
  */
 public record InputEpoch(
     int planVersion,
@@ -28,7 +29,8 @@ public record InputEpoch(
     Integer parserVersion,
     List<String> optionalColumns,
     @Nullable List<String> roundedColumns,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long splitPaneMillis) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long splitPaneMillis,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionLayout layout) {
   /** The rules of the plans before format version 4. Their next update replaces them. */
   public static final int RELEASED_PARSER_VERSION = 1;
 
@@ -56,7 +58,8 @@ public record InputEpoch(
         parserVersion,
         optionalColumns,
         names,
-        splitPaneMillis);
+        splitPaneMillis,
+        layout);
   }
 
   public InputEpoch withSplitPaneMillis(@Nullable Long millis) {
@@ -70,6 +73,27 @@ public record InputEpoch(
         parserVersion,
         optionalColumns,
         roundedColumns,
-        millis);
+        millis,
+        layout);
+  }
+
+  InputEpoch withLayout(@Nullable PartitionLayout newLayout) {
+    return new InputEpoch(
+        planVersion,
+        fromMillis,
+        paneMillis,
+        queryIndexes,
+        sourceColumnCount,
+        derivedColumnCount,
+        parserVersion,
+        optionalColumns,
+        roundedColumns,
+        splitPaneMillis,
+        newLayout);
+  }
+
+  /** Returns the layout of this epoch's blocks in {@code plan}. */
+  public PartitionLayout findLayout(JobPlan plan) {
+    return layout == null ? plan.layout() : layout;
   }
 }

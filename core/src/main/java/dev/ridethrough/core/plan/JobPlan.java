@@ -98,8 +98,49 @@ public record JobPlan(
     return copyPlan(newSource, layout, history);
   }
 
+  /** Returns a plan in which all blocks have {@code newLayout} too. */
   public JobPlan withLayout(PartitionLayout newLayout) {
-    return copyPlan(source, newLayout, history);
+    return copyPlan(
+        source,
+        newLayout,
+        history.withEpochs(
+            history.epochs().stream().map(epoch -> epoch.withLayout(null)).toList()));
+  }
+
+  /** Returns the plan with which the partitions of an earlier layout keep running. */
+  public JobPlan selectLayout(PartitionLayout earlierLayout) {
+    return copyPlan(source, earlierLayout, history);
+  }
+
+  /** Returns the layout by which the topics of tables and checkpoints stay divided. */
+  public PartitionLayout findSubmittedLayout() {
+    return history.epochs().getFirst().findLayout(this);
+  }
+
+  /** Returns the layout of the blocks in the pane of {@code timeMillis}. */
+  public PartitionLayout findInputLayout(long timeMillis) {
+    return findEpoch(timeMillis).findLayout(this);
+  }
+
+  /**
+   * Returns the log partition with the rows of {@code partition} in the pane of {@code timeMillis}.
+   */
+  public int findLogPartition(int partition, long timeMillis) {
+    PartitionLayout input = findInputLayout(timeMillis);
+    return input.getLogPartition(input.mapPartition(layout, partition));
+  }
+
+  /** Returns the times at which {@link #findLogPartition} returns {@code logPartition}. */
+  public TimeRanges findLogPartitionTimes(int partition, int logPartition) {
+    TimeRanges times = TimeRanges.EMPTY;
+    for (InputEpoch epoch : history.epochs()) {
+      TimeRanges laterTimes = TimeRanges.of(epoch.fromMillis(), Long.MAX_VALUE);
+      times =
+          findLogPartition(partition, epoch.fromMillis()) == logPartition
+              ? times.addRanges(laterTimes)
+              : times.subtractRanges(laterTimes);
+    }
+    return times;
   }
 
   /** Returns a plan that serves only to parse the first {@code columnCount} source columns. */

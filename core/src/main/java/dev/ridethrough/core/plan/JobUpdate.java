@@ -69,6 +69,7 @@ public record JobUpdate(
     boolean changesInput =
         !lifetimes.equals(current.history().lifetimes())
             || plan.source().columns().size() > current.source().columns().size()
+            || !plan.layout().equals(current.layout())
             || !parserVersion.equals(lastEpoch.parserVersion())
             || !Objects.equals(
                 lastEpoch.splitPaneMillis(), chooseSplitMillis(lastEpoch.paneMillis()))
@@ -137,6 +138,9 @@ public record JobUpdate(
       JobPlan current, int version, List<QueryLifetime> lifetimes, long boundaryMillis) {
     List<InputEpoch> epochs = new ArrayList<>(plan.history().epochs());
     epochs.replaceAll(epoch -> epoch.withRoundedColumns(epoch.listRoundedColumns(current)));
+    if (plan.layout().version() > 0) {
+      epochs.replaceAll(epoch -> epoch.withLayout(epoch.findLayout(current)));
+    }
     while (epochs.size() > 1 && epochs.getLast().fromMillis() >= boundaryMillis) {
       epochs.removeLast();
     }
@@ -167,7 +171,8 @@ public record JobUpdate(
         parserVersion,
         plan.source().optionalColumns(),
         plan.source().textFormat().roundedColumns(),
-        chooseSplitMillis(paneMillis));
+        chooseSplitMillis(paneMillis),
+        plan.layout().version() == 0 ? null : plan.layout());
   }
 
   private @Nullable Long chooseSplitMillis(long paneMillis) {

@@ -50,7 +50,8 @@ public record PlanHistory(
                 source.textFormat().roundedColumns(),
                 parserVersion == InputEpoch.RELEASED_PARSER_VERSION
                     ? null
-                    : PaneSplitting.chooseSplitMillis(paneMillis, source.maxLogBytes(), null))),
+                    : PaneSplitting.chooseSplitMillis(paneMillis, source.maxLogBytes(), null),
+                null)),
         List.of(),
         List.of());
   }

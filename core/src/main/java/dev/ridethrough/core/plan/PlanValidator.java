@@ -8,10 +8,6 @@ public final class PlanValidator {
   /** Throws {@link UnsupportedPlanException} with the first construct that cannot be executed. */
   public static void checkPlan(JobPlan plan) {
 
-    if (plan.layout().version() != 0) {
-      throw new UnsupportedPlanException("a layout with version=" + plan.layout().version());
-    }
-
     plan.queries().forEach(PlanValidator::checkQuery);
   }
 

@@ -94,7 +94,7 @@ public final class JobStatusClient implements Agent {
     NodeIdentity worker = job.getMergerAssignment(merger).primary();
     if (worker != null) {
       StatusMessage request =
-          new StatusMessage(kind, job.getId(), requestId, merger, Map.of(), null);
+          new StatusMessage(kind, job.getLayoutId(), requestId, merger, Map.of(), null);
       environment
           .transport()
           .sendMessage(worker.address(), Transport.Channel.STATUS, request.encodeMessage());

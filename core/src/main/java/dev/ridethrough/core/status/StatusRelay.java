@@ -63,7 +63,7 @@ public final class StatusRelay {
       reports.computeIfAbsent(target, _ -> new TreeMap<>());
     }
     for (MergerId merger : tree.listMergers()) {
-      Origin origin = new Origin(job.getId(), merger);
+      Origin origin = new Origin(job.getLayoutId(), merger);
       MergerId parent = entries.containsKey(origin) ? tree.getParent(merger) : null;
       if (parent != null
           && environment.identity().equals(job.getMergerAssignment(origin.merger()).primary())) {
@@ -80,7 +80,7 @@ public final class StatusRelay {
                 worker.address(),
                 new StatusMessage(
                     StatusMessage.Kind.REPORT,
-                    job.getId(),
+                    job.getLayoutId(),
                     0,
                     target,
                     report,

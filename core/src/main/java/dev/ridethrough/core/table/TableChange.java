@@ -48,7 +48,7 @@ public record TableChange(int tableIndex, int rowCount, List<List<byte[]>> recor
   public static TableChange encodeChange(
       JobPlan plan, int tableIndex, List<ColumnVector> columns, IntPredicate isDeletion) {
     TablePlan table = plan.tables().get(tableIndex);
-    TableShards shards = new TableShards(plan.layout());
+    TableShards shards = TableShards.fromPlan(plan);
     List<ColumnVector> stored = appendStoredColumns(table, columns, isDeletion);
     int partitionCount = shards.getPartitionCount(table);
     int[] partitions =

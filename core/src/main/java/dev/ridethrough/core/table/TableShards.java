@@ -5,6 +5,7 @@ import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
@@ -16,6 +17,11 @@ import java.util.stream.IntStream;
 public record TableShards(PartitionLayout layout) {
   /** The partition of all rows of a copied table. */
   public static final int COPIED_PARTITION = 0;
+
+  /** An update multiplies no table's partitions, so several of a job's may share one. */
+  public static TableShards fromPlan(JobPlan plan) {
+    return new TableShards(plan.findSubmittedLayout());
+  }
 
   /**
    * Returns the table's columns, then the event time before which a row does not apply, and then

@@ -54,6 +54,7 @@ public final class LedgerState {
 
   /** Must follow each change of the plan, which may be the first version with lateness. */
   void handlePlanChange() {
+    manifests.addLogPartitions(getPlan().layout().logPartitionCount());
     watermark.setDelayMillis(getPlan().source().watermarkDelayMillis());
     source.setDelayMillis(getPlan().source().watermarkDelayMillis());
     if (lateInput == null && getPlan().source().allowsLateness()) {

@@ -45,9 +45,9 @@ public final class ManifestTable {
   private final NavigableMap<Series, SortedMap<Integer, Entry>> entries = new TreeMap<>();
 
   /** For each log partition, an offset that the log has reached. */
-  private final long[] endOffsets;
+  private long[] endOffsets;
 
-  private final long[] trimOffsets;
+  private long[] trimOffsets;
 
   /** Offsets that precede the manifests of the panes from a time on. */
   private final OffsetHints manifestOffsets = new OffsetHints();
@@ -59,6 +59,30 @@ public final class ManifestTable {
   ManifestTable(int logPartitionCount) {
     endOffsets = new long[logPartitionCount];
     trimOffsets = new long[logPartitionCount];
+  }
+
+  /** Adds the empty log partitions that an update has created. */
+  void addLogPartitions(int logPartitionCount) {
+    if (logPartitionCount > endOffsets.length) {
+      endOffsets = Arrays.copyOf(endOffsets, logPartitionCount);
+      trimOffsets = Arrays.copyOf(trimOffsets, logPartitionCount);
+      manifestOffsets
+          .listHints()
+          .forEach(
+              hint ->
+                  manifestOffsets.addHint(
+                      new OffsetHints.Hint(hint.timeMillis(), padOffsets(hint.offsets()))));
+    }
+  }
+
+  public int getLogPartitionCount() {
+    return endOffsets.length;
+  }
+
+  private List<Long> padOffsets(List<Long> offsets) {
+    return Stream.concat(offsets.stream(), Stream.generate(() -> 0L))
+        .limit(endOffsets.length)
+        .toList();
   }
 
   void readFrom(ByteReader reader) {
@@ -150,11 +174,12 @@ public final class ManifestTable {
 
   /** The offsets may be lower than the known ones in a ledger that was kept in Kafka. */
   void setReachedOffsets(LedgerCommand.ReportOffsets report, long closedMillis) {
-    Arrays.setAll(endOffsets, report.offsets()::get);
+    List<Long> offsets = padOffsets(report.offsets());
+    Arrays.setAll(endOffsets, offsets::get);
     // After a later close, that close's manifests may precede the reported ones.
     long startMillis = report.endMillis() == closedMillis ? report.startMillis() : closedMillis;
     manifestOffsets.removeAfter(startMillis);
-    manifestOffsets.addHint(new OffsetHints.Hint(startMillis, report.offsets()));
+    manifestOffsets.addHint(new OffsetHints.Hint(startMillis, offsets));
   }
 
   /**

@@ -70,7 +70,11 @@ public final class PlanState {
   boolean isOutdated(LedgerCommand command) {
     return switch (Objects.requireNonNullElse(command.findCommit(), command)) {
       case LedgerCommand.Commit commit ->
-          plan.history().hasNewerEpoch(commit.planVersion(), commit.rowsEndMillis() - 1);
+          plan.history().hasNewerEpoch(commit.planVersion(), commit.rowsEndMillis() - 1)
+              // Late rows have the layout of the pane in which they arrive.
+              || (plan.layout().version() > 0
+                  && plan.history()
+                      .hasNewerEpoch(commit.planVersion(), commit.getPanesEndMillis() - 1));
       case LedgerCommand.UpdatePlan(_, JobUpdate update, _) ->
           latestUpdate == null
               || !latestUpdate.sourceText().equals(update.sourceText())

@@ -75,7 +75,7 @@ public final class InputMaintenance {
   private void deleteMigratedInput() {
     mayHaveMigratedInput = false;
     List<String> topics =
-        IntStream.range(0, job.getPlan().layout().logPartitionCount())
+        IntStream.range(0, job.getPlan().findSubmittedLayout().logPartitionCount())
             .mapToObj(logPartition -> Topics.getMigratedInput(job.getId(), logPartition).topic())
             .toList();
     environment.log().deleteTopics(topics, Callback.of(_ -> {}, _ -> mayHaveMigratedInput = true));

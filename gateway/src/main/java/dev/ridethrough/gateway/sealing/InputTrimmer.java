@@ -59,7 +59,7 @@ final class InputTrimmer {
     if (manifests.getReleasedMillis() > trimmedMillis || nowMillis >= nextRepeatMillis) {
       trimmedMillis = manifests.getReleasedMillis();
       nextRepeatMillis = nowMillis + REPEAT_INTERVAL_MILLIS;
-      for (int index = 0; index < job.getPlan().layout().logPartitionCount(); index++) {
+      for (int index = 0; index < manifests.getLogPartitionCount(); index++) {
         environment
             .log()
             .trimInput(
@@ -71,14 +71,21 @@ final class InputTrimmer {
   }
 
   private void trimCheckpoints() {
-    if (job.getCheckpoints().listOperators().isEmpty()) {
+    if (job.listLayouts().stream()
+        .allMatch(each -> each.getCheckpoints().listOperators().isEmpty())) {
       return;
     }
 
-    long timeMillis = job.getCheckpoints().findTrimTimeMillis();
+    long timeMillis =
+        job.listLayouts().stream()
+            .mapToLong(each -> each.getCheckpoints().findTrimTimeMillis())
+            .min()
+            .orElseThrow();
     if (timeMillis > trimmedCheckpointMillis) {
       trimmedCheckpointMillis = timeMillis;
-      for (int index = 0; index < job.getPlan().layout().logPartitionCount(); index++) {
+      for (int index = 0;
+          index < job.getPlan().findSubmittedLayout().logPartitionCount();
+          index++) {
         environment
             .log()
             .trimInput(

@@ -125,7 +125,7 @@ final class InputUpgrade {
   }
 
   private boolean hasReadAll() {
-    return logPartition == job.getPlan().layout().logPartitionCount();
+    return logPartition == job.getPlan().findSubmittedLayout().logPartitionCount();
   }
 
   private void openCursor() {

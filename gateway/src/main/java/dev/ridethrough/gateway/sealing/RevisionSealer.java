@@ -117,7 +117,7 @@ public final class RevisionSealer {
     }
     nextManifestMillis = nowMillis + REPEAT_INTERVAL_MILLIS;
     long fromPosition = chooseFromPosition(state.getClosedMillis(), position, nowMillis);
-    for (int index = 0; index < job.getPlan().layout().logPartitionCount(); index++) {
+    for (int index = 0; index < state.getManifests().getLogPartitionCount(); index++) {
       RevisionManifest manifest =
           state
               .getManifests()

@@ -151,9 +151,7 @@ public final class Sealer {
     if (state.getWatermark().isLive() && manifests.getFirst().startMillis() <= paneStartMillis) {
       lastPane =
           PaneDigest.fromManifests(
-              state.getPlan().layout(),
-              new TimeRange(paneStartMillis, seal.timeMillis()),
-              manifests);
+              state.getPlan(), new TimeRange(paneStartMillis, seal.timeMillis()), manifests);
     }
     List<Long> offsets = new ArrayList<>(Collections.nCopies(manifests.size(), Long.MAX_VALUE));
     var report =

@@ -84,7 +84,7 @@ final class RowQuery {
     this.callback = callback;
     clock = environment.clock();
     JobPlan plan = ledger.getState().getPlan();
-    TableShards shards = new TableShards(plan.layout());
+    TableShards shards = TableShards.fromPlan(plan);
     table = plan.tables().get(tableIndex);
     key = Objects.requireNonNull(keys.getValue(0));
     partition = PlainBlocks.computePartitions(keys, shards.getPartitionCount(table))[0];

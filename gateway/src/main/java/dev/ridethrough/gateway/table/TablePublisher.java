@@ -74,7 +74,7 @@ final class TablePublisher {
     nextAppendMillis = Long.MAX_VALUE;
     long version = versions.getVersion();
     List<List<byte[]>> records =
-        IntStream.range(0, new TableShards(ledger.getState().getPlan().layout()).getShardCount())
+        IntStream.range(0, TableShards.fromPlan(ledger.getState().getPlan()).getShardCount())
             .mapToObj(
                 shard ->
                     List.of(

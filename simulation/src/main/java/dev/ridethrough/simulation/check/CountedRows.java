@@ -42,8 +42,10 @@ public final class CountedRows {
 
   private final InputRecordCodec codec;
   private final List<StoredPartition> partitions = new ArrayList<>();
-  private final long[] nextOffsets;
-  private final TimeRanges[] sealedPanes;
+  private final SimulatedBroker broker;
+  private final UUID jobId;
+  private long[] nextOffsets = new long[0];
+  private TimeRanges[] sealedPanes = new TimeRanges[0];
   private final List<NavigableMap<Long, List<Block>>> blocksByPane = new ArrayList<>();
   private final List<BlockSet> manifestBlocks = new ArrayList<>();
   private final List<BlockSet> noticedBlocks = new ArrayList<>();
@@ -66,14 +68,26 @@ public final class CountedRows {
 
   public CountedRows(SimulatedBroker broker, UUID jobId, JobPlan plan) {
     codec = new InputRecordCodec(plan);
+    this.broker = broker;
+    this.jobId = jobId;
     applyPlan(plan);
-    nextOffsets = new long[plan.layout().logPartitionCount()];
-    sealedPanes = new TimeRanges[nextOffsets.length];
-    for (int index = 0; index < nextOffsets.length; index++) {
+  }
+
+  private void addLogPartitions(JobPlan plan) {
+    nextOffsets = Arrays.copyOf(nextOffsets, plan.layout().logPartitionCount());
+    sealedPanes = Arrays.copyOf(sealedPanes, nextOffsets.length);
+    for (int index = partitions.size(); index < nextOffsets.length; index++) {
       StoredPartition partition = broker.findPartition(Topics.getInput(jobId, index));
       checkPromise(partition != null, "P1: job=%s exists without its input topic", jobId);
       partitions.add(Objects.requireNonNull(partition));
-      sealedPanes[index] = TimeRanges.EMPTY;
+      int logPartition = index;
+      long firstMillis =
+          plan.history().epochs().stream()
+              .filter(epoch -> epoch.findLayout(plan).logPartitionCount() > logPartition)
+              .findFirst()
+              .orElseThrow()
+              .fromMillis();
+      sealedPanes[index] = TimeRanges.of(0, firstMillis);
       blocksByPane.add(new TreeMap<>());
       manifestBlocks.add(new BlockSet());
       noticedBlocks.add(new BlockSet());
@@ -82,6 +96,7 @@ public final class CountedRows {
 
   /** Follows an update. A manifest may have a later version than the control topic. */
   public void applyPlan(JobPlan plan) {
+    addLogPartitions(plan);
     PlanHistory history = plan.history();
     var update = new PlanHistory.AppliedUpdate(Integer.MAX_VALUE, 0, List.of());
     codec.applyPlan(

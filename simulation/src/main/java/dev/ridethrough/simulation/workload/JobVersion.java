@@ -8,6 +8,8 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A file of a job that is updated.
@@ -22,6 +24,9 @@ public record JobVersion(
     Set<String> discardedNames) {
   private static final String EXTRA_COLUMN = ", extra: INT";
   private static final int MAX_QUERY_COUNT = 4;
+  private static final int MAX_MULTIPLIED_PARTITION_COUNT = 16;
+  private static final Pattern COUNTS =
+      Pattern.compile("partitions: (\\d+)\\s+log_partitions: (\\d+)");
 
   /** Few names, so that those of removed queries are used again. */
   private static final int NAME_COUNT = 7;
@@ -50,7 +55,8 @@ public record JobVersion(
     }
     Budget newBudget = random.nextBoolean() ? budget : drawBudget(random);
     StringBuilder text =
-        new StringBuilder(drawTiming(formatSettings(hasExtra, newBudget, random), random));
+        new StringBuilder(
+            drawLayout(drawTiming(formatSettings(hasExtra, newBudget, random), random), random));
     newQueries.forEach((name, query) -> text.append(query.formatYaml(name)));
     text.append("# ").append(random.nextLong()).append('\n');
     return new JobVersion(job, text.toString(), newBudget, newQueries, discarded);
@@ -79,6 +85,25 @@ public record JobVersion(
                 "producer_timeout: .*",
                 "producer_timeout: %ds".formatted(Draws.drawElement(random, 1, 3, 10)))
         : settings;
+  }
+
+  /** Keeps this version's counts, or raises them. */
+  private String drawLayout(String settings, RandomGenerator random) {
+    Matcher counts = COUNTS.matcher(yaml);
+    if (!counts.find()) {
+      throw new IllegalStateException("the job file has no partition counts: " + yaml);
+    }
+    int partitionCount = Integer.parseInt(counts.group(1));
+    int logPartitionCount = Integer.parseInt(counts.group(2));
+    if (partitionCount <= MAX_MULTIPLIED_PARTITION_COUNT && random.nextInt(3) == 0) {
+      logPartitionCount =
+          random.nextInt(logPartitionCount, Math.min(partitionCount, 2 * logPartitionCount) + 1);
+      partitionCount *= Draws.drawElement(random, 1, 2, 2, 3, 4);
+    }
+    return COUNTS
+        .matcher(settings)
+        .replaceFirst(
+            "partitions: %d\n  log_partitions: %d".formatted(partitionCount, logPartitionCount));
   }
 
   private QuerySpec drawQuery(boolean hasExtra, RandomGenerator random) {

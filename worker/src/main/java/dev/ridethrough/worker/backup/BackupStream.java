@@ -75,7 +75,7 @@ final class BackupStream {
     this.state = state;
     this.standby = standby;
     this.session = session;
-    jobId = job.getId();
+    jobId = job.getLayoutId();
 
     dictionaryVersion = state.getDictionaryVersion();
     heldKeyCounts = new int[state.listAggregations().size()];

@@ -31,15 +31,18 @@ public record CheckpointIndex(
 
   private static final int VERSION = 1;
 
-  /** All rows of {@code panes}. {@code object} is null if there is none. */
-  public record Part(TimeRanges panes, @Nullable StoredObject object) {
+  /**
+   * All rows of {@code panes}. {@code object} is null if there is none. A part that a partition
+   * shares with its parent has a lower {@code partitionCount}, and the rows of its siblings too.
+   */
+  public record Part(TimeRanges panes, int partitionCount, @Nullable StoredObject object) {
     private static Part readFrom(ByteReader reader) {
-      return new Part(TimeRanges.readFrom(reader), readObject(reader));
+      return new Part(TimeRanges.readFrom(reader), reader.readVarInt(), readObject(reader));
     }
 
     private void writeTo(ByteWriter writer) {
       panes.writeTo(writer);
-      writeObject(writer, object);
+      writeObject(writer.writeVarLong(partitionCount), object);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.ridethrough.worker.checkpoint.CheckpointIndex.Part;
 import dev.ridethrough.worker.state.partition.CheckpointCapture;
 import dev.ridethrough.worker.state.partition.CheckpointRestore;
 import dev.ridethrough.worker.state.partition.PartitionState;
+import dev.ridethrough.worker.state.partition.RowRouter;
 import dev.ridethrough.worker.state.partition.StoredRows;
 import java.util.HashSet;
 import java.util.List;
@@ -164,6 +165,7 @@ final class CheckpointLoader {
   private boolean loadLateRows(Checkpoint checkpoint, CheckpointIndex current) {
     return loadRows(
         current.lateRows(),
+        current.partitionCount(),
         TimeRanges.of(0, checkpoint.timeMillis()),
         rows ->
             restore.restoreLateRows(
@@ -176,23 +178,34 @@ final class CheckpointLoader {
         part ->
             loadRows(
                 part.object(),
+                part.partitionCount(),
                 part.panes(),
                 rows -> restore.restoreSlices(new CheckpointCapture.Slices(part.panes(), rows)));
     return current.streamParts().filter(part -> part.panes().containsAny(panes)).anyMatch(loader);
   }
 
   private boolean loadRows(
-      @Nullable StoredObject object, TimeRanges panes, Consumer<List<StoredRows>> rowsHandler) {
+      @Nullable StoredObject object,
+      int writerCount,
+      TimeRanges panes,
+      Consumer<List<StoredRows>> rowsHandler) {
     if (object == null) {
       rowsHandler.accept(List.of());
       return true;
     }
     return startRequest(
         new Request(
-            object,
-            panes,
-            content ->
-                rowsHandler.accept(PartCodec.decodeRows(target.getAggregation(state), content))));
+            object, panes, content -> rowsHandler.accept(decodeRows(content, writerCount))));
+  }
+
+  private List<StoredRows> decodeRows(byte[] content, int writerCount) {
+    RowRouter router = state.getRouter();
+    return router.dividesRows(writerCount)
+        ? PartCodec.decodeSelectedRows(
+            target.getAggregation(state),
+            content,
+            keys -> router.selectKeys(keys, target.key().aggregationIndex(), writerCount))
+        : PartCodec.decodeRows(target.getAggregation(state), content);
   }
 
   private boolean startRequest(Request next) {

@@ -209,7 +209,9 @@ public final class CheckpointService {
     environment
         .log()
         .createTopics(
-            List.of(new TopicSpec(topic, job.getPlan().layout().logPartitionCount(), false)),
+            List.of(
+                new TopicSpec(
+                    topic, job.getPlan().findSubmittedLayout().logPartitionCount(), false)),
             topicCreation.startAttempt(_ -> hasTopic = true));
   }
 

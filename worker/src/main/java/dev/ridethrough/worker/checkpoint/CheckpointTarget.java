@@ -7,6 +7,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.LatenessPlan;
+import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
@@ -26,7 +27,10 @@ record CheckpointTarget(JobState job, OperatorKey key, int partition) {
   }
 
   LogPartition getLogPartition() {
-    return Topics.getCheckpoints(job.getId(), job.getPlan().layout().getLogPartition(partition));
+    PartitionLayout submitted = job.getPlan().findSubmittedLayout();
+    return Topics.getCheckpoints(
+        job.getId(),
+        submitted.getLogPartition(submitted.mapPartition(job.getPlan().layout(), partition)));
   }
 
   AggregationState getAggregation(PartitionState state) {

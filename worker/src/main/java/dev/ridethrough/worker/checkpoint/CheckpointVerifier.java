@@ -96,7 +96,7 @@ final class CheckpointVerifier {
           .controlClient()
           .appendRecord(
               new ControlRecord.CheckpointVerified(
-                  target.job().getId(), target.key(), target.partition(), candidate.index()),
+                  target.job().getLayoutId(), target.key(), target.partition(), candidate.index()),
               Callback.of(_ -> {}, _ -> isReportInFlight = false));
     }
   }

@@ -100,7 +100,7 @@ final class CheckpointWriter {
       isReportInFlight = true;
       controlClient.appendRecord(
           new ControlRecord.CheckpointWritten(
-              target.job().getId(), target.key(), target.partition(), checkpoint),
+              target.job().getLayoutId(), target.key(), target.partition(), checkpoint),
           Callback.of(
               _ -> {
                 isReportInFlight = false;
@@ -256,7 +256,8 @@ final class CheckpointWriter {
   }
 
   private Part writePart(CheckpointCapture.Slices slices, long minTimestampMillis) {
-    return new Part(slices.panes(), writeRows(slices.rows(), minTimestampMillis));
+    return new Part(
+        slices.panes(), target.getPartitionCount(), writeRows(slices.rows(), minTimestampMillis));
   }
 
   private @Nullable StoredObject writeRows(List<StoredRows> rows, long minTimestampMillis) {

@@ -7,9 +7,11 @@ import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.partition.StoredRows;
+import dev.ridethrough.worker.state.segment.KeyDictionary;
 import dev.ridethrough.worker.state.segment.Segment;
 import dev.ridethrough.worker.state.segment.SegmentCodec;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -35,14 +37,27 @@ public final class PartCodec {
 
   /** Adds the keys to {@code aggregation}. The caller must release the segments. */
   public static List<StoredRows> decodeRows(AggregationState aggregation, byte[] bytes) {
+    return decodeRows(aggregation, bytes, reader -> SegmentCodec.readSums(reader, aggregation));
+  }
+
+  /** As {@link #decodeRows}, for the keys that {@code selector} returns. */
+  static List<StoredRows> decodeSelectedRows(
+      AggregationState aggregation, byte[] bytes, Function<KeyDictionary, int[]> selector) {
+    return decodeRows(
+        aggregation, bytes, reader -> SegmentCodec.readSelectedSums(reader, aggregation, selector));
+  }
+
+  private static List<StoredRows> decodeRows(
+      AggregationState aggregation, byte[] bytes, Function<ByteReader, List<Segment>> sumReader) {
     ByteReader reader = new ByteReader(bytes);
     List<StoredRows> headers = readHeaders(reader);
     // This aggregates the buffered rows, whose lookups are in progress.
     aggregation.getKeyCount();
-    List<Segment> segments = SegmentCodec.readSums(reader, aggregation);
+    List<Segment> segments = sumReader.apply(reader);
     checkEnd(reader, headers.size(), segments.size());
 
     return IntStream.range(0, headers.size())
+        .filter(index -> !segments.get(index).isEmpty())
         .mapToObj(
             index ->
                 new StoredRows(

@@ -72,7 +72,7 @@ final class AlternateSender {
         environment,
         new MergeRelay.Route(alternate.address(), null),
         new MergeMessage.Delivery(
-            job.getId(),
+            job.getLayoutId(),
             toggleSequence(entry.sequence),
             assignment.epoch(),
             job.getPlan().getVersion(),

@@ -284,7 +284,7 @@ public final class EarlyMergeTree {
       return;
     }
     MergeMessage message =
-        new MergeMessage.EarlyDelivery(job.getId(), planVersion, target, digestSum, batch);
+        new MergeMessage.EarlyDelivery(job.getLayoutId(), planVersion, target, digestSum, batch);
     Stream.concat(Stream.of(primary), alternates.listAlternates(primary).stream().limit(1))
         .forEach(
             worker ->

@@ -102,7 +102,8 @@ final class HintChannel {
             plan, operator.aggregationIndex(), operator.window().sizeMillis(), reductions);
     handleHints(
         job,
-        new MergeMessage.Hints(job.getId(), tree.getRoot(), operator.index(), hints.encodeHints()));
+        new MergeMessage.Hints(
+            job.getLayoutId(), tree.getRoot(), operator.index(), hints.encodeHints()));
   }
 
   void handleHints(JobState job, MergeMessage.Hints message) {
@@ -132,7 +133,8 @@ final class HintChannel {
       }
       if (worker != null && (child != null || partitionAddresses.add(worker.address()))) {
         byte[] bytes =
-            new MergeMessage.Hints(job.getId(), child, message.operatorIndex(), message.hints())
+            new MergeMessage.Hints(
+                    job.getLayoutId(), child, message.operatorIndex(), message.hints())
                 .encodeMessage();
         sentBytes += bytes.length;
         queuedBytes += bytes.length;

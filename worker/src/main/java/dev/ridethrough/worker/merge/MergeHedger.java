@@ -166,7 +166,7 @@ final class MergeHedger {
     MergeRelay.sendMessage(
         environment,
         new MergeRelay.Route(worker.address(), null),
-        new MergeMessage.KeepAlive(job.getId(), false));
+        new MergeMessage.KeepAlive(job.getLayoutId(), false));
   }
 
   private void updateDownstreamWorkers(JobState job, FinishedWindows finished) {

@@ -360,7 +360,7 @@ public final class MergeService {
     MergeMessage.Delivery delivery = queued.delivery();
     MergeMessage acknowledgement =
         new MergeMessage.Acknowledgement(
-            job.getId(), delivery.sequence(), delivery.epoch(), accepted, incarnation);
+            job.getLayoutId(), delivery.sequence(), delivery.epoch(), accepted, incarnation);
     MergeRelay.sendMessage(environment, queued.returnRoute(), acknowledgement);
   }
 

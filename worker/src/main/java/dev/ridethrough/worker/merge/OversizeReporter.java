@@ -64,7 +64,7 @@ final class OversizeReporter {
               WindowEnds.createEnds(getQuery(result).window(), endMillis, endMillis),
               describeReason(result));
       controlClient.appendRecord(
-          new ControlRecord.JobProgress(job.getId(), List.of(), report),
+          new ControlRecord.JobProgress(job.getLayoutId(), List.of(), report),
           append.startAttempt(_ -> unreportedResults.removeFirst()));
     }
   }

@@ -267,7 +267,7 @@ final class PartialOutbox {
         environment,
         chooseRoute(Objects.requireNonNull(assignment.primary()), entry.unansweredCount - 1),
         new MergeMessage.Delivery(
-            job.getId(),
+            job.getLayoutId(),
             sequence,
             assignment.epoch(),
             job.getPlan().getVersion(),

@@ -51,7 +51,7 @@ final class HostedShard {
     planSupplier = job::getPlan;
     partitionFactory = partition -> new TablePartition(planSupplier, partition, isTableNeeded);
     List<Integer> partitions =
-        new TableShards(job.getPlan().layout()).streamPartitions(shard).boxed().toList();
+        TableShards.fromPlan(job.getPlan()).streamPartitions(shard).boxed().toList();
     compactor = new ShardCompactor(environment, topic, partitions, planSupplier, partitionFactory);
   }
 

@@ -38,15 +38,17 @@ public final class WorkerTables implements CopiedTables {
   public WorkerTables(NodeEnvironment environment, JobState job) {
     this.environment = environment;
     this.job = job;
-    shards = new TableShards(job.getPlan().layout());
+    shards = TableShards.fromPlan(job.getPlan());
   }
 
   public boolean hasTables() {
     return !job.getPlan().tables().isEmpty();
   }
 
-  /** Holds the rows of exactly {@code partitions}, and the copied tables. */
-  public void setPartitions(Set<Integer> partitions) {
+  /** Holds the rows of exactly {@code jobPartitions}, and the copied tables. */
+  public void setPartitions(Set<Integer> jobPartitions) {
+    Set<Integer> partitions =
+        jobPartitions.stream().map(this::findTablePartition).collect(Collectors.toSet());
     for (int shard = 0; hasTables() && shard < shards.getShardCount(); shard++) {
       boolean isCopied = shard == shards.getCopiedShard();
       Set<Integer> selected =
@@ -67,7 +69,9 @@ public final class WorkerTables implements CopiedTables {
   /** Returns the table version with which the rows of {@code partition} can be joined. */
   public long getVersion(int partition) {
     HostedShard shard = findShard(partition);
-    return shard == null ? 0 : Math.min(shard.getVersion(partition), getCopiedVersion());
+    return shard == null
+        ? 0
+        : Math.min(shard.getVersion(findTablePartition(partition)), getCopiedVersion());
   }
 
   @Override
@@ -91,7 +95,7 @@ public final class WorkerTables implements CopiedTables {
   public boolean isLoaded(int partition) {
     return !hasTables()
         || (findShard(partition) instanceof HostedShard shard
-            && shard.isLoaded(partition)
+            && shard.isLoaded(findTablePartition(partition))
             && getCopiedShard().isLoaded(TableShards.COPIED_PARTITION));
   }
 
@@ -138,7 +142,14 @@ public final class WorkerTables implements CopiedTables {
             shard ->
                 shard.compactIfDue(
                     partition ->
-                        environment.identity().equals(job.getAssignment(partition).primary()),
+                        environment
+                            .identity()
+                            .equals(
+                                job.getAssignment(
+                                        job.getPlan()
+                                            .layout()
+                                            .mapPartition(shards.layout(), partition))
+                                    .primary()),
                     hasRoom));
   }
 
@@ -173,7 +184,7 @@ public final class WorkerTables implements CopiedTables {
   private VersionedTable findTable(int tableIndex, int partition) {
     TablePartition tables =
         job.getPlan().tables().get(tableIndex).partitioned()
-            ? Objects.requireNonNull(findShard(partition)).getTables(partition)
+            ? Objects.requireNonNull(findShard(partition)).getTables(findTablePartition(partition))
             : getCopiedShard().getTables(TableShards.COPIED_PARTITION);
     return tables.openTable(tableIndex);
   }
@@ -183,7 +194,11 @@ public final class WorkerTables implements CopiedTables {
   }
 
   private @Nullable HostedShard findShard(int partition) {
-    return hostedShards.get(shards.layout().getLogPartition(partition));
+    return hostedShards.get(shards.layout().getLogPartition(findTablePartition(partition)));
+  }
+
+  private int findTablePartition(int partition) {
+    return shards.layout().mapPartition(job.getPlan().layout(), partition);
   }
 
   private HostedShard getCopiedShard() {

@@ -45,9 +45,9 @@ final class CheckpointFormatsTest {
   private static final CheckpointIndex INDEX =
       new CheckpointIndex(
           48,
-          List.of(new Part(TimeRanges.of(0, 1_000), new StoredObject(90_000, 300_000, -1))),
-          List.of(new Part(TimeRanges.of(1_000, 2_000), null)),
-          new Part(TimeRanges.of(2_000, 2_500), new StoredObject(2_507, 12, Long.MAX_VALUE)),
+          List.of(new Part(TimeRanges.of(0, 1_000), 12, new StoredObject(90_000, 300_000, -1))),
+          List.of(new Part(TimeRanges.of(1_000, 2_000), 48, null)),
+          new Part(TimeRanges.of(2_000, 2_500), 48, new StoredObject(2_507, 12, Long.MAX_VALUE)),
           2_502,
           new StoredObject(2_900, 7, 0),
           Map.of(1_000L, 1_500L, 2_000L, -1L));

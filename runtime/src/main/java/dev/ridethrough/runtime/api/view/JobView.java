@@ -57,6 +57,7 @@ public record JobView(
     @Nullable Long lagMillis,
     @Nullable Long replayBacklogMillis,
     int partitionCount,
+    @Nullable Integer previousPartitionCount,
     int reportingPartitionCount,
     int unassignedPartitionCount,
     int unprotectedPartitionCount,
@@ -185,6 +186,9 @@ public record JobView(
             .orElse(null),
         hasReports ? report.maxReplayBacklogMillis() : null,
         partitionCount,
+        job.isReplacingLayout()
+            ? job.listLayouts().getFirst().getPlan().layout().partitionCount()
+            : null,
         report.partitionCount(),
         countUnassignedPartitions(job),
         countUnprotectedPartitions(job),

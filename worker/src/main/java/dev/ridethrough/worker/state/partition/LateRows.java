@@ -3,7 +3,6 @@ package dev.ridethrough.worker.state.partition;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.LateRowBuffer;
 import dev.ridethrough.core.time.LatePosition;
-import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,16 +71,12 @@ final class LateRows {
   }
 
   private void addRows(LatePosition position, Block block) {
-    List<TimeRanges> aggregatedTimes = owner.listAggregatedTimes();
-    Block joined = owner.joinRows(block);
-    for (int index = 0; index < aggregatedTimes.size(); index++) {
-      if (aggregatedTimes.get(index).containsTime(block.getPaneStartMillis())) {
-        openSegments
-            .computeIfAbsent(
-                new SegmentKey(position, block.getPaneStartMillis(), index), this::createSegment)
-            .addRows(joined);
-      }
-    }
+    owner.addRows(
+        block,
+        position.timeMillis(),
+        index ->
+            openSegments.computeIfAbsent(
+                new SegmentKey(position, block.getPaneStartMillis(), index), this::createSegment));
   }
 
   /** Steps have no limit, so those that every remaining revision counts are merged into step 0. */

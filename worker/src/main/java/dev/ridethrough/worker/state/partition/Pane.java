@@ -2,13 +2,11 @@ package dev.ridethrough.worker.state.partition;
 
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.plan.WindowSpec;
-import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,8 +114,8 @@ public final class Pane {
 
   void addLateBlock(Block block, PartitionState owner) {
     if (deduplicator.admitBlock(block) != null) {
-      rowCount += block.getRowCount(owner.getPartition());
-      openLateRows(owner).addBlock(block);
+      rowCount += owner.getRouter().estimateRowCount(block);
+      openLateRows(owner).addBlock(owner.getRouter().mapBlock(block));
     }
   }
 
@@ -141,19 +139,11 @@ public final class Pane {
     }
   }
 
-  /** {@code aggregatedTimes} has, for each aggregation, the panes that it takes. */
-  void addBlock(
-      Block block, int partition, List<TimeRanges> aggregatedTimes, UnaryOperator<Block> joiner) {
-
+  void addBlock(Block block, PartitionState owner) {
     Block admitted = deduplicator.admitBlock(block);
     if (admitted != null) {
-      rowCount += admitted.getRowCount(partition);
-      Block joined = joiner.apply(admitted);
-      for (int index = 0; index < segments.size(); index++) {
-        if (aggregatedTimes.get(index).containsTime(startMillis)) {
-          segments.get(index).addRows(joined);
-        }
-      }
+      rowCount += owner.getRouter().estimateRowCount(admitted);
+      owner.addRows(owner.getRouter().mapBlock(admitted), startMillis, segments::get);
     }
   }
 

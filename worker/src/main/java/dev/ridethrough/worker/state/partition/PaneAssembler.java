@@ -193,7 +193,7 @@ public final class PaneAssembler {
     if (!block.getSeries().isLate() && lateOnlyPanes.containsTime(block.getPaneStartMillis())) {
       return 0;
     }
-    int rowCount = block.getRowCount(owner.getPartition());
+    int rowCount = owner.getRouter().estimateRowCount(block);
     Pane pane = rowCount == 0 ? null : openPane(block.getPaneStartMillis());
     if (pane == null) {
       return 0;
@@ -201,7 +201,7 @@ public final class PaneAssembler {
     if (block.getSeries().isLate()) {
       pane.addLateBlock(block, owner);
     } else {
-      pane.addBlock(block, owner.getPartition(), owner.listAggregatedTimes(), owner::joinRows);
+      pane.addBlock(block, owner);
     }
     owner.addInputBytes((long) block.getByteCount() * rowCount / block.getRowCount());
     rowsSinceMemoryCheck += rowCount;
@@ -342,10 +342,10 @@ public final class PaneAssembler {
   }
 
   private long getEndMillis() {
-    return selectedPanes.ranges().getLast().endMillis();
+    return selectedPanes.hasAny() ? selectedPanes.ranges().getLast().endMillis() : 0;
   }
 
-  private void deselectPanes(long fromMillis) {
+  void deselectPanes(long fromMillis) {
     selectedPanes = selectedPanes.intersectRanges(TimeRanges.of(0, fromMillis));
     releasePanes(fromMillis);
   }

@@ -45,6 +45,8 @@ public final class PartitionState {
   private boolean keepsLastPane;
 
   private PaneAssembler live;
+  private int liveLogPartition;
+  private RowRouter router;
   private @Nullable Pane lastSealedPane;
 
   private long previousLiveSealMillis;
@@ -91,7 +93,7 @@ public final class PartitionState {
 
     previousLiveSealMillis = liveStartMillis;
     emitter.setLiveStartMillis(liveStartMillis);
-    live = openAssembler(TimeRanges.of(liveStartMillis, Long.MAX_VALUE));
+    live = openLiveAssembler(liveStartMillis);
   }
 
   public static List<AggregationState> createAggregations(JobPlan plan, int partition) {
@@ -115,6 +117,11 @@ public final class PartitionState {
   public void applyPlan(JobPlan updatedPlan, List<OperatorPlan> operatorPlans) {
     loadPlan(updatedPlan, operatorPlans);
     streamPanes().forEach(pane -> pane.addSegments(aggregations));
+    long liveEndMillis =
+        findLogPartitionTimes(liveLogPartition).findFirstAbsent(live.getSealedTimeMillis());
+    if (liveEndMillis != Long.MAX_VALUE) {
+      live.deselectPanes(liveEndMillis);
+    }
   }
 
   public int getPlanVersion() {
@@ -179,7 +186,28 @@ public final class PartitionState {
   public void restartLive(long startMillis) {
     live.close();
     emitter.setLiveStartMillis(startMillis);
-    live = openAssembler(TimeRanges.of(startMillis, Long.MAX_VALUE));
+    live = openLiveAssembler(startMillis);
+  }
+
+  /** Returns the log partition that the live assembler reads. It is complete where that changes. */
+  public int getLiveLogPartition() {
+    return liveLogPartition;
+  }
+
+  public int findLogPartition(long timeMillis) {
+    return plan.findLogPartition(partition, timeMillis);
+  }
+
+  /** Returns the panes in which {@code logPartition} has this partition's rows. */
+  public TimeRanges findLogPartitionTimes(int logPartition) {
+    return plan.findLogPartitionTimes(partition, logPartition);
+  }
+
+  private PaneAssembler openLiveAssembler(long startMillis) {
+    liveLogPartition = findLogPartition(startMillis);
+    return openAssembler(
+        TimeRanges.of(
+            startMillis, findLogPartitionTimes(liveLogPartition).findFirstAbsent(startMillis)));
   }
 
   public PaneAssembler openAssembler(TimeRanges panes) {
@@ -258,16 +286,28 @@ public final class PartitionState {
     joiner = newJoiner;
   }
 
-  Block joinRows(Block block) {
-    return joiner.apply(block, partition);
+  public RowRouter getRouter() {
+    return router;
+  }
+
+  /**
+   * Adds the rows of a {@link RowRouter#mapBlock mapped} block that was stored in the pane at
+   * {@code storedMillis}. {@code segments} takes an aggregation's index.
+   */
+  void addRows(Block block, long storedMillis, IntFunction<Segment> segments) {
+    List<TimeRanges> aggregatedTimes = compactor.listAggregatedTimes();
+    Block joined = joiner.apply(block, partition);
+    int writerCount = plan.findInputLayout(storedMillis).partitionCount();
+    for (int index = 0; index < aggregatedTimes.size(); index++) {
+      if (aggregatedTimes.get(index).containsTime(block.getPaneStartMillis())
+          && router.selectRows(joined, index, writerCount) instanceof Block rows) {
+        segments.apply(index).addRows(rows);
+      }
+    }
   }
 
   PaneLayout createUnsplitPaneLayout() {
     return plan.createUnsplitPaneLayout();
-  }
-
-  List<TimeRanges> listAggregatedTimes() {
-    return compactor.listAggregatedTimes();
   }
 
   void addInputBytes(long byteCount) {
@@ -350,6 +390,7 @@ public final class PartitionState {
     paneLayout = plan.createPaneLayout();
     addAggregations(aggregations, plan, partition);
     compactor = new KeyCompactor(plan, aggregations);
+    router = new RowRouter(plan, partition);
     for (OperatorPlan operator : operatorPlans) {
       if (operator.index() < operators.size()) {
         operators.get(operator.index()).applyPlan(operator, paneLayout);

@@ -7,8 +7,12 @@ import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.array.IntegerCodec;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.measure.MeasureColumn;
+import dev.ridethrough.worker.state.vector.KeyTable;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The stored form of exact segments, which refers to no dictionary. It has the keys of all
@@ -54,15 +58,53 @@ public final class SegmentCodec {
     int[] keyIds = state.getDictionary().resolveKeys(reader);
     return readEntries(reader, state.getSchema(), keyIds.length).stream()
         .map(
+            entries ->
+                createSegment(
+                    state,
+                    IntMapping.selectValues(keyIds, entries.keyIndexes()),
+                    entries.measures()))
+        .toList();
+  }
+
+  /**
+   * As {@link #readSums}, for the keys whose ascending IDs {@code selector} returns. A sum may be
+   * empty.
+   */
+  public static List<Segment> readSelectedSums(
+      ByteReader reader, SegmentOwner state, Function<KeyDictionary, int[]> selector) {
+    KeyDictionary stored = new KeyDictionary(state.getSchema());
+    stored.appendKeys(reader);
+    int[] selected = selector.apply(stored);
+    ByteWriter keys = new ByteWriter();
+    stored.writeKeys(keys, selected);
+    int[] resolvedIds = state.getDictionary().resolveKeys(new ByteReader(keys.toByteArray()));
+    int[] keyIds = new int[stored.getKeyCount()];
+    Arrays.fill(keyIds, KeyTable.ABSENT);
+    for (int index = 0; index < selected.length; index++) {
+      keyIds[selected[index]] = resolvedIds[index];
+    }
+    return readEntries(reader, state.getSchema(), keyIds.length).stream()
+        .map(
             entries -> {
-              KeySlots slots = new KeySlots(state.getSchema().measureKinds());
-              slots.addEntries(
-                  IntMapping.selectValues(keyIds, entries.keyIndexes()),
-                  entries.measures(),
-                  state.getAggregatedKeyCount());
-              return new Segment(state, slots, true, false);
+              int[] entryIds = IntMapping.selectValues(keyIds, entries.keyIndexes());
+              int[] slots =
+                  IntStream.range(0, entryIds.length)
+                      .filter(slot -> entryIds[slot] != KeyTable.ABSENT)
+                      .toArray();
+              return slots.length == 0
+                  ? state.createSegment()
+                  : createSegment(
+                      state,
+                      IntMapping.selectValues(entryIds, slots),
+                      MeasureColumn.selectSlots(entries.measures(), slots));
             })
         .toList();
+  }
+
+  private static Segment createSegment(SegmentOwner state, int[] keyIds, MeasureColumn[] measures) {
+    KeySlots slots = new KeySlots(state.getSchema().measureKinds());
+    slots.addEntries(keyIds, measures, state.getAggregatedKeyCount());
+    return new Segment(state, slots, true, false);
   }
 
   /** Decodes as {@link #readSums} does, but indexes no key, and returns only the count of sums. */
