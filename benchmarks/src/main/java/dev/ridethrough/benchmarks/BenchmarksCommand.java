@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       ColdStartScenario.class,
       NewJobScenario.class,
       JobUpdateScenario.class,
+      GrowthScenario.class,
       RackLossScenario.class,
       AllRolesRackLossScenario.class,
       SecondRackScenario.class,

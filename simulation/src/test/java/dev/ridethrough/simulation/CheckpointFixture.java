@@ -11,6 +11,7 @@ import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.gateway.GatewayNode;
@@ -23,6 +24,7 @@ import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.simulator.StoredPartition;
+import dev.ridethrough.sql.UpdatePlanner;
 import dev.ridethrough.worker.WorkerNode;
 import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
 import dev.ridethrough.worker.memory.HeapMonitor;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -62,7 +65,7 @@ final class CheckpointFixture {
             SELECT window_end, COUNT(DISTINCT item) AS item_count, COUNT(*) AS row_count
             FROM TABLE(%s) GROUP BY window_start, window_end
       """;
-  private static final String MINUTE_QUERY =
+  static final String MINUTE_QUERY =
       """
         minutes:
           sql: >
@@ -87,7 +90,7 @@ final class CheckpointFixture {
     this(formatJobFile(window, sourceSettings) + MINUTE_QUERY, policy);
   }
 
-  private CheckpointFixture(String jobFile, CheckpointPolicy policy) {
+  CheckpointFixture(String jobFile, CheckpointPolicy policy) {
     this.policy = policy;
     startWorkers();
     job = CountingJob.submitJobFile(scheduler, gateway, jobFile);
@@ -99,7 +102,7 @@ final class CheckpointFixture {
     return new CheckpointFixture(formatJobFile(window, sourceSettings), policy);
   }
 
-  private static String formatJobFile(String window, String... sourceSettings) {
+  static String formatJobFile(String window, String... sourceSettings) {
     return JOB_FILE.formatted(String.join("\n  ", sourceSettings), window);
   }
 
@@ -117,6 +120,18 @@ final class CheckpointFixture {
 
   static long getMillis(int minute) {
     return START_MILLIS + minute * MINUTE_MILLIS;
+  }
+
+  /** Updates the job with one text of its file replaced, and throws if that is refused. */
+  void updateJob(String text, String replacement) {
+    JobUpdate update =
+        UpdatePlanner.planUpdate(
+            job.getSourceText(),
+            job.getPlan(),
+            job.getSourceText().replace(text, replacement),
+            Set.of());
+    CountingJob.<JobState>waitForResult(
+        scheduler, callback -> gateway.updateJob(job.getId(), update, callback));
   }
 
   void killWorkers() {

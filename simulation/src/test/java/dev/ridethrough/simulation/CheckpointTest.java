@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checkpoints replace the input of open windows, and of closed ones that take late rows. */
 final class CheckpointTest {
@@ -186,9 +185,6 @@ final class CheckpointTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a checkpoint that waits for its steps to become final is known only to its writer",
-      withExceptions = AssertionError.class)
   void trimsFinalCumulativeStepsAlthoughWorkersRestartWithinTheLateness() {
     CheckpointFixture fixture =
         new CheckpointFixture(

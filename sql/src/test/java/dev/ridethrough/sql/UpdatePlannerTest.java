@@ -158,7 +158,7 @@ class UpdatePlannerTest {
           ~tag: VARCHAR, ~  | ~~                                 | tag cannot be removed or renamed
           amount: BIGINT    | amount: INT                        | cannot change from BIGINT
           partition_key: id | partition_key: tag                 | source.partition_key from 'id' to 'tag'
-          event_time: ts    | event_time: ts$  partitions: 7     | source.partitions from its default to '7'
+          event_time: ts    | event_time: ts$  partitions: 7     | multiple of the running job's 48, such as 48
           queries:          | backup: {mode: none}$queries:      | backup.mode
           queries:          | time_to_live: 1h$queries:          | time_to_live
           AS total          | AS sum_total                       | of its result columns; give it a new name

@@ -89,7 +89,8 @@ final class CheckpointComponent implements JobComponent {
     // A revision's need for a checkpoint is no event.
     boolean hasRevisions = service.isInUse() && applied.getPlan().source().allowsLateness();
     if (plansReads && readCount == 0) {
-      nextReadPlanningMillis = nowMillis + getIntervalMillis(isTransferring || hasRevisions);
+      nextReadPlanningMillis =
+          nowMillis + getIntervalMillis(isTransferring || hasRevisions || service.hasReports());
     }
     if (plansWrites && !hasWritten) {
       nextWritePlanningMillis = nowMillis + getIntervalMillis(isTransferring);

@@ -4,7 +4,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoints of one operator in all partitions. Immutable.
@@ -45,20 +44,13 @@ public record OperatorCheckpoints(
   }
 
   public OperatorCheckpoints withCandidate(int partition, Checkpoint candidate) {
-    CheckpointChain chain = getChain(partition);
-    return new OperatorCheckpoints(
-        key,
-        replaceChain(
-            partition,
-            new CheckpointChain(
-                chain.previous(),
-                chain.latest(),
-                candidate,
-                chain.inputBytesAtPrevious(),
-                chain.inputBytesAtLatest())),
-        verifiedCount,
-        writtenBytes,
-        inputBytes);
+    return withChain(partition, getChain(partition).withCandidate(candidate));
+  }
+
+  /** See {@link CheckpointChain#waiting}. */
+  public OperatorCheckpoints withWaiting(
+      int partition, Checkpoint checkpoint, long neededStartMillis) {
+    return withChain(partition, getChain(partition).withWaiting(checkpoint, neededStartMillis));
   }
 
   /** Makes the partition's candidate its latest checkpoint, if it has {@code index}. */
@@ -75,7 +67,12 @@ public record OperatorCheckpoints(
         replaceChain(
             partition,
             new CheckpointChain(
-                chain.latest(), candidate, null, chain.inputBytesAtLatest(), totalInputBytes)),
+                chain.latest(),
+                candidate,
+                null,
+                chain.waiting(),
+                chain.inputBytesAtLatest(),
+                totalInputBytes)),
         verifiedCount + 1,
         writtenBytes + candidate.cost().writtenBytes(),
         totalInputBytes);
@@ -88,9 +85,10 @@ public record OperatorCheckpoints(
         (partition, chain) -> {
           CheckpointChain inherited =
               new CheckpointChain(
-                  divideCost(chain.previous(), childCount),
-                  divideCost(chain.latest(), childCount),
+                  chain.previous() == null ? null : divideCost(chain.previous(), childCount),
+                  chain.latest() == null ? null : divideCost(chain.latest(), childCount),
                   null,
+                  chain.waiting().stream().map(each -> divideCost(each, childCount)).toList(),
                   chain.inputBytesAtPrevious(),
                   chain.inputBytesAtLatest());
           IntStream.range(0, childCount)
@@ -99,10 +97,7 @@ public record OperatorCheckpoints(
     return new OperatorCheckpoints(key, chains, verifiedCount, writtenBytes, inputBytes);
   }
 
-  private static @Nullable Checkpoint divideCost(@Nullable Checkpoint checkpoint, int divisor) {
-    if (checkpoint == null) {
-      return null;
-    }
+  private static Checkpoint divideCost(Checkpoint checkpoint, int divisor) {
     Checkpoint.Cost cost = checkpoint.cost();
     return new Checkpoint(
         checkpoint.timeMillis(),
@@ -115,6 +110,11 @@ public record OperatorCheckpoints(
             cost.writtenBytes() / divisor,
             cost.rewrittenBytes() / divisor,
             cost.inputBytes() / divisor));
+  }
+
+  private OperatorCheckpoints withChain(int partition, CheckpointChain chain) {
+    return new OperatorCheckpoints(
+        key, replaceChain(partition, chain), verifiedCount, writtenBytes, inputBytes);
   }
 
   private Map<Integer, CheckpointChain> replaceChain(int partition, CheckpointChain chain) {

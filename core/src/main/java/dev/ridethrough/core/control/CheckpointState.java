@@ -74,6 +74,16 @@ public final class CheckpointState {
         && (lastPosition == null || lastPosition.isBefore(findMinPosition(key)));
   }
 
+  /**
+   * Returns whether this state keeps {@code checkpoint} until it serves all results. That takes the
+   * allowed lateness, which its writer may not outlive.
+   */
+  public boolean mayWait(OperatorKey key, Checkpoint checkpoint) {
+    return getWindow(key).isCumulative()
+        && job.getPlan().source().allowsLateness()
+        && checkpoint.timeMillis() <= job.getClosedTimeMillis();
+  }
+
   /** Returns whether {@code checkpoint} is superseded, is not needed, or may be trimmed already. */
   public boolean isObsolete(OperatorKey key, int partition, Checkpoint checkpoint) {
     CheckpointChain chain = getOperator(key).getChain(partition);
@@ -98,9 +108,12 @@ public final class CheckpointState {
   void addCandidate(ControlRecord.CheckpointWritten record) {
     OperatorKey key = record.operator();
     OperatorCheckpoints operator = getOperator(key);
-    if (servesAllResults(key, record.checkpoint())
-        && !isObsolete(key, record.partition(), record.checkpoint())) {
+    boolean isUseful = !isObsolete(key, record.partition(), record.checkpoint());
+    if (isUseful && servesAllResults(key, record.checkpoint())) {
       operator = operator.withCandidate(record.partition(), record.checkpoint());
+    } else if (isUseful && mayWait(key, record.checkpoint())) {
+      operator =
+          operator.withWaiting(record.partition(), record.checkpoint(), findNeededStartMillis(key));
     }
     // The objects of a refused checkpoint must be trimmed too.
     operators.put(key, operator);

@@ -225,10 +225,8 @@ public final class ClusterState {
           updateJob(report.jobId(), job -> job.getProgress().applyLateRecords(report));
       case ControlRecord.RevisionProgress progress ->
           updateJob(progress.jobId(), job -> job.getProgress().applyRevisionProgress(progress));
-      case ControlRecord.CheckpointWritten written ->
-          updateLayout(written.jobId(), job -> job.getCheckpoints().addCandidate(written));
-      case ControlRecord.CheckpointVerified verified ->
-          updateLayout(verified.jobId(), job -> job.getProgress().applyVerification(verified));
+      case ControlRecord.CheckpointsReported reports ->
+          updateLayout(reports.jobId(), job -> job.getProgress().applyCheckpoints(reports));
       case PartitionsReady ready -> markReady(ready, placement);
       case NodeJoined join -> addMember(join, offset, timeMillis, placement);
       case NodeDraining drain -> drainMember(drain.node());
@@ -418,8 +416,7 @@ public final class ClusterState {
         || record instanceof ControlRecord.LateRecordsSealed
         || record instanceof ControlRecord.RevisionProgress
         || record instanceof ControlRecord.PanesLost
-        || record instanceof ControlRecord.CheckpointWritten
-        || record instanceof ControlRecord.CheckpointVerified
+        || record instanceof ControlRecord.CheckpointsReported
         || record instanceof PartitionsReady;
   }
 

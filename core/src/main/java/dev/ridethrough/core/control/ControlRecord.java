@@ -35,8 +35,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlRecord.JobProgress.class, name = "job_progress"),
   @JsonSubTypes.Type(value = ControlRecord.LateRecordsSealed.class, name = "late_records_sealed"),
   @JsonSubTypes.Type(value = ControlRecord.RevisionProgress.class, name = "revision_progress"),
-  @JsonSubTypes.Type(value = ControlRecord.CheckpointWritten.class, name = "checkpoint_written"),
-  @JsonSubTypes.Type(value = ControlRecord.CheckpointVerified.class, name = "checkpoint_verified"),
+  @JsonSubTypes.Type(
+      value = ControlRecord.CheckpointsReported.class,
+      name = "checkpoints_reported"),
   @JsonSubTypes.Type(value = ControlRecord.PartitionsReady.class, name = "partitions_ready"),
   @JsonSubTypes.Type(value = ControlRecord.NodeJoined.class, name = "node_joined"),
   @JsonSubTypes.Type(value = ControlRecord.NodeDraining.class, name = "node_draining"),
@@ -126,13 +127,16 @@ public sealed interface ControlRecord {
   record RevisionProgress(UUID jobId, long round, List<TimeRanges> finishedEnds)
       implements ControlRecord {}
 
-  /** States that all objects of a checkpoint are durable. See {@link CheckpointState}. */
-  record CheckpointWritten(UUID jobId, OperatorKey operator, int partition, Checkpoint checkpoint)
+  /** Carries one worker's reports, because every node reads and applies each record. */
+  record CheckpointsReported(
+      UUID jobId, List<CheckpointWritten> written, List<CheckpointVerified> verified)
       implements ControlRecord {}
 
+  /** States that all objects of a checkpoint are durable. See {@link CheckpointState}. */
+  record CheckpointWritten(OperatorKey operator, int partition, Checkpoint checkpoint) {}
+
   /** States that a worker has read back and decoded the checkpoint with {@code index}. */
-  record CheckpointVerified(UUID jobId, OperatorKey operator, int partition, StoredObject index)
-      implements ControlRecord {}
+  record CheckpointVerified(OperatorKey operator, int partition, StoredObject index) {}
 
   /**
    * States that {@code worker} is live and exact. It completes moves and ends recoveries.

@@ -178,8 +178,9 @@ public final class WindowProgress {
     inputFloorMillis = OptionalLong.empty();
   }
 
-  void applyVerification(ControlRecord.CheckpointVerified verified) {
-    checkpoints.verifyCandidate(verified);
+  void applyCheckpoints(ControlRecord.CheckpointsReported reports) {
+    reports.written().forEach(checkpoints::addCandidate);
+    reports.verified().forEach(checkpoints::verifyCandidate);
     inputFloorMillis = OptionalLong.empty();
   }
 

@@ -34,6 +34,7 @@ public final class JobUpdater {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_ADDED_COLUMN_COUNT = 8;
   private static final int MAX_RUNNING_QUERY_COUNT = 2;
+  private static final String PARTITIONS_KEY = "source.partitions";
 
   /** Removed queries stay in the plan, whose size is limited. */
   private static final int MAX_ADDED_QUERY_COUNT = 100;
@@ -47,7 +48,9 @@ public final class JobUpdater {
     ADD_SHORTER_SUM,
     ADD_LONGER_SUM,
     /** Removes the oldest added query, if there is one. */
-    REMOVE_QUERY
+    REMOVE_QUERY,
+    /** Multiplies the partitions by 4. */
+    MULTIPLY_PARTITIONS
   }
 
   private final List<ApiClient> gateways;
@@ -59,6 +62,7 @@ public final class JobUpdater {
   private final Map<String, Query> queriesByName = new HashMap<>();
   private final Map<String, AddedQuery> addedQueries = new LinkedHashMap<>();
   private boolean hasOtherSettings;
+  private int partitionCount;
   private int version;
   private int requestCount;
 
@@ -69,6 +73,15 @@ public final class JobUpdater {
             .toList();
     this.options = options;
     this.run = run;
+    partitionCount =
+        gateways.getFirst().getJobStatus(run.getJobName()).path("partition_count").asInt();
+  }
+
+  /** Returns whether only the latest partitions run. */
+  public boolean hasRetiredPreviousPartitions() {
+    JsonNode status = gateways.getFirst().getJobStatus(run.getJobName());
+    return status.path("partition_count").asInt() == partitionCount
+        && !status.hasNonNull("previous_partition_count");
   }
 
   public int getUpdateCount() {
@@ -83,7 +96,12 @@ public final class JobUpdater {
         boolean mayAdd =
             runningNames.size() < MAX_RUNNING_QUERY_COUNT
                 && addedQueries.size() < MAX_ADDED_QUERY_COUNT;
-        sendUpdate(mayAdd || change == Change.SETTINGS ? change : Change.REMOVE_QUERY);
+        if (change == Change.MULTIPLY_PARTITIONS) {
+          // A second change would be refused until the first has ended.
+          sendUpdate(settings.containsKey(PARTITIONS_KEY) ? Change.SETTINGS : change);
+        } else {
+          sendUpdate(mayAdd || change == Change.SETTINGS ? change : Change.REMOVE_QUERY);
+        }
       }
     } catch (AssertionError | RuntimeException failure) {
       run.getViolations().addViolation(Promise.UPDATE_DOES_WHAT_ITS_REPLY_SAYS, failure.toString());
@@ -145,6 +163,10 @@ public final class JobUpdater {
               new Query(
                   QueryKind.FEEDER_LOAD, shortMillis % 2_000 == 0 ? shortMillis / 2 : shortMillis));
       case ADD_LONGER_SUM -> addQuery(new Query(QueryKind.FEEDER_LOAD, 3 * shortMillis));
+      case MULTIPLY_PARTITIONS -> {
+        partitionCount *= 4;
+        settings.put(PARTITIONS_KEY, Integer.toString(partitionCount));
+      }
       case REMOVE_QUERY -> settings.remove("queries." + runningNames.pollFirst());
     }
   }

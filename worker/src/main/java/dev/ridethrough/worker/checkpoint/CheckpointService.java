@@ -38,10 +38,15 @@ public final class CheckpointService {
   private final NodeEnvironment environment;
   private final JobState job;
   private final RetryingCall topicCreation;
+  private final CheckpointReporter reporter;
   private final Map<PartitionState, List<Entry>> entriesByState = new LinkedHashMap<>();
   private final Map<CheckpointTarget, CheckpointVerifier> verifiers = new LinkedHashMap<>();
   private final Map<OperatorKey, OperatorCheckpoints> appliedCheckpoints = new HashMap<>();
   private List<Entry> entries = List.of();
+
+  /** Has every entry that reads or appends, so that a step passes over no others. */
+  private final List<Entry> transfers = new ArrayList<>();
+
   private int nextWriterIndex;
   private boolean hasTopic;
 
@@ -49,6 +54,7 @@ public final class CheckpointService {
     this.context = context;
     this.job = job;
     environment = context.environment();
+    reporter = new CheckpointReporter(context, job.getLayoutId());
     topicCreation = new RetryingCall(environment.clock(), RETRY_DELAY_MILLIS);
   }
 
@@ -72,6 +78,7 @@ public final class CheckpointService {
     removed.values().forEach(closed -> closed.forEach(entry -> entry.loader().close()));
     entriesByState.keySet().removeAll(removed.keySet());
     entries = entriesByState.values().stream().flatMap(List::stream).toList();
+    transfers.retainAll(entries);
 
     for (Entry entry : entries) {
       OperatorCheckpoints checkpoints = appliedCheckpoints.get(entry.target().key());
@@ -88,8 +95,14 @@ public final class CheckpointService {
 
   /** Returns whether a read or an append is in progress. */
   public boolean isTransferring() {
-    return !verifiers.isEmpty()
-        || countEntries(entry -> entry.loader().isReading() || entry.writer().isAppending()) > 0;
+    transfers.removeIf(entry -> !entry.loader().isReading() && !entry.writer().isAppending());
+    return !transfers.isEmpty()
+        || !verifiers.values().stream().allMatch(CheckpointVerifier::isDone);
+  }
+
+  /** Returns whether {@link #startReads} has reports to append. */
+  public boolean hasReports() {
+    return reporter.hasReports();
   }
 
   public long getRetainedBytes() {
@@ -106,8 +119,11 @@ public final class CheckpointService {
       return 0;
     }
 
-    int workCount = entries.stream().mapToInt(entry -> entry.writer().appendChunks()).sum();
-    for (Entry entry : entries) {
+    int workCount = 0;
+    for (Entry entry : transfers) {
+      workCount += entry.writer().appendChunks();
+    }
+    for (Entry entry : transfers) {
       workCount += workCount > 0 ? 0 : entry.loader().continueRead();
     }
     for (CheckpointVerifier verifier : verifiers.values()) {
@@ -121,13 +137,20 @@ public final class CheckpointService {
     int startedCount = 0;
     long readCount = countEntries(entry -> entry.loader().isReading());
     for (Entry entry : entries) {
-      entry.writer().reportIfDue();
+      entry
+          .writer()
+          .reportIfDue(
+              environment
+                  .identity()
+                  .equals(job.getAssignment(entry.target().partition()).primary()));
       if (readCount + startedCount < MAX_READ_COUNT
           && entry.loader().startRead(entry.writer().needsIndex())) {
         startedCount++;
+        addTransfer(entry);
       }
     }
     updateVerifiers();
+    reporter.appendIfDue();
     return startedCount;
   }
 
@@ -147,8 +170,9 @@ public final class CheckpointService {
             .toList();
     for (int count = candidates.size(); count > 0; count--) {
       nextWriterIndex = (nextWriterIndex + 1) % candidates.size();
-      CheckpointWriter writer = candidates.get(nextWriterIndex).writer();
-      if (writer.isReady() && writer.writeIfDue()) {
+      Entry entry = candidates.get(nextWriterIndex);
+      if (entry.writer().isReady() && entry.writer().writeIfDue()) {
+        addTransfer(entry);
         return true;
       }
     }
@@ -169,7 +193,9 @@ public final class CheckpointService {
             state.getPartition());
     CheckpointLoader loader = new CheckpointLoader(environment, target, state, operatorIndex);
     return new Entry(
-        target, loader, new CheckpointWriter(context, target, state, operatorIndex, loader));
+        target,
+        loader,
+        new CheckpointWriter(context, reporter, target, state, operatorIndex, loader));
   }
 
   private void updateVerifiers() {
@@ -192,8 +218,8 @@ public final class CheckpointService {
   }
 
   private void addVerifier(CheckpointTarget target, Checkpoint candidate) {
-    CheckpointVerifier verifier = new CheckpointVerifier(context, target, candidate);
-    if (verifiers.values().stream().filter(each -> !each.isStalled()).count()
+    CheckpointVerifier verifier = new CheckpointVerifier(context, reporter, target, candidate);
+    if (verifiers.values().stream().filter(each -> !each.isStalled() && !each.isDone()).count()
             < MAX_VERIFICATION_COUNT
         && !verifier.isObsolete()) {
       verifiers.putIfAbsent(target, verifier);
@@ -216,6 +242,12 @@ public final class CheckpointService {
   }
 
   private long countEntries(Predicate<Entry> condition) {
-    return entries.stream().filter(condition).count();
+    return transfers.stream().filter(condition).count();
+  }
+
+  private void addTransfer(Entry entry) {
+    if (!transfers.contains(entry)) {
+      transfers.add(entry);
+    }
   }
 }

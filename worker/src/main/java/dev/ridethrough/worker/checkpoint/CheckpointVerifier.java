@@ -5,7 +5,6 @@ import dev.ridethrough.core.checkpoint.ObjectReader;
 import dev.ridethrough.core.checkpoint.StoredObject;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ControlRecord;
-import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import java.util.ArrayDeque;
@@ -15,15 +14,20 @@ import org.jspecify.annotations.Nullable;
 /** Reads back and decodes the objects that one candidate has added, and then reports it. */
 final class CheckpointVerifier {
   private final CheckpointContext context;
+  private final CheckpointReporter reporter;
   private final CheckpointTarget target;
   private final Checkpoint candidate;
   private final Queue<StoredObject> unreadObjects = new ArrayDeque<>();
   private @Nullable ObjectReader reader;
   private boolean hasReadIndex;
-  private boolean isReportInFlight;
 
-  CheckpointVerifier(CheckpointContext context, CheckpointTarget target, Checkpoint candidate) {
+  CheckpointVerifier(
+      CheckpointContext context,
+      CheckpointReporter reporter,
+      CheckpointTarget target,
+      Checkpoint candidate) {
     this.context = context;
+    this.reporter = reporter;
     this.target = target;
     this.candidate = candidate;
     unreadObjects.add(candidate.index());
@@ -48,13 +52,16 @@ final class CheckpointVerifier {
     return reader != null && reader.isMissing();
   }
 
+  boolean isDone() {
+    return unreadObjects.isEmpty();
+  }
+
   long getRetainedBytes() {
     return reader == null ? 0 : reader.getObject().byteCount();
   }
 
   int runStep() {
-    if (unreadObjects.isEmpty()) {
-      reportIfDue();
+    if (isDone()) {
       return 0;
     }
 
@@ -68,6 +75,11 @@ final class CheckpointVerifier {
       decodeObject(reader.getContent());
       unreadObjects.remove();
       reader = null;
+      if (isDone()) {
+        reporter.addReport(
+            new ControlRecord.CheckpointVerified(
+                target.key(), target.partition(), candidate.index()));
+      }
     }
     return recordCount;
   }
@@ -86,18 +98,6 @@ final class CheckpointVerifier {
     } else {
       CheckpointIndex.decodeIndex(content).streamAddedObjects().forEach(unreadObjects::add);
       hasReadIndex = true;
-    }
-  }
-
-  private void reportIfDue() {
-    if (!isReportInFlight) {
-      isReportInFlight = true;
-      context
-          .controlClient()
-          .appendRecord(
-              new ControlRecord.CheckpointVerified(
-                  target.job().getLayoutId(), target.key(), target.partition(), candidate.index()),
-              Callback.of(_ -> {}, _ -> isReportInFlight = false));
     }
   }
 }

@@ -5,19 +5,15 @@ import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.checkpoint.ObjectWriter;
 import dev.ridethrough.core.checkpoint.StoredObject;
 import dev.ridethrough.core.control.CheckpointState;
-import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
-import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.checkpoint.CheckpointIndex.Part;
 import dev.ridethrough.worker.state.partition.CheckpointCapture;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import dev.ridethrough.worker.state.partition.StoredRows;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -33,8 +29,11 @@ final class CheckpointWriter {
   /** A candidate that is not verified within this time may be unreadable, and is replaced. */
   private static final long VERIFICATION_TIMEOUT_MILLIS = 30_000;
 
+  /** About this many checkpoints wait for the allowed lateness to pass. */
+  private static final int MAX_WAITING_COUNT = 8;
+
   private final NodeEnvironment environment;
-  private final ControlClient controlClient;
+  private final CheckpointReporter reporter;
   private final CheckpointPolicy policy;
   private final CheckpointTarget target;
   private final PartitionState state;
@@ -46,8 +45,7 @@ final class CheckpointWriter {
   /** The closed slices that it has stored, and that no index lists yet. */
   private final List<Part> addedParts = new ArrayList<>();
 
-  /** Several only for a cumulative window with lateness, whose steps must become final first. */
-  private final Deque<Checkpoint> unreportedCheckpoints = new ArrayDeque<>();
+  private @Nullable Checkpoint unreported;
 
   private boolean isReportInFlight;
   private long verificationDeadlineMillis = Long.MIN_VALUE;
@@ -55,12 +53,13 @@ final class CheckpointWriter {
 
   CheckpointWriter(
       CheckpointContext context,
+      CheckpointReporter reporter,
       CheckpointTarget target,
       PartitionState state,
       int operatorIndex,
       CheckpointLoader loader) {
     environment = context.environment();
-    controlClient = context.controlClient();
+    this.reporter = reporter;
     policy = context.policy();
     this.target = target;
     this.state = state;
@@ -87,37 +86,36 @@ final class CheckpointWriter {
     return objectWriters.stream().mapToInt(ObjectWriter::appendChunks).sum();
   }
 
-  void reportIfDue() {
-    Checkpoint checkpoint = unreportedCheckpoints.peekFirst();
-    if (checkpoint == null || isAppending() || isReportInFlight || isAwaitingVerification()) {
+  /** {@code isPrimary} is false on the workers that leave the waiting checkpoints to another. */
+  void reportIfDue(boolean isPrimary) {
+    if (isReportInFlight || isAppending()) {
       return;
     }
-
     CheckpointState checkpoints = target.job().getCheckpoints();
-    if (checkpoints.isObsolete(target.key(), target.partition(), checkpoint)) {
-      unreportedCheckpoints.removeFirst();
-    } else if (checkpoints.servesAllResults(target.key(), checkpoint)) {
-      isReportInFlight = true;
-      controlClient.appendRecord(
-          new ControlRecord.CheckpointWritten(
-              target.job().getLayoutId(), target.key(), target.partition(), checkpoint),
-          Callback.of(
-              _ -> {
-                isReportInFlight = false;
-                unreportedCheckpoints.removeFirst();
-                verificationDeadlineMillis =
-                    environment.clock().getMonotonicMillis() + VERIFICATION_TIMEOUT_MILLIS;
-              },
-              _ -> isReportInFlight = false));
+    if (unreported != null
+        && checkpoints.isObsolete(target.key(), target.partition(), unreported)) {
+      unreported = null;
+    }
+    if (unreported != null
+        && (checkpoints.servesAllResults(target.key(), unreported)
+            ? !isAwaitingVerification()
+            : checkpoints.mayWait(target.key(), unreported))) {
+      reportCheckpoint(unreported);
+    } else if (isPrimary && mayWait() && !isAwaitingVerification()) {
+      target.getChain().waiting().reversed().stream()
+          .filter(each -> checkpoints.servesAllResults(target.key(), each))
+          .filter(each -> !checkpoints.isObsolete(target.key(), target.partition(), each))
+          .findFirst()
+          .ifPresent(this::reportCheckpoint);
     }
   }
 
   /** Returns whether the operator needs checkpoints, and nothing of the last one is in progress. */
   boolean isReady() {
-    boolean mayQueue = target.getWindow().isCumulative() && target.hasRevisions();
     return schedule.isEnabled()
         && !isAppending()
-        && (mayQueue || (unreportedCheckpoints.isEmpty() && !isAwaitingVerification()));
+        && unreported == null
+        && (mayWait() || !isAwaitingVerification());
   }
 
   /** Encodes and starts to append what is due, and returns whether there was anything. */
@@ -161,6 +159,26 @@ final class CheckpointWriter {
     return isAppending();
   }
 
+  private void reportCheckpoint(Checkpoint checkpoint) {
+    isReportInFlight = true;
+    reporter.addReport(
+        new ControlRecord.CheckpointWritten(target.key(), target.partition(), checkpoint),
+        () -> {
+          isReportInFlight = false;
+          unreported = checkpoint.equals(unreported) ? null : unreported;
+          if (checkpoint.equals(target.getChain().candidate())) {
+            verificationDeadlineMillis =
+                environment.clock().getMonotonicMillis()
+                    + VERIFICATION_TIMEOUT_MILLIS
+                    + reporter.getIntervalMillis();
+          }
+        });
+  }
+
+  private boolean mayWait() {
+    return target.getWindow().isCumulative() && target.hasRevisions();
+  }
+
   private boolean isAwaitingVerification() {
     return target.getChain().candidate() != null
         && environment.clock().getMonotonicMillis() < verificationDeadlineMillis;
@@ -168,9 +186,12 @@ final class CheckpointWriter {
 
   /** Without a newer seal, only a log that is filling up justifies a second checkpoint. */
   private boolean isNewTime(long timeMillis) {
-    Checkpoint unreported = unreportedCheckpoints.peekLast();
+
     CheckpointChain chain = target.getChain();
-    return (unreported == null || timeMillis > unreported.timeMillis())
+    return (chain.waiting().isEmpty()
+            || timeMillis
+                > chain.waiting().getLast().timeMillis()
+                    + target.getLatenessMillis() / MAX_WAITING_COUNT)
         && chain.isAdvancedBy(timeMillis)
         && (timeMillis > chain.findLatestMillis() || schedule.isLogFilling());
   }
@@ -235,7 +256,7 @@ final class CheckpointWriter {
             seals);
     StoredObject indexObject = writeObject(index.encodeIndex(), timeMillis);
 
-    unreportedCheckpoints.add(
+    unreported =
         new Checkpoint(
             timeMillis,
             lateRows.get().lastPosition(),
@@ -249,7 +270,7 @@ final class CheckpointWriter {
                 indexObject.byteCount() + sumBytes(index.streamAllObjects()),
                 indexObject.byteCount() + sumBytes(index.streamAddedObjects()),
                 sumBytes(index.streamRewrittenObjects()),
-                schedule.countInputBytes())));
+                schedule.countInputBytes()));
     addedParts.clear();
     schedule.startInterval();
     return true;
