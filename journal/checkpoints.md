@@ -13,8 +13,8 @@ partition chooses its own T.
 | step | who | what |
 | --- | --- | --- |
 | write | the primary | stores parts and an index as checksummed objects in `ridethrough.JOB_ID.checkpoints`, which the block stores keep like input |
-| report | the primary | appends `CheckpointWritten` once every window up to T is finished, and no revision round can leave out one of its late rows |
-| verify | the standby | reads back and decodes the new objects, and appends `CheckpointVerified` |
+| report | the primary | reports `CheckpointWritten` once every window up to T is finished, and no revision round can leave out one of its late rows |
+| verify | the standby | reads back and decodes the new objects, and reports `CheckpointVerified` |
 | release | every node | derives the input floor: for each operator, the earliest *previous* checkpoint of any partition |
 | load | any replica | ignores input before T, and loads the parts that a window or a revision lacks |
 
@@ -28,7 +28,7 @@ Only exact rows are stored: the capture selects panes that are exact, and `Segme
 | question | options | choice |
 | --- | --- | --- |
 | Who computes it? | the live state; or a background task that adds the log to the last checkpoint | The live state. The other would aggregate every row twice. |
-| One T for the job? | a common T, combined up the merge tree; or one for each partition | One for each. A common T must be met exactly by every partition, which a recovering one cannot do. The cost is two control records for each checkpoint. |
+| One T for the job? | a common T, combined up the merge tree; or one for each partition | One for each. A common T must be met exactly by every partition, which a recovering one cannot do. The cost is two reports for each checkpoint. |
 | Cumulative or incremental? | | Both. The open slice is rewritten. A closed slice is written once, and later indexes share it, so 96 windows of a day are not rewritten every few minutes. |
 | How is an object found and deleted? | a key-value interface in the store; or the timestamp | The timestamp, which the store already selects and trims by. A closed slice has the time at which it becomes final, so it does not hold back the trim. |
 | State that overlaps a stored slice | subtract; keep both; discard | Discard the slice, and replay from T. The usual takeover does not need this: the checkpoint becomes the repair of the approximate part. |
@@ -44,6 +44,10 @@ Only exact rows are stored: the capture selects panes that are exact, and `Segme
 - **The cause of that stall was the gradual release.** A live job's input is released at twice real time, from one longest window before the floor. With a period of an hour, it spent minutes on time without rows. It now skips that time.
 - **The first pane was not counted.** The interval restarted when the operator's first window became known, which in a backfill is after its first pane.
 - `SourceProgress.floorMillis` means "every earlier row is late", and a table's history is pruned by the same time. Both had read the input floor. They now read `findNonFinalStartMillis`.
+- **Two control records for each checkpoint** were 350 a second with 1,000 workers, and delayed the closes in the simulation. A worker now sends all its reports in one record, at most every 20 ms for each worker of the cluster.
+- **A `CUMULATE` checkpoint waited in its writer** until its steps were final, so restarts within the lateness kept the log from being trimmed. About eight now wait in the control state.
+
+[Split panes](split-panes.md) and [multiplied partitions](multiplying-partitions.md) have their own entries.
 
 ## Evidence
 
@@ -63,9 +67,5 @@ In the first run, the small log made the 2,128 checkpoints due early, and planni
 
 ## Not built
 
-- Multiplying a running job's partitions. The index records the partition count for that.
-- Seals inside a pane. A job whose only window is a day has panes of a day, and so no checkpoint before its end.
 - A check that closed slices are smaller than their input. With unique keys and long lateness, they are not.
-- Batched control records. With 1,000 workers and a checkpoint at every close, 350 records a second delayed the closes in the simulation. One record for each worker and round would avoid that.
-- Candidates that wait in the control state. A `CUMULATE` checkpoint waits in its writer until its steps are final, so a restart within the lateness loses it.
 - Checkpoints do not use the disk reserve of the manifests, so a store with less than 256 MB free takes none.

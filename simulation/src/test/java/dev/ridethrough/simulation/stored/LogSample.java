@@ -70,10 +70,9 @@ final class LogSample {
               Long.parseLong(fields[2]),
               Long.parseLong(fields[3]),
               Base64.getDecoder().decode(fields[4]));
-      if (fields[0].contains(".table-")
-          && !broker.listPartitions().contains(new LogPartition(fields[0], 0))) {
-        broker.createTopic(new TopicSpec(fields[0], 1, true));
-      }
+      broker.createTopic(
+          new TopicSpec(
+              fields[0], Integer.parseInt(fields[1]) + 1, !Topics.isBlockTopic(fields[0])));
       broker
           .findPartition(new LogPartition(fields[0], Integer.parseInt(fields[1])))
           .restoreRecord(record);

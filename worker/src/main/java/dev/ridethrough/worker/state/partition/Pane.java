@@ -6,6 +6,7 @@ import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,11 +140,15 @@ public final class Pane {
     }
   }
 
-  void addBlock(Block block, PartitionState owner) {
+  /**
+   * {@code aggregator} gets the new rows of {@code block}, as {@link RowRouter#mapBlock} returns
+   * them.
+   */
+  void addBlock(Block block, RowRouter router, Consumer<Block> aggregator) {
     Block admitted = deduplicator.admitBlock(block);
     if (admitted != null) {
-      rowCount += owner.getRouter().estimateRowCount(admitted);
-      owner.addRows(owner.getRouter().mapBlock(admitted), startMillis, segments::get);
+      rowCount += router.estimateRowCount(admitted);
+      aggregator.accept(router.mapBlock(admitted));
     }
   }
 

@@ -201,7 +201,10 @@ public final class PaneAssembler {
     if (block.getSeries().isLate()) {
       pane.addLateBlock(block, owner);
     } else {
-      pane.addBlock(block, owner);
+      pane.addBlock(
+          block,
+          owner.getRouter(),
+          rows -> owner.addRows(rows, pane.getStartMillis(), pane::getSegment));
     }
     owner.addInputBytes((long) block.getByteCount() * rowCount / block.getRowCount());
     rowsSinceMemoryCheck += rowCount;

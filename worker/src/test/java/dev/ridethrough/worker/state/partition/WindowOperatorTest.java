@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,14 +105,14 @@ class WindowOperatorTest {
     int earlyCount = hasFurtherRows ? 100 : rows.size();
     Pane pane =
         new Pane(lastStartMillis, List.of(instance.aggregation.createSegment()), 0, 0, false);
-    List<TimeRanges> times = List.of(ALL_ENDS);
+    RowRouter router = new RowRouter(PLAN, 0);
     encodeBlocks(PLAN, rows.subList(0, earlyCount))
-        .forEach(block -> pane.addBlock(block, 0, times, UnaryOperator.identity()));
+        .forEach(block -> pane.addBlock(block, router, pane.getSegment(0)::addRows));
 
     assertThat(instance.operator.computeEarlyPartials(pane)).isTrue();
     assertThat(instance.operator.computeEarlyPartials(pane)).isFalse();
     encodeBlocks(PLAN, rows.subList(earlyCount, rows.size()), 2)
-        .forEach(block -> pane.addBlock(block, 0, times, UnaryOperator.identity()));
+        .forEach(block -> pane.addBlock(block, router, pane.getSegment(0)::addRows));
     instance.operator.addPanes(TimeRanges.of(lastStartMillis, endMillis), List.of(pane));
     instance.emitWindows(Long.MAX_VALUE);
 
