@@ -87,10 +87,14 @@ public final class CheckpointState {
   /** Returns whether {@code checkpoint} is superseded, is not needed, or may be trimmed already. */
   public boolean isObsolete(OperatorKey key, int partition, Checkpoint checkpoint) {
     CheckpointChain chain = getOperator(key).getChain(partition);
+    long neededStartMillis = findNeededStartMillis(key);
+    // The trim time is at most this, and computing it takes a pass over all partitions.
+    long maxTrimMillis = Math.max(neededStartMillis, chain.findReleasedMillis());
     return !chain.isAdvancedBy(checkpoint.timeMillis())
         || (chain.latest() != null && chain.latest().index().equals(checkpoint.index()))
-        || checkpoint.timeMillis() <= findNeededStartMillis(key)
-        || checkpoint.minTimestampMillis() < findTrimTimeMillis();
+        || checkpoint.timeMillis() <= neededStartMillis
+        || (checkpoint.minTimestampMillis() < maxTrimMillis
+            && checkpoint.minTimestampMillis() < findTrimTimeMillis());
   }
 
   /** Returns the time before which checkpoints replace the input of all of a query's operators. */

@@ -21,15 +21,11 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +41,7 @@ public final class ClusterState {
   /** A longer gap between append times is an outage or a clock step, which must delete no job. */
   private static final long MAX_ELAPSED_MILLIS_PER_RECORD = 5_000;
 
-  private final Map<UUID, JobState> jobs = new LinkedHashMap<>();
+  private final JobTable jobs = new JobTable(() -> getVersion() + 1);
   private final SequencedSet<UUID> retiredJobIds = new LinkedHashSet<>();
 
   /** The names of the latest jobs that this node has seen deleted. No snapshot has them. */
@@ -53,9 +49,6 @@ public final class ClusterState {
 
   private final RebalanceSchedule schedule = new RebalanceSchedule();
   private Membership membership = new Membership(List.of());
-  private List<JobState> jobList = List.of();
-  private List<JobState> layoutList = List.of();
-  private final Map<UUID, JobState> layoutsById = new HashMap<>();
   private DepartureExpiry departureExpiry = DepartureExpiry.INITIAL;
 
   /** The latest periods without a worker or without control records. No snapshot has them. */
@@ -107,7 +100,9 @@ public final class ClusterState {
    */
   public List<JobState> listOwnedJobs(NodeIdentity gateway) {
     List<NodeIdentity> gateways = listMembers(NodeIdentity.Role.GATEWAY);
-    return jobList.stream().filter(job -> gateway.equals(findOwner(job, gateways))).toList();
+    return jobs.listJobs().stream()
+        .filter(job -> gateway.equals(findOwner(job, gateways)))
+        .toList();
   }
 
   private static @Nullable NodeIdentity findOwner(JobState job, List<NodeIdentity> gateways) {
@@ -150,23 +145,23 @@ public final class ClusterState {
 
   /** Returns the jobs in the order of their submission. */
   public List<JobState> listJobs() {
-    return jobList;
+    return jobs.listJobs();
   }
 
   /** Omits the jobs for which all changes after {@code sinceVersion} concerned other jobs only. */
   public List<JobState> listChangedJobs(long sinceVersion) {
     return allJobsVersion > sinceVersion
-        ? jobList
-        : jobList.stream().filter(job -> job.getChangeVersion() > sinceVersion).toList();
+        ? jobs.listJobs()
+        : jobs.listJobs().stream().filter(job -> job.getChangeVersion() > sinceVersion).toList();
   }
 
   /** Returns the {@link JobState#listLayouts} of all jobs. */
   public List<JobState> listLayouts() {
-    return layoutList;
+    return jobs.listLayouts();
   }
 
   public @Nullable JobState findLayout(UUID layoutId) {
-    return layoutsById.get(layoutId);
+    return jobs.findLayout(layoutId);
   }
 
   /** Omits hidden jobs. */
@@ -185,14 +180,14 @@ public final class ClusterState {
   }
 
   public @Nullable JobState findJob(String name) {
-    return jobList.stream()
+    return jobs.listJobs().stream()
         .filter(job -> job.getPlan().name().equals(name))
         .findFirst()
         .orElse(null);
   }
 
   public @Nullable JobState findJob(UUID jobId) {
-    return jobs.get(jobId);
+    return jobs.findJob(jobId);
   }
 
   /** Returns how often an evicted process joined again, having been slow, paused or cut off. */
@@ -205,29 +200,32 @@ public final class ClusterState {
     expireJobs(timeMillis);
     updateOutages(timeMillis);
     schedule.advanceClock(timeMillis);
-    Placement placement = new Placement(membership, layoutList, schedule, offset, timeMillis);
+    Placement placement =
+        new Placement(membership, jobs.listLayouts(), schedule, offset, timeMillis);
     boolean changed = true;
     switch (record) {
       case JobSubmitted submission -> addJob(submission, offset, placement);
-      case ControlRecord.JobUpdated update -> applyUpdate(update, placement);
+      case ControlRecord.JobUpdated update -> jobs.applyUpdate(update, placement);
       case JobDeleted deletion -> retireJob(deletion.jobId());
       case JobAbandoned(UUID jobId) -> {
-        if (!jobs.containsKey(jobId)) {
+        if (findJob(jobId) == null) {
           retireJob(jobId);
         }
       }
-      case JobClosed close -> updateJob(close.jobId(), job -> job.getProgress().applyClose(close));
+      case JobClosed close ->
+          jobs.updateJob(close.jobId(), job -> job.getProgress().applyClose(close));
       case ControlRecord.PanesLost loss ->
-          updateLayout(
+          jobs.updateLayout(
               loss.jobId(), job -> job.getProgress().setLostPanes(loss.panesByPartition()));
-      case JobProgress progress -> applyProgress(progress);
+      case JobProgress progress -> jobs.applyProgress(progress);
       case ControlRecord.LateRecordsSealed report ->
-          updateJob(report.jobId(), job -> job.getProgress().applyLateRecords(report));
+          jobs.updateJob(report.jobId(), job -> job.getProgress().applyLateRecords(report));
       case ControlRecord.RevisionProgress progress ->
-          updateJob(progress.jobId(), job -> job.getProgress().applyRevisionProgress(progress));
+          jobs.updateJob(
+              progress.jobId(), job -> job.getProgress().applyRevisionProgress(progress));
       case ControlRecord.CheckpointsReported reports ->
-          updateLayout(reports.jobId(), job -> job.getProgress().applyCheckpoints(reports));
-      case PartitionsReady ready -> markReady(ready, placement);
+          jobs.updateLayout(reports.jobId(), job -> job.getProgress().applyCheckpoints(reports));
+      case PartitionsReady ready -> jobs.markReady(ready, placement);
       case NodeJoined join -> addMember(join, offset, timeMillis, placement);
       case NodeDraining drain -> drainMember(drain.node());
       case ControlRecord.NodeLoad load -> {
@@ -291,7 +289,7 @@ public final class ClusterState {
         lastTickOffset,
         falseSuspicionCount,
         listNodes(),
-        jobList.stream().map(JobState::createSnapshot).toList(),
+        jobs.listJobs().stream().map(JobState::createSnapshot).toList(),
         List.copyOf(retiredJobIds),
         schedule.createSnapshot(),
         departureExpiry,
@@ -322,7 +320,7 @@ public final class ClusterState {
     }
     departureExpiry =
         Objects.requireNonNullElse(snapshot.departureExpiry(), DepartureExpiry.INITIAL);
-    for (JobState job : jobList) {
+    for (JobState job : jobs.listJobs()) {
       if (snapshot.jobs().stream()
           .noneMatch(each -> each.submission().jobId().equals(job.getId()))) {
         retireJob(job.getId());
@@ -330,17 +328,14 @@ public final class ClusterState {
     }
     retiredJobIds.clear();
     retiredJobIds.addAll(snapshot.retiredJobIds());
-    jobList = snapshot.jobs().stream().map(this::restoreJob).toList();
-    jobs.clear();
-    jobList.forEach(job -> jobs.put(job.getId(), job));
-    indexJobs();
+    jobs.setJobs(snapshot.jobs().stream().map(this::restoreJob).toList());
   }
 
   private JobState restoreJob(JobSnapshot snapshot) {
     JobState job =
-        jobs.computeIfAbsent(
-            snapshot.submission().jobId(),
-            _ -> createJob(snapshot.submission(), snapshot.submittedOffset()));
+        Objects.requireNonNullElseGet(
+            findJob(snapshot.submission().jobId()),
+            () -> createJob(snapshot.submission(), snapshot.submittedOffset()));
     job.restoreSnapshot(snapshot, membership);
     return job;
   }
@@ -353,7 +348,7 @@ public final class ClusterState {
 
   private void addJob(JobSubmitted submission, long offset, Placement placement) {
     UUID jobId = submission.jobId();
-    if (jobs.containsKey(jobId) || retiredJobIds.contains(jobId)) {
+    if (findJob(jobId) != null || retiredJobIds.contains(jobId)) {
       return;
     }
     if (findJob(submission.plan().name()) != null) {
@@ -362,8 +357,7 @@ public final class ClusterState {
     }
     JobState job = createJob(submission, offset);
     job.listLayouts().forEach(placement::rebalanceJob);
-    jobs.put(jobId, job);
-    indexJobs();
+    jobs.addJob(job);
   }
 
   private void updateOutages(long timeMillis) {
@@ -386,7 +380,7 @@ public final class ClusterState {
   private void expireJobs(long timeMillis) {
     long elapsedMillis =
         Math.clamp(timeMillis - schedule.getAppendTimeMillis(), 0, MAX_ELAPSED_MILLIS_PER_RECORD);
-    for (JobState job : jobList) {
+    for (JobState job : jobs.listJobs()) {
       if (job.applyElapsedTime(elapsedMillis)) {
         retireJob(job.getId());
         version++;
@@ -395,21 +389,20 @@ public final class ClusterState {
   }
 
   private void retireJob(UUID jobId) {
-    JobState job = jobs.remove(jobId);
+    JobState job = jobs.removeJob(jobId);
     if (job != null) {
       deletedJobNames.addLast(job.getPlan().name());
       if (deletedJobNames.size() > MAX_RETIRED_JOB_COUNT) {
         deletedJobNames.removeFirst();
       }
     }
-    indexJobs();
     retiredJobIds.add(jobId);
     if (retiredJobIds.size() > MAX_RETIRED_JOB_COUNT) {
       retiredJobIds.removeFirst();
     }
   }
 
-  /** Each of these records must be applied through {@link #updateJob}. */
+  /** Each of these records must be applied through {@link JobTable#updateJob}. */
   private static boolean isSingleJobRecord(ControlRecord record) {
     return record instanceof JobClosed
         || record instanceof JobProgress
@@ -418,61 +411,6 @@ public final class ClusterState {
         || record instanceof ControlRecord.PanesLost
         || record instanceof ControlRecord.CheckpointsReported
         || record instanceof PartitionsReady;
-  }
-
-  private void updateJob(UUID jobId, Consumer<JobState> update) {
-    JobState job = jobs.get(jobId);
-    if (job != null) {
-      job.listLayouts().forEach(update);
-      job.setChangeVersion(version + 1);
-    }
-  }
-
-  private void updateLayout(UUID layoutId, Consumer<JobState> update) {
-    if (layoutsById.get(layoutId) instanceof JobState layout) {
-      updateJob(
-          layout.getId(),
-          each -> {
-            if (each == layout) {
-              update.accept(layout);
-            }
-          });
-    }
-  }
-
-  private void applyUpdate(ControlRecord.JobUpdated update, Placement placement) {
-    if (jobs.get(update.jobId()) instanceof JobState job
-        && job.applyUpdate(update) instanceof JobState added) {
-      placement.rebalanceJob(added);
-      indexJobs();
-    }
-  }
-
-  /** A report of oversized windows concerns the root of one layout, and finishes no window. */
-  private void applyProgress(JobProgress progress) {
-    if (progress.oversized() == null) {
-      updateJob(progress.jobId(), job -> job.getProgress().applyProgress(progress));
-    } else if (layoutsById.get(progress.jobId()) instanceof JobState layout) {
-      JobProgress withoutReport = new JobProgress(progress.jobId(), progress.finishedEnds());
-      updateJob(
-          layout.getId(),
-          job -> job.getProgress().applyProgress(job == layout ? progress : withoutReport));
-    }
-  }
-
-  private void markReady(PartitionsReady ready, Placement placement) {
-    updateLayout(ready.jobId(), layout -> placement.markReady(layout, ready));
-    if (layoutsById.get(ready.jobId()) instanceof JobState layout
-        && Objects.requireNonNull(jobs.get(layout.getId())).retirePreviousLayout()) {
-      indexJobs();
-    }
-  }
-
-  private void indexJobs() {
-    jobList = List.copyOf(jobs.values());
-    layoutList = jobList.stream().flatMap(job -> job.listLayouts().stream()).toList();
-    layoutsById.clear();
-    layoutList.forEach(layout -> layoutsById.put(layout.getLayoutId(), layout));
   }
 
   private void addMember(NodeJoined join, long offset, long timeMillis, Placement placement) {
@@ -517,7 +455,7 @@ public final class ClusterState {
     schedule.recordWorkerCount(membership.getWorkerCount());
     boolean due = schedule.pollRebalance();
     if (due) {
-      layoutList.forEach(placement::rebalanceJob);
+      jobs.listLayouts().forEach(placement::rebalanceJob);
     }
     return due;
   }
