@@ -48,6 +48,12 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
                 formatText(status, "partition_count"),
                 formatText(status, "unassigned_partition_count"),
                 formatText(status, "unprotected_partition_count")));
+    if (status.hasNonNull("previous_partition_count")) {
+      printField(
+          "Replacing",
+          formatText(status, "previous_partition_count")
+              + " partitions, which run until the new ones have caught up");
+    }
     printField("Backup mode", formatText(status, "backup_mode"));
     status.path("checkpoints").forEach(this::printCheckpoints);
     status.path("tables").forEach(this::printTable);

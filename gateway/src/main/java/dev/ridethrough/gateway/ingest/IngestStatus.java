@@ -63,7 +63,7 @@ public record IngestStatus(
     return new IngestStatus(
         watermark.isLive() ? Mode.LIVE : Mode.BACKFILL,
         convertTime(Math.max(policy.getClosingMillis(), watermark.computeWatermark(clockMillis))),
-        convertTime(state.getClosedMillis()),
+        convertTime(state.getPlan().findLateLimitMillis(state.getClosedMillis())),
         convertTime(state.getAdmittedFromMillis()),
         watermark.findHolderName(clockMillis),
         state.findEndpointError(EndpointRole.SOURCE),

@@ -49,10 +49,12 @@ class CheckpointLogFormatsTest {
   @MethodSource("listSamples")
   void finishesTheWindowOfSampleOnTheNewPartitions(Path file) throws IOException {
     SampleCluster sample = new SampleCluster(LogSample.loadCluster(file));
+    // A sample omits the log partitions without a record.
+    sample.cluster.getBroker().listPartitions().stream()
+        .flatMap(partition -> Topics.findJobId(partition.topic()).stream())
+        .forEach(jobId -> sample.cluster.getBroker().createTopic(Topics.createInputSpec(jobId, 4)));
     sample.cluster.getScheduler().runFor(1_000);
     JobState job = sample.findJob();
-    // A sample omits the log partitions without a record.
-    sample.cluster.getBroker().createTopic(Topics.createInputSpec(job.getId(), 4));
     assertThat(job.isReplacingLayout()).isTrue();
     sample.startWorker();
     sample.cluster.getScheduler().runFor(60_000);
