@@ -732,6 +732,7 @@ components:
         lag_millis: {type: [integer, "null"], format: int64, description: How long ago the oldest pane closed that a partition has not processed.}
         replay_backlog_millis: {type: [integer, "null"], format: int64, description: The most event time that any partition still has to replay.}
         partition_count: {type: integer}
+        previous_partition_count: {type: [integer, "null"], description: The partitions that also run until those of an update have caught up.}
         reporting_partition_count: {type: integer}
         unassigned_partition_count: {type: integer}
         unprotected_partition_count: {type: integer}
