@@ -19,10 +19,13 @@ final class ReplayPause {
   private static final long MAX_MARGIN_MILLIS = 1_000;
 
   /**
-   * The margin if a closing window is approximate. A group outside the error budget has no result
-   * until replay ends, so replay yields only to the early close and the publication.
+   * The margins before and after the close of an approximate window. A group outside the error
+   * budget has no result until replay ends, so replay yields only to the early close and the
+   * publication.
    */
-  private static final long APPROXIMATE_MARGIN_MILLIS = 200;
+  private static final long EARLY_CLOSE_MILLIS = 400;
+
+  private static final long PUBLICATION_MILLIS = 200;
 
   /**
    * While a close is overdue, replay runs for a fifth of each pane or of this, if it is shorter.
@@ -100,7 +103,7 @@ final class ReplayPause {
     }
     long sinceCloseMillis = phaseMillis - marginMillis;
     boolean isNearClose =
-        Math.abs(sinceCloseMillis) < APPROXIMATE_MARGIN_MILLIS
+        (sinceCloseMillis >= -EARLY_CLOSE_MILLIS && sinceCloseMillis < PUBLICATION_MILLIS)
             || (sinceCloseMillis >= 0 && closedTimeMillis < endMillis);
     TimeRanges neededPanes = isNearClose ? missingPanes.get() : unreadPanes.get();
     return closes.windows().stream()

@@ -67,7 +67,7 @@ class ReplayPauseTest {
                             false,
                             () -> TimeRanges.EMPTY,
                             () -> MISSING_PANES)))
-        .containsExactlyElementsOf(LongStream.range(300_301, 300_700).boxed().toList());
+        .containsExactlyElementsOf(LongStream.range(300_100, 300_700).boxed().toList());
   }
 
   @Test
