@@ -45,6 +45,11 @@ final class CursorReplica {
     nextRequestMillis = nowMillis + retryMillis;
   }
 
+  /** Brings the next request forward, so that its answer shows whether the store still runs. */
+  void scheduleProbe() {
+    nextRequestMillis = Math.min(nextRequestMillis, requestMillis + retryMillis);
+  }
+
   /** Renewals find lost messages and restarted stores. They get rarer while the cursor is idle. */
   void recordAnswer(long nowMillis, long idleMillis) {
     isConnected = true;

@@ -29,6 +29,7 @@ final class CursorTable {
 
   private static final long MAX_SKIPPED_MILLIS = 2_000;
   private static final long SUSPICION_MILLIS = 15_000;
+  private static final long SILENCE_MILLIS = 500;
 
   private final StoreEnvironment environment;
   private final MetadataView metadata;
@@ -38,6 +39,8 @@ final class CursorTable {
   private final Map<Long, StoreCursor> cursors = new LinkedHashMap<>();
   private final Map<String, Long> suspicionEndMillis = new HashMap<>();
   private final Map<String, Long> receivedBytesByAddress = new HashMap<>();
+  private final CongestionMonitor congestion = new CongestionMonitor();
+  private final Map<String, Long> contactMillisByAddress = new HashMap<>();
   private long stepMillis;
   private long activeMillis;
   private boolean hasSkippedPause;
@@ -76,10 +79,12 @@ final class CursorTable {
   }
 
   void handleOffer(String address, Offer offer) {
+    contactMillisByAddress.put(address, activeMillis);
     routeMessage(address, offer.cursorId(), cursor -> cursor.handleOffer(address, offer));
   }
 
   void handlePush(String address, Push push) {
+    contactMillisByAddress.put(address, activeMillis);
     receivedBytesByAddress.merge(address, (long) Entry.sumBytes(push.entries()), Long::sum);
     routeMessage(address, push.cursorId(), cursor -> cursor.handlePush(address, push));
   }
@@ -99,6 +104,7 @@ final class CursorTable {
         !hasSkippedPause && elapsedMillis > MAX_STEP_MILLIS && elapsedMillis < MAX_SKIPPED_MILLIS;
     activeMillis += hasSkippedPause ? TIMER_INTERVAL_MILLIS : elapsedMillis;
     updateWindow();
+    congestion.resetIfCaughtUp(activeMillis);
     long bufferedBytes = 0;
     for (StoreCursor cursor : cursors.values()) {
       cursor.checkTimers();
@@ -120,6 +126,16 @@ final class CursorTable {
   /** Returns the bytes that the store has pushed to all cursors. */
   long getReceivedBytes(Broker store) {
     return receivedBytesByAddress.getOrDefault(store.address(), 0L);
+  }
+
+  CongestionMonitor getCongestion() {
+    return congestion;
+  }
+
+  /** Offers have a connection of their own, so queued pushes do not make a store look silent. */
+  boolean isResponsive(Broker store) {
+    return activeMillis
+        < contactMillisByAddress.getOrDefault(store.address(), Long.MIN_VALUE) + SILENCE_MILLIS;
   }
 
   boolean isLocal(Broker store) {

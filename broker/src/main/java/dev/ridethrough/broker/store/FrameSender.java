@@ -104,7 +104,7 @@ final class FrameSender {
       unsentFrames.remove(frame.id);
       transmissions.put(frame.id, new Transmission(frame.message.getByteCount(), nowMillis));
       unansweredBytes += frame.message.getByteCount();
-      frame.message.sendMessage(transport, address, Channel.STORE_APPEND);
+      frame.message.sendMessage(transport, address, Channel.STORE_APPEND, () -> {});
     }
   }
 

@@ -36,9 +36,16 @@ final class MessageParts {
   }
 
   /** Retains the buffers until the transport has written or dropped the message. */
-  void sendMessage(Transport transport, String address, Channel channel) {
+  void sendMessage(Transport transport, String address, Channel channel, Runnable releaseListener) {
     buffers.forEach(SharedBuffer::retainBuffer);
-    transport.sendParts(address, channel, parts, this::releaseBuffers);
+    transport.sendParts(
+        address,
+        channel,
+        parts,
+        () -> {
+          releaseBuffers();
+          releaseListener.run();
+        });
   }
 
   void releaseBuffers() {

@@ -2,6 +2,7 @@ package dev.ridethrough.broker.store;
 
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.node.Transport.Channel;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -13,6 +14,8 @@ final class Outbox {
 
   private final Transport transport;
   private final Map<Destination, MessageCodec> batches = new LinkedHashMap<>();
+
+  private final Map<Destination, Long> queuedBytes = new HashMap<>();
 
   Outbox(Transport transport) {
     this.transport = transport;
@@ -35,9 +38,26 @@ final class Outbox {
     }
   }
 
+  /** Returns the bytes that the transport has neither written to the socket nor dropped. */
+  long getQueuedBytes(String address, Channel channel) {
+    return queuedBytes.getOrDefault(new Destination(address, channel), 0L);
+  }
+
+  private void addQueuedBytes(Destination destination, long byteCount) {
+    if (queuedBytes.merge(destination, byteCount, Long::sum) == 0) {
+      queuedBytes.remove(destination);
+    }
+  }
+
   private void sendBatch(Destination destination, MessageCodec batch) {
     MessageParts message = batch.encodeMessages();
-    message.sendMessage(transport, destination.address(), destination.channel());
+    long byteCount = message.getByteCount();
+    addQueuedBytes(destination, byteCount);
+    message.sendMessage(
+        transport,
+        destination.address(),
+        destination.channel(),
+        () -> addQueuedBytes(destination, -byteCount));
     message.releaseBuffers();
   }
 }

@@ -207,7 +207,9 @@ final class StoreCursor implements LogCursor {
   /** Also takes the late pushes of an earlier source, so that changes never prevent progress. */
   void handlePush(String address, Push push) {
     for (Entry entry : push.entries()) {
-      if (!receivedIds.containsEntry(entry.header())) {
+      boolean isDuplicate = receivedIds.containsEntry(entry.header());
+      table.getCongestion().recordEntry(entry.header().byteCount(), isDuplicate);
+      if (!isDuplicate) {
         receivedIds.addEntry(entry.header());
         entry.readRecords(this::addRecord);
         entryMillis = table.getActiveMillis();
@@ -292,12 +294,23 @@ final class StoreCursor implements LogCursor {
     inferiorCount = bestCount > currentCount ? inferiorCount + 1 : 0;
     if (currentCount == 0 || (receivedBytes >= limitBytes && !hasGap())) {
       progressMillis = nowMillis;
+    } else {
+      table.getCongestion().recordOverdueEntry(nowMillis);
     }
-    long stallMillis = (isReplay || isBusy ? REPLAY_STALL_MILLIS : LIVE_STALL_MILLIS) << stallCount;
+    int doublingCount =
+        table.isResponsive(current.store) ? table.getCongestion().getDoublingCount() : 0;
+    if (doublingCount > 0) {
+      current.scheduleProbe();
+    }
+    long stallMillis =
+        (isReplay || isBusy ? REPLAY_STALL_MILLIS : LIVE_STALL_MILLIS)
+            << Math.max(stallCount, doublingCount);
+    int maxInferiorCount =
+        (currentCount == 0 && !isBusy ? 1 : INFERIOR_CHECK_COUNT) << (doublingCount / 2);
     if (nowMillis - progressMillis >= stallMillis) {
       stallCount = Math.min(stallCount + 1, MAX_STALL_DOUBLINGS);
       replaceSource(current, best);
-    } else if (inferiorCount >= (currentCount == 0 && !isBusy ? 1 : INFERIOR_CHECK_COUNT)) {
+    } else if (inferiorCount >= maxInferiorCount) {
       replaceSource(current, best);
     } else if (overdueIds.isEmpty() && nowMillis - sourceChangeMillis >= STABLE_SOURCE_MILLIS) {
       checkIntervalMillis = MIN_CHECK_INTERVAL_MILLIS;

@@ -39,6 +39,15 @@ final class SubscriptionTable implements EntryIndex.Listener {
 
   private static final int MAX_PENDING_READ_COUNT = 4;
 
+  /**
+   * No push starts while this much waits for its connection. A queued push cannot be withdrawn, so
+   * those of abandoned subscriptions would otherwise delay the current ones without a limit.
+   */
+  static final int MAX_QUEUED_BYTES = 2 * MAX_READ_BYTES;
+
+  /** A connection that drains causes no step. */
+  private static final long QUEUE_POLL_MILLIS = 2;
+
   private static final class Subscription {
     final String address;
     final Subscribe request;
@@ -77,6 +86,10 @@ final class SubscriptionTable implements EntryIndex.Listener {
       heldBytes = 0;
     }
 
+    Channel getChannel() {
+      return request.isReplay() ? Channel.STORE_REPLAY : Channel.STORE_LIVE;
+    }
+
     boolean canPush() {
       return !isReading && sentBytes < limitBytes && !pendingIds.isEmpty();
     }
@@ -95,6 +108,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
   private final SequencedSet<Subscription> dueOffers = new LinkedHashSet<>();
   private final SequencedSet<Subscription> lingeringPushes = new LinkedHashSet<>();
   private final SequencedSet<Subscription> lingeringOffers = new LinkedHashSet<>();
+  private final SequencedSet<Subscription> blockedSubscriptions = new LinkedHashSet<>();
   private long nextOfferMillis = Long.MIN_VALUE;
   private long nowMillis;
   private long nextExpiryMillis = Long.MIN_VALUE;
@@ -154,6 +168,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
           subscription.request.partition(),
           (_, siblings) -> siblings.remove(subscription) && siblings.isEmpty() ? null : siblings);
       changedSubscriptions.remove(subscription);
+      blockedSubscriptions.remove(subscription);
       dueOffers.remove(subscription);
       lingeringPushes.remove(subscription);
       lingeringOffers.remove(subscription);
@@ -185,6 +200,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
 
   void doWork(long timeMillis) {
     nowMillis = timeMillis;
+    resumeBlockedSubscriptions();
     while (!changedSubscriptions.isEmpty()) {
       pushFromMemory(changedSubscriptions.removeFirst());
     }
@@ -212,8 +228,36 @@ final class SubscriptionTable implements EntryIndex.Listener {
     }
   }
 
-  /** Returns when the next offer or lingering push is due. */
+  /** They go first, in the order in which they were blocked. */
+  private void resumeBlockedSubscriptions() {
+    if (!blockedSubscriptions.isEmpty()) {
+      for (Subscription subscription : List.copyOf(blockedSubscriptions)) {
+        if (!isQueueFull(subscription)) {
+          blockedSubscriptions.remove(subscription);
+          pushFromMemory(subscription);
+        }
+      }
+    }
+  }
+
+  private boolean blockIfQueueIsFull(Subscription subscription) {
+    boolean isFull = isQueueFull(subscription);
+    if (isFull) {
+      blockedSubscriptions.add(subscription);
+    }
+    return isFull;
+  }
+
+  private boolean isQueueFull(Subscription subscription) {
+    return outbox.getQueuedBytes(subscription.address, subscription.getChannel())
+        >= MAX_QUEUED_BYTES;
+  }
+
+  /** Returns when the next offer or push may be due. */
   long getDeadlineMillis() {
+    if (!blockedSubscriptions.isEmpty()) {
+      return nowMillis + QUEUE_POLL_MILLIS;
+    }
     long offerMillis =
         lingeringOffers.isEmpty() ? Long.MAX_VALUE : lingeringOffers.getFirst().offerMillis;
     return Math.min(
@@ -222,7 +266,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
   }
 
   private void pushFromMemory(Subscription subscription) {
-    while (subscription.canPush()) {
+    while (subscription.canPush() && !blockIfQueueIsFull(subscription)) {
       List<Entry> entries = new ArrayList<>();
       for (StoredEntry location :
           takeEntries(subscription, PUSH_BYTES, entry -> entry.findInMemory() != null)) {
@@ -244,7 +288,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
     while (queue.reader().getPendingCount() < MAX_PENDING_READ_COUNT
         && !queue.subscriptions().isEmpty()) {
       Subscription subscription = queue.subscriptions().removeFirst();
-      if (subscription.canPush()) {
+      if (subscription.canPush() && !blockIfQueueIsFull(subscription)) {
         subscription.isReading = true;
         queue
             .reader()
@@ -317,7 +361,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
     Subscribe request = subscription.request;
     outbox.addMessage(
         subscription.address,
-        request.isReplay() ? Channel.STORE_REPLAY : Channel.STORE_LIVE,
+        subscription.getChannel(),
         new Push(
             request.cursorId(),
             request.epoch(),

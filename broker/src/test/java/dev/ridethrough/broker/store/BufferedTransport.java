@@ -7,12 +7,15 @@ import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Uses the handlers' buffers as the TCP transport does. It keeps the parts of each message for a
  * time, and fails if their memory changes meanwhile.
  */
-record BufferedTransport(SimulatedProcess<?> process, Scheduler scheduler) implements Transport {
+record BufferedTransport(
+    SimulatedProcess<?> process, Scheduler scheduler, Map<String, SlowLink> linksByAddress)
+    implements Transport {
   private static final long RELEASE_DELAY_MILLIS = 30;
 
   @Override
@@ -45,6 +48,15 @@ record BufferedTransport(SimulatedProcess<?> process, Scheduler scheduler) imple
   @Override
   public void sendParts(
       String address, Channel channel, List<ByteBuffer> parts, Runnable releaseListener) {
+    SlowLink link = linksByAddress.get(address);
+    if (link != null) {
+      link.addMessage(
+          process.getIdentity().address(),
+          channel,
+          parts.stream().mapToLong(ByteBuffer::remaining).sum(),
+          () -> process.sendParts(address, channel, parts, releaseListener));
+      return;
+    }
     process.sendParts(address, channel, parts);
     if (parts.stream().noneMatch(ByteBuffer::isDirect)) {
       releaseListener.run();

@@ -21,7 +21,9 @@ import dev.ridethrough.simulator.SimulatedDisk;
 import dev.ridethrough.simulator.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -129,6 +131,7 @@ final class StoreCluster {
 
   private final NavigableMap<Long, BrokerMetadata> metadataByTime = new TreeMap<>();
   private final List<HistoryPosition> history = new ArrayList<>();
+  private final Map<String, SlowLink> linksByAddress = new HashMap<>();
   private long termId = 1;
   private int processCount;
 
@@ -225,6 +228,13 @@ final class StoreCluster {
     }
   }
 
+  /** Limits the bandwidth towards {@code process}. */
+  SlowLink addSlowLink(SimulatedProcess<?> process, long bytesPerMilli) {
+    SlowLink link = new SlowLink(scheduler, bytesPerMilli);
+    linksByAddress.put(process.getIdentity().address(), link);
+    return link;
+  }
+
   Runnable cutLink(String rack, String otherRack) {
     Set<String> racks = Set.of(rack, otherRack);
     return simulation
@@ -262,7 +272,7 @@ final class StoreCluster {
     return new StoreEnvironment(
         node.clock(),
         node.random(),
-        new BufferedTransport((SimulatedProcess<?>) node.transport(), scheduler),
+        new BufferedTransport((SimulatedProcess<?>) node.transport(), scheduler, linksByAddress),
         node.memory(),
         view);
   }
