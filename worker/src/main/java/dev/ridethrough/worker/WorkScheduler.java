@@ -132,7 +132,7 @@ final class WorkScheduler {
 
   /** Returns the next multiple of {@code intervalMillis}, so that all jobs share their wake-ups. */
   static long alignDeadline(long nowMillis, long intervalMillis) {
-    return (Math.floorDiv(nowMillis, intervalMillis) + 1) * intervalMillis;
+    return Clock.alignDeadline(nowMillis, intervalMillis);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -54,11 +55,10 @@ final class FailureDetector implements Agent, Transport.Handler {
   private long overdueMillis;
   private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private boolean member;
-  private boolean skipsHeartbeats;
   private long membershipVersion;
   private long lastStepMillis;
   private long runningMillis;
-  private long nextHeartbeatMillis;
+  private long nextHeartbeatMillis = Long.MIN_VALUE / 2;
 
   /** The state machine's offset when the input stalled, or Long.MAX_VALUE. */
   private long stallOffset = Long.MAX_VALUE;
@@ -82,7 +82,7 @@ final class FailureDetector implements Agent, Transport.Handler {
     idleIntervalMillis =
         peerMonitor.isAnyPeerSilent()
             ? IDLE_INTERVAL_MILLIS
-            : Math.clamp(nextHeartbeatMillis - runningMillis, 1, maxIntervalMillis);
+            : Math.clamp(nextHeartbeatMillis - lastStepMillis, 1, maxIntervalMillis);
     return idleIntervalMillis;
   }
 
@@ -124,20 +124,22 @@ final class FailureDetector implements Agent, Transport.Handler {
     if (client.isReady() && membershipVersion != client.getState().getMembershipVersion()) {
       updateWatches();
     }
-    if (runningMillis >= nextHeartbeatMillis) {
-      nextHeartbeatMillis = runningMillis + HEARTBEAT_INTERVAL_MILLIS;
+    peerMonitor.sendProbes(runningMillis, nowMillis);
+    if (nowMillis >= nextHeartbeatMillis) {
+      nextHeartbeatMillis = Clock.alignDeadline(nowMillis, HEARTBEAT_INTERVAL_MILLIS);
       byte[] request = encodeHeartbeat(false);
-      skipsHeartbeats = isLargeFleet() && !skipsHeartbeats;
+      boolean skipsHeartbeats = isLargeFleet() && nextHeartbeatMillis % (2 * HEARTBEAT_INTERVAL_MILLIS) == 0;
       for (Entry entry : entries) {
         NodeState target = entry.watch().getTarget();
-        if (!skipsHeartbeats
-            || target.identity().role() != NodeIdentity.Role.WORKER
-            || !target.reporters().isEmpty()) {
+        boolean isSkipped =
+            skipsHeartbeats
+                && target.identity().role() == NodeIdentity.Role.WORKER
+                && target.reporters().isEmpty();
+        if (!isSkipped && !peerMonitor.hasJustProbed(target.identity())) {
           sendHeartbeat(getAddress(entry), request);
         }
       }
     }
-    peerMonitor.sendProbes(runningMillis);
     return member ? appendReports() : 0;
   }
 

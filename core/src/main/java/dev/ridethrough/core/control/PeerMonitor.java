@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeIdentity;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.function.Consumer;
  * Tells within about 150 ms that a peer has stopped, so that another node can duplicate its work.
  * It probes a peer only while callers keep asking about it, and writes nothing to the log.
  *
- * <p>All times are this node's running time, which excludes its own pauses.
+ * <p>Silence is measured in this node's running time, which excludes its own pauses.
  */
 public final class PeerMonitor {
   /** How often a peer is probed. */
@@ -38,7 +39,10 @@ public final class PeerMonitor {
   private static final class Peer {
     long demandEndMillis;
     long fastDemandEndMillis;
-    long lastProbeMillis = -RETENTION_MILLIS;
+
+    /** In monotonic time, to whose multiples of the interval the probes are aligned. */
+    long lastProbeMillis = Long.MIN_VALUE / 2;
+
     long unansweredSinceMillis = NEVER;
     long overdueMillis;
     boolean hasResponded;
@@ -49,6 +53,7 @@ public final class PeerMonitor {
   private final Consumer<String> probeSender;
   private final Map<NodeIdentity, Peer> peers = new LinkedHashMap<>();
   private long nowMillis;
+  private long monotonicMillis;
   private long resumptionEndMillis;
   private int intervalFactor = 1;
 
@@ -122,10 +127,16 @@ public final class PeerMonitor {
     return false;
   }
 
-  void sendProbes(long runningMillis) {
+  void sendProbes(long runningMillis, long newMonotonicMillis) {
     nowMillis = runningMillis;
+    monotonicMillis = newMonotonicMillis;
     peers.values().removeIf(peer -> nowMillis - peer.demandEndMillis > RETENTION_MILLIS);
     peers.forEach(this::probeIfDue);
+  }
+
+  /** Returns whether the latest {@link #sendProbes} has sent a request to {@code node}. */
+  boolean hasJustProbed(NodeIdentity node) {
+    return peers.get(node) instanceof Peer peer && peer.lastProbeMillis == monotonicMillis;
   }
 
   void handleResponse(String address, Heartbeat response) {
@@ -168,8 +179,8 @@ public final class PeerMonitor {
             ? ProbeRate.FAST
             : ProbeRate.SLOW;
     if (nowMillis < peer.demandEndMillis
-        && nowMillis - peer.lastProbeMillis >= intervalFactor * rate.intervalMillis) {
-      peer.lastProbeMillis = nowMillis;
+        && monotonicMillis >= Clock.alignDeadline(peer.lastProbeMillis, intervalFactor * rate.intervalMillis)) {
+      peer.lastProbeMillis = monotonicMillis;
       peer.unansweredSinceMillis = Math.min(peer.unansweredSinceMillis, nowMillis);
       probeSender.accept(node.address());
     }

@@ -12,4 +12,9 @@ public interface Clock {
   default long getMonotonicMillis() {
     return Math.floorDiv(getNanos(), 1_000_000L);
   }
+
+  /** Returns the next multiple of {@code intervalMillis}, so that timers share their wake-ups. */
+  static long alignDeadline(long nowMillis, long intervalMillis) {
+    return (Math.floorDiv(nowMillis, intervalMillis) + 1) * intervalMillis;
+  }
 }

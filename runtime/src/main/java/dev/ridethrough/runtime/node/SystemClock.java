@@ -1,9 +1,24 @@
 package dev.ridethrough.runtime.node;
 
+import java.util.concurrent.TimeUnit;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import dev.ridethrough.core.node.Clock;
 
-/** The operating system's clocks. */
+/**
+ * The operating system's clocks. The monotonic one starts in phase with the wall clock, so the
+ * timers that nodes align to their intervals expire together, and their messages share a wake-up.
+ * See {@code journal/aligned-timers.md}.
+ */
 public final class SystemClock implements Clock {
+  /** A multiple of all aligned intervals. */
+  private static final long PHASE_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final long OFFSET_NANOS =
+      Math.floorMod(
+          Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS) - System.nanoTime(),
+          PHASE_PERIOD_NANOS);
+
   @Override
   public long getEpochMillis() {
     return System.currentTimeMillis();
@@ -11,6 +26,6 @@ public final class SystemClock implements Clock {
 
   @Override
   public long getNanos() {
-    return System.nanoTime();
+    return System.nanoTime() + OFFSET_NANOS;
   }
 }
