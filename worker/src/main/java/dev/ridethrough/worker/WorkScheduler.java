@@ -4,7 +4,6 @@ import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.StepDeadline;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -46,6 +45,12 @@ final class WorkScheduler {
     /** The last polling cycle in which it had no work. */
     private long idleCycle = -1;
 
+    /** The sort keys, as of the latest sort. */
+    private long rank;
+
+    private Priority knownPriority = Priority.BACKGROUND;
+    private boolean isPriorityStale = true;
+
     private boolean isAsleep;
     private long deadlineMillis;
 
@@ -59,6 +64,7 @@ final class WorkScheduler {
       if (isAsleep) {
         isAsleep = false;
         idleCycle = -1;
+        isPriorityStale = true;
         awakeTasks.add(this);
       }
     }
@@ -105,11 +111,6 @@ final class WorkScheduler {
   private static final int MANY_TASKS_COUNT = 180;
 
   private static final long MANY_TASKS_POLL_INTERVAL_MILLIS = 100;
-
-  private static final Comparator<Task> ORDER =
-      Comparator.comparingLong(Task::getRank)
-          .thenComparing(task -> task.priority.get())
-          .thenComparingLong(task -> task.number);
 
   private final Clock clock;
   private final List<Task> tasks = new ArrayList<>();
@@ -185,7 +186,7 @@ final class WorkScheduler {
   /** Runs one step of the first task that has work, and returns its work count, or 0. */
   int runNextStep() {
     wakeDueTasks();
-    awakeTasks.sort(ORDER);
+    sortAwakeTasks();
     int workCount = clock.getNanos() - cycleEndNanos < 0 ? continueCycle() : 0;
     if (workCount > 0) {
       return workCount;
@@ -193,6 +194,27 @@ final class WorkScheduler {
     cycle++;
     cycleEndNanos = clock.getNanos();
     return continueCycle();
+  }
+
+  /** Among many tasks, only those that have run or woken are asked for their priority again. */
+  private void sortAwakeTasks() {
+    for (Task task : awakeTasks) {
+      task.rank = task.getRank();
+      if (task.isPriorityStale || !hasManyTasks()) {
+        task.isPriorityStale = false;
+        task.knownPriority = task.priority.get();
+      }
+    }
+    awakeTasks.sort(WorkScheduler::compareTasks);
+  }
+
+  private static int compareTasks(Task left, Task right) {
+    if (left.rank != right.rank) {
+      return Long.compare(left.rank, right.rank);
+    }
+    return left.knownPriority != right.knownPriority
+        ? left.knownPriority.compareTo(right.knownPriority)
+        : Long.compare(left.number, right.number);
   }
 
   private void wakeDueTasks() {
@@ -224,6 +246,7 @@ final class WorkScheduler {
       long startNanos = clock.getNanos();
       int workCount = task.step.getAsInt();
       long stepNanos = clock.getNanos() - startNanos;
+      task.isPriorityStale = true;
       long virtualStartNanos = task.getVirtualStartNanos();
       virtualNanos =
           hasManyTasks()

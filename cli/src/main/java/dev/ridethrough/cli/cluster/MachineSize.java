@@ -10,6 +10,12 @@ public record MachineSize(int coreCount, long memoryMib) {
   /** Below this heap, partly used huge pages would be a large share of the process. */
   private static final long SMALL_HEAP_MIB = 1024;
 
+  /**
+   * Up to this heap, the launcher chooses the Serial collector. Huge pages then add only 8 MB, and
+   * save an eighth of an idle worker's CPU. See {@code journal/aligned-timers.md}.
+   */
+  private static final long MAX_SERIAL_HEAP_MIB = 256;
+
   /** Keeps object references compressed. */
   private static final long MAX_WORKER_HEAP_MIB = 24 << 10;
 
@@ -55,7 +61,7 @@ public record MachineSize(int coreCount, long memoryMib) {
           case WORKER -> Math.clamp(memoryMib / 2 / nodeCount, 96L, MAX_WORKER_HEAP_MIB);
         };
     List<String> options = new ArrayList<>(List.of("-Xmx" + heapMib + "m"));
-    if (heapMib < SMALL_HEAP_MIB) {
+    if (heapMib < SMALL_HEAP_MIB && heapMib > MAX_SERIAL_HEAP_MIB) {
       options.add("-XX:-UseTransparentHugePages");
     }
     // The processor count sizes the collector's and the compiler's thread pools.

@@ -1,12 +1,12 @@
 package dev.ridethrough.worker.state.array;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Entropy-codes an array of longs whose length the reader knows. A value's class is its sign and
@@ -24,7 +24,7 @@ public final class IntegerCodec {
     for (int index = 0; index < count; index++) {
       frequencies[classifyValue(values[index])]++;
     }
-    int[] classes = IntStream.range(0, CLASS_COUNT).filter(kind -> frequencies[kind] > 0).toArray();
+    int[] classes = listOccurringClasses(frequencies);
     IntArrays.stableSort(classes, (left, right) -> frequencies[right] - frequencies[left]);
     int[] codeLengths = new int[CLASS_COUNT];
     long rankBitCount = 0;
@@ -229,5 +229,16 @@ public final class IntegerCodec {
     long[] words = allocateWords((long) byteCount * Byte.SIZE);
     reader.readWords(words, byteCount);
     return words;
+  }
+
+  /** A stream would take most of the time of a small partial's encoding. */
+  private static int[] listOccurringClasses(int[] frequencies) {
+    IntArrayList classes = new IntArrayList();
+    for (int valueClass = 0; valueClass < frequencies.length; valueClass++) {
+      if (frequencies[valueClass] > 0) {
+        classes.add(valueClass);
+      }
+    }
+    return classes.toIntArray();
   }
 }
