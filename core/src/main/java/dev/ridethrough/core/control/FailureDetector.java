@@ -1,7 +1,7 @@
 package dev.ridethrough.core.control;
 
-import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
@@ -128,7 +128,8 @@ final class FailureDetector implements Agent, Transport.Handler {
     if (nowMillis >= nextHeartbeatMillis) {
       nextHeartbeatMillis = Clock.alignDeadline(nowMillis, HEARTBEAT_INTERVAL_MILLIS);
       byte[] request = encodeHeartbeat(false);
-      boolean skipsHeartbeats = isLargeFleet() && nextHeartbeatMillis % (2 * HEARTBEAT_INTERVAL_MILLIS) == 0;
+      boolean skipsHeartbeats =
+          isLargeFleet() && nextHeartbeatMillis % (2 * HEARTBEAT_INTERVAL_MILLIS) == 0;
       for (Entry entry : entries) {
         NodeState target = entry.watch().getTarget();
         boolean isSkipped =

@@ -179,7 +179,8 @@ public final class PeerMonitor {
             ? ProbeRate.FAST
             : ProbeRate.SLOW;
     if (nowMillis < peer.demandEndMillis
-        && monotonicMillis >= Clock.alignDeadline(peer.lastProbeMillis, intervalFactor * rate.intervalMillis)) {
+        && monotonicMillis
+            >= Clock.alignDeadline(peer.lastProbeMillis, intervalFactor * rate.intervalMillis)) {
       peer.lastProbeMillis = monotonicMillis;
       peer.unansweredSinceMillis = Math.min(peer.unansweredSinceMillis, nowMillis);
       probeSender.accept(node.address());

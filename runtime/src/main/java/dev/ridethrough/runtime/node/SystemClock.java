@@ -1,9 +1,9 @@
 package dev.ridethrough.runtime.node;
 
-import java.util.concurrent.TimeUnit;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import dev.ridethrough.core.node.Clock;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The operating system's clocks. The monotonic one starts in phase with the wall clock, so the

@@ -1,9 +1,9 @@
 package dev.ridethrough.worker.state.array;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
