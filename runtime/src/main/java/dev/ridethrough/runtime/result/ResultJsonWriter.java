@@ -15,6 +15,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +107,7 @@ public final class ResultJsonWriter implements AutoCloseable {
   public ResultJsonWriter writeGroupStart(GroupHeader group) {
     writeBytes(GROUP_PREFIX);
     writeObject(keyNames, group.key());
-    writeBytes(GROUP_INFIXES.get(group.status()));
+    writeBytes(Objects.requireNonNull(GROUP_INFIXES.get(group.status())));
     return this;
   }
 
