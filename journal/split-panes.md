@@ -24,3 +24,8 @@ A pane is split if it would take half of `max_log_size` at 32 MB/s and exceeds 1
 - **A block has rows beyond its pane.** Simulation seed 83 found a table change that took effect before an acknowledged row. A commit's stored panes and a manifest's table version now reach the unsplit pane's end.
 
 A quarter of the simulation's jobs have panes of 250 or 700 ms.
+
+## Open
+
+Only the watermark closes a pane. Unsorted input holds it at the window's start, or moves it to the last pane at once. A ledger command that closes the next pane by the log's size would cover that,
+but the watermark must then leave it some panes.

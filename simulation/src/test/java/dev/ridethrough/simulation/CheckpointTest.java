@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checkpoints replace the input of open windows, and of closed ones that take late rows. */
 final class CheckpointTest {
@@ -62,6 +63,23 @@ final class CheckpointTest {
     fixture.postRows(2, 101, 2);
     fixture.closeUntilMinute(1_440);
     fixture.assertCounts(1_440, ITEM_COUNT + 3, 13 * ITEM_COUNT + 4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the watermark closes a pane, and it is in the window's last one",
+      withExceptions = AssertionError.class)
+  void trimsUnsortedInputOfALongPane() {
+    CheckpointFixture fixture =
+        CheckpointFixture.createWithOneQuery(
+            EAGER_POLICY, formatWindow("TUMBLE", 1_440), ONE_PARTITION);
+    fixture.closeUntilMinute(1_439);
+    for (int minute = 0; minute < 10; minute++) {
+      fixture.postRows(minute, 0, ITEM_COUNT);
+      fixture.scheduler.runFor(10_000);
+    }
+
+    assertThat(fixture.job.findInputFloorMillis()).isGreaterThan(getMillis(1_439));
   }
 
   @Test

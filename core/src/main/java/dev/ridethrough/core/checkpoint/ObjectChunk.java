@@ -1,10 +1,11 @@
 package dev.ridethrough.core.checkpoint;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.log.LogRecord;
 import java.util.OptionalInt;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 
 /**
  * The records of a checkpoint topic. Each has a version, the checksum of its {@link StoredObject},
@@ -22,8 +23,13 @@ final class ObjectChunk {
     return Math.max(1, Math.ceilDiv(object.byteCount(), CONTENT_BYTES));
   }
 
+  /** Both CRCs are intrinsics, and so fast in code that runs too rarely to be compiled. */
   static long computeChecksum(byte[] bytes, int startIndex, int byteCount) {
-    return Hashing.xxh3_64().hashBytesToLong(bytes, startIndex, byteCount);
+    CRC32C high = new CRC32C();
+    CRC32 low = new CRC32();
+    high.update(bytes, startIndex, byteCount);
+    low.update(bytes, startIndex, byteCount);
+    return high.getValue() << Integer.SIZE | low.getValue();
   }
 
   static byte[] encodeChunk(StoredObject object, byte[] content, int index) {

@@ -7,7 +7,7 @@ import dev.ridethrough.core.codec.ByteWriter;
  * Identifies an immutable byte array in a partition of a checkpoint topic.
  *
  * @param timestampMillis the log timestamp of its chunks, by which they are both read and trimmed
- * @param checksum the XXH3 hash of its content
+ * @param checksum the CRC-32C and the CRC-32 of its content
  */
 public record StoredObject(long timestampMillis, int byteCount, long checksum) {
   public static StoredObject readFrom(ByteReader reader) {

@@ -13,7 +13,7 @@ final class ObjectChunkTest {
   private static final StoredObject OBJECT =
       new StoredObject(0, CONTENT.length, ObjectChunk.computeChecksum(CONTENT, 0, CONTENT.length));
   private static final String VERSION_1_SAMPLE =
-      "013b73ae32769bceeb0000000000000000010203044b07d90b996d16";
+      "011d80bc551ef230f1000000000000000001020358f919171d36220d";
 
   @Test
   void decodesChunkOfVersion1() {

@@ -21,7 +21,7 @@ public record CheckpointPolicy(
     long partBytes) {
 
   public static final CheckpointPolicy DEFAULT =
-      new CheckpointPolicy(600_000, 256 << 20, 64, 300_000, 4, 1 << 20);
+      new CheckpointPolicy(600_000, 256 << 20, 80, 300_000, 4, 1 << 20);
 
   /** The log holds two intervals, and up to as many again for partitions with little input. */
   private static final int MIN_INTERVALS_PER_LOG = 16;

@@ -21,10 +21,22 @@ import java.util.stream.IntStream;
 public final class PartCodec {
   private static final int VERSION = 1;
 
+  /** Sizes the buffer, whose growth would copy it several times. */
+  private static final int EXPECTED_KEY_BYTES = 16;
+
   private PartCodec() {}
 
   public static byte[] encodeRows(AggregationState aggregation, List<StoredRows> rows) {
-    ByteWriter writer = new ByteWriter().writeByte(VERSION);
+    ByteWriter writer =
+        new ByteWriter(
+                EXPECTED_KEY_BYTES
+                        * rows.stream()
+                            .flatMap(each -> each.segments().stream())
+                            .mapToInt(Segment::getPresentKeyCount)
+                            .max()
+                            .orElse(0)
+                    + EXPECTED_KEY_BYTES)
+            .writeByte(VERSION);
     writer.writeList(
         rows,
         each ->

@@ -167,7 +167,8 @@ public final class KeyDictionary {
     orderedMemberCount = memberCount;
   }
 
-  private RowSet readKeyRows(ByteReader reader) {
+  /** Decodes keys that {@link #writeKeys} wrote, and inserts only their groups. */
+  RowSet readKeyRows(ByteReader reader) {
     RowSet groupRows = schema.createGroupRows().readRows(reader, 0);
     if (!schema.hasMembers()) {
       return groupRows;

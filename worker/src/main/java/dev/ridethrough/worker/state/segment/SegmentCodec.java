@@ -109,9 +109,8 @@ public final class SegmentCodec {
 
   /** Decodes as {@link #readSums} does, but indexes no key, and returns only the count of sums. */
   public static int verifySums(ByteReader reader, AggregationSchema schema) {
-    KeyDictionary dictionary = new KeyDictionary(schema);
-    dictionary.appendKeys(reader);
-    return readEntries(reader, schema, dictionary.getKeyCount()).size();
+    return readEntries(reader, schema, new KeyDictionary(schema).readKeyRows(reader).getRowCount())
+        .size();
   }
 
   private static List<Entries> readEntries(
