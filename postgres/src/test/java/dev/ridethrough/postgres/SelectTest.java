@@ -104,6 +104,34 @@ class SelectTest {
         .hasFieldOrPropertyWithValue("SQLState", "22012");
   }
 
+  @Test
+  void keepsTheOrderAndValuesOfColumnsThatNeedACast() throws SQLException {
+    assertThat(
+            SampleServer.queryRows(
+                connection,
+                "SELECT g::smallint, g::smallint, ARRAY[true, NULL], ARRAY[ARRAY['a b', 'c']],"
+                    + " ARRAY[12345678901234567890.5], NULL, DATE '2027-01-02' FROM"
+                    + " generate_series(1, 2) AS g ORDER BY g DESC"))
+        .containsExactly(
+            "2|2|{t,NULL}|{{\"a b\",c}}|{12345678901234567890.5}|null|2027-01-02",
+            "1|1|{t,NULL}|{{\"a b\",c}}|{12345678901234567890.5}|null|2027-01-02");
+  }
+
+  /** An interval is cast before it is read from the engine. */
+  @ParameterizedTest
+  @ValueSource(strings = {"'text'", "INTERVAL '1 second'"})
+  void streamsRowsUpToALateError(String column) throws SQLException {
+    connection.setAutoCommit(false);
+    Statement statement = connection.createStatement();
+    statement.setFetchSize(10_000);
+    ResultSet rows =
+        statement.executeQuery(
+            "SELECT 1 / (g - 500000), " + column + " FROM generate_series(1, 1000000000) AS g");
+
+    assertThat(rows.next()).isTrue();
+    assertThatThrownBy(() -> readRows(rows)).hasFieldOrPropertyWithValue("SQLState", "22012");
+  }
+
   /** {@code (c) IS TRUE} selects the same rows as {@code c}, but never limits a scan. */
   @ParameterizedTest
   @CsvSource(

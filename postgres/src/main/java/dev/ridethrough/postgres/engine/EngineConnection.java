@@ -84,16 +84,19 @@ final class EngineConnection implements AutoCloseable {
   }
 
   /** The statement is closed with this connection. */
-  PreparedStatement prepareQuery(ObjectNode query) {
+  PreparedStatement prepareQuery(String sql) {
+    return callEngine(() -> connection.prepareStatement(sql));
+  }
+
+  String formatQuery(ObjectNode query) {
     ObjectNode tree = SyntaxNodes.MAPPER.createObjectNode().put("error", false);
     tree.putArray("statements").addObject().set("node", query);
-    String sql = applyFunction("json_deserialize_sql", tree.toString());
-    return callEngine(() -> connection.prepareStatement(sql));
+    return applyFunction("json_deserialize_sql", tree.toString());
   }
 
   /** Evaluates expressions that read no column. */
   List<@Nullable Object> evaluateConstants(List<JsonNode> expressions) {
-    PreparedStatement statement = prepareQuery(SyntaxNodes.createSelect(expressions));
+    PreparedStatement statement = prepareQuery(formatQuery(SyntaxNodes.createSelect(expressions)));
     return callEngine(
         () -> {
           try (statement;
@@ -163,7 +166,7 @@ final class EngineConnection implements AutoCloseable {
     }
   }
 
-  static @Nullable Object convertValue(@Nullable Object value) throws SQLException {
+  private static @Nullable Object convertValue(@Nullable Object value) throws SQLException {
     return switch (value) {
       case null -> null;
       case OffsetDateTime time -> time.toInstant();

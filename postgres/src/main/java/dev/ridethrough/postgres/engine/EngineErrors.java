@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
 final class EngineErrors {
   /** The last line that names a kind of error, up to the excerpt of the rewritten query. */
   private static final Pattern MESSAGE =
-      Pattern.compile("(?s)(?:.*\\nError: )?([\\w ]+) Error: (.*?)(?:\\s+LINE \\d+:.*)?");
+      Pattern.compile(
+          "(?s)(?:.*\\nError: |Query failed: )?([\\w ]+) Error: (.*?)(?:\\s+LINE \\d+:.*)?");
 
   /** The first pattern that occurs in a message decides. */
   private static final List<Map.Entry<Pattern, SqlState>> STATES =

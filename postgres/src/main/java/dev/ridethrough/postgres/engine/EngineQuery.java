@@ -1,15 +1,13 @@
 package dev.ridethrough.postgres.engine;
 
+
 import dev.ridethrough.postgres.statement.Token;
 import dev.ridethrough.postgres.type.Field;
 import dev.ridethrough.postgres.type.PostgresType;
 import dev.ridethrough.runtime.result.RowCursor;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import java.time.Instant;
-import java.time.LocalDateTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,10 +21,11 @@ public final class EngineQuery implements RowCursor {
 
   private final EngineConnection connection;
   private final QueryRewriter rewriter;
+  private final String sql;
   private final PreparedStatement statement;
   private final List<Field> fields;
   private final Queue<@Nullable Object[]> batch = new ArrayDeque<>();
-  private @Nullable ResultSet results;
+  private @Nullable ChunkRows rows;
   private boolean isAtEnd;
 
   /** {@code parameters} has the SQL that replaces each parameter. */
@@ -38,12 +37,13 @@ public final class EngineQuery implements RowCursor {
       ObjectNode query = connection.parseQuery(QueryText.formatQuery(tokens, parameters));
       rewriter = new QueryRewriter(connection, context);
       rewriter.rewriteQuery(query);
-      statement = connection.prepareQuery(query);
+      sql = connection.formatQuery(query);
+      statement = connection.prepareQuery(sql);
       fields =
           NumericColumns.correctTypes(
               describeStatement(statement),
               query,
-              tree -> describeStatement(connection.prepareQuery(tree)));
+              tree -> describeStatement(connection.prepareQuery(connection.formatQuery(tree))));
     } catch (RuntimeException | StackOverflowError e) {
       connection.close();
       throw e;
@@ -87,38 +87,23 @@ public final class EngineQuery implements RowCursor {
 
   /** Returns whether it has reached the end. */
   private boolean readBatch() throws SQLException {
-    if (results == null) {
-      results = statement.executeQuery();
+    if (rows == null) {
+      rows = new ChunkRows(statement, sql);
     }
     while (batch.size() * fields.size() < MAX_BATCH_VALUE_COUNT) {
-      if (!results.next()) {
+      @Nullable Object[] row = rows.readRow();
+      if (row == null) {
         return true;
       }
-      @Nullable Object[] row = new Object[fields.size()];
       for (int index = 0; index < row.length; index++) {
-        row[index] = readValue(results, index);
+        if (row[index] instanceof Double number
+            && fields.get(index).type() == PostgresType.NUMERIC) {
+          row[index] = NumericColumns.convertDouble(number);
+        }
       }
       batch.add(row);
     }
     return false;
-  }
-
-  private @Nullable Object readValue(ResultSet row, int index) throws SQLException {
-    return switch (fields.get(index).type()) {
-      case TIMESTAMP -> row.getObject(index + 1, LocalDateTime.class);
-      case TIMESTAMPTZ -> {
-        // The driver's own conversion copies the default time zone for each value.
-        long micros = row.getLong(index + 1);
-        yield row.wasNull()
-            ? null
-            : Instant.ofEpochSecond(micros / 1_000_000, micros % 1_000_000 * 1_000);
-      }
-      case NUMERIC -> {
-        Object value = row.getObject(index + 1);
-        yield value instanceof Double number ? NumericColumns.convertDouble(number) : value;
-      }
-      default -> EngineConnection.convertValue(row.getObject(index + 1));
-    };
   }
 
   private List<Field> describeStatement(PreparedStatement prepared) {
