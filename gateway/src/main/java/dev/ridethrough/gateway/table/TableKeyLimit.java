@@ -112,7 +112,7 @@ final class TableKeyLimit {
     this.tableIndex = tableIndex;
     clock = environment.clock();
     JobPlan plan = ledger.getState().getPlan();
-    TableShards shards = new TableShards(plan.layout());
+    TableShards shards = TableShards.fromPlan(plan);
     table = plan.tables().get(tableIndex);
     shard = shards.getShard(table, PARTITION);
     int partitionCount = shards.getPartitionCount(table);

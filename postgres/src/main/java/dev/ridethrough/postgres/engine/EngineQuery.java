@@ -1,6 +1,5 @@
 package dev.ridethrough.postgres.engine;
 
-
 import dev.ridethrough.postgres.statement.Token;
 import dev.ridethrough.postgres.type.Field;
 import dev.ridethrough.postgres.type.PostgresType;

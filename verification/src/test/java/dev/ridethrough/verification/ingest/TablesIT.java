@@ -135,6 +135,21 @@ class TablesIT {
   }
 
   @Test
+  void takesTheFirstRowsOfATableAfterAnUpdateHasAddedLogPartitions() {
+    String jobFile = formatJob(METERS + TRANSFORMERS.formatted(""), LOAD_QUERY);
+    gateway
+        .submitJob(jobFile.replace("partitions: 4", "partitions: 4\n  log_partitions: 2"))
+        .requireStatus(201);
+    gateway
+        .updateJob(job, "", jobFile.replace("partitions: 4", "partitions: 8\n  log_partitions: 4"))
+        .requireStatus(200);
+
+    changeRows("transformers", "transformer_id,feeder_id\n1,100");
+
+    gateway.sendGet(getRowsPath("transformers") + "?key=1").requireStatus(200);
+  }
+
+  @Test
   void storesNothingOfRequestWithInvalidRow() {
     gateway
         .submitJob(formatJob(METERS + TRANSFORMERS.formatted(""), LOAD_QUERY))
