@@ -15,7 +15,8 @@ With two voters among them it stopped for good, and `brokers remove` hung withou
 
 The two dead stores stay *earlier* stores, since they may hold the only copies of an entry. No other store can rule that out: it sees no gap at the end of a dead writer's sequence.
 So their drain names them, and only `--accept-data-loss` gives one up. `scale/two-racks-lost-permanently` expects a plain `brokers remove` to succeed there, and is outdated on purpose.
-On real processes ingest went on, with acknowledgements of at most 2.1 s on an overloaded machine, and all windows became exact. The job stayed `recovering`, probably because no cursor can confirm its end without a read quorum.
+On real processes ingest went on, with acknowledgements of at most 2.1 s on an overloaded machine, and all windows became exact. The job stayed `recovering`, because no cursor can confirm its end without a read quorum.
+It is now `degraded` with the problem `brokers_down`, which names the brokers and the command. On real processes it was `running` again within 28 s of `brokers remove --accept-data-loss`.
 `scale/two-racks-of-five` needs `--fault-tolerance 2` for its loss of two voters.
 
 ## Tolerance 2
@@ -48,6 +49,9 @@ The silent voter may be alive, and count a vote or an acknowledgement that the o
 The recovering voter moves two terms on, and counts a report only once that voter has synced this term. From then on the reporter refuses everything that the silent voter began earlier.
 That costs one election, and replaces the 100 terms for learners too. A voter that falls silent after its report is skipped in the same way.
 
+The bound has three premises: `InlineExecutor` drops MicroRaft's election timeout, so every election of several voters follows a pre-vote; `RaftMember` counts only grants for its next term; and nothing calls `transferLeadership`.
+A second reader found that the argument holds. No tool has model-checked it.
+
 ## Split votes
 
 Of three voters, a member ignored the pre-vote of a rival that ranks lower, so only one could win. Of five, the second in rank wins with the votes of the two below it.
@@ -76,8 +80,21 @@ Every seventh seed of the simulation has five racks. `verification/run faults --
 with one broker down and one old disk, once each at 5,000 readings/s, without a violation.
 
 `benchmarks/run two-racks` at 200,000 readings/s on a shared machine, with one loss of each kind: no violation, and a worst delay of 0.93 s. Two racks could be lost again 8.1 to 10.4 s after the restart on empty disks.
-At 8M readings/s, three runs of four losses on a quiet machine were cut off after 240 s, without output. At a tolerance of 1 in the same five racks, the brokers took 0.83 to 0.87 cores and the gateways 1.33 to 1.37.
 
-**The target at 8M readings/s is missed, and the cause is not traced.** In one further run with `--long-window 20s`, the first loss, of two racks at once and silently, had not become exact after 295 s.
-Windows then closed 13 s late and were `unavailable`. That machine's CPUs waited for their host for 3,001 s in all, against 5,456 s of CPU time, so it may have been overloaded.
-The three earlier runs waited at most 23 s, but it is unknown how far they got. No run at this rate reached the checker, so the cost of tolerance 2 is not measured either.
+## At 8M readings/s
+
+One early run, on a machine that lost a third of its CPU to its host, had windows that closed 13 s late and were `unavailable` 5 minutes after the first loss. The guesses were repair traffic that starves live writes, and a stall.
+Neither showed in these runs of 592eae4a, on a shared machine, with `--long-window 20s` (40 s in the third). A preloaded library made `fdatasync` wait for one shared, throttled device.
+
+| rate, cores | log | outcome |
+| --- | --- | --- |
+| 8M/s, 16 | in memory | No violation; 969 ms for a silent loss and 1,114 ms for a kill. |
+| 8M/s, 16 | on a disk that writes 940 MB/s | No violation; 1,454 ms for a silent loss. The five stores wrote 570 MB/s. |
+| 2M/s, 16 overloaded | 115 MB/s of the 140 needed | The early run's symptom, before any loss. The lag grew by about 2.5 s a window. It shrank with three stores, and grew again with five. Repair took about a tenth of the device. |
+| 8M/s, 8 | 400 MB/s, then 200 for 25 s from the loss, then 900 | The lag peaked at 31 s. With no idle core, it had gone 105 s after the device was fast again, and every window became exact. |
+
+"13 s late" is only the time at which an open window gets its `unavailable` version. The device was always at its limit with input, so ingest did not collapse.
+Five copies need 570 MB/s, and the disk of the early run's kind of machine [sustained 530 to 630](bugs/late-results-under-load.md). That is the probable cause. It does not explain why one window was still not exact after 295 s, and that run left no trace.
+A reader that is short of CPU could [collapse for good](bugs/push-congestion.md), which would explain it, and is fixed.
+
+A live job now reports a saturated log as the problem `log_slow`. Writing only the three required copies during a backlog would have kept the third run on time. It was not built: redundancy would stay at its minimum for as long as the load lasts, and on separate disks each survivor must take the full rate anyway.

@@ -23,4 +23,7 @@ marked the window as finished in the control topic only. In the simulation, with
 A safe decision needs proof that every replica has answered and lacks the block. The `Log` interface has none: a cursor that is idle looks the same.
 On a log that is trimmed as a prefix, the test also contradicts `LostInputTest`, which requires the window's first block to stay at its offset in the same situation.
 
+With Kafka gone, the block stores could keep ranges, and workers already replay only the panes of unfinished windows. Trimming around the window is thus the fix that needs no guess.
+It still needs ranges in `ManifestTable`, whose 500,000 entries would otherwise end ingest, in `BrokerMetadata.Topic`, and in `WindowProgress`. It was not built.
+
 The job's state is `degraded`, and `missing_input` names the window.

@@ -11,6 +11,12 @@ final class BacklogMonitor {
   /** A gateway stops appending for a job at 24 MB. */
   private static final long MIN_BACKLOG_BYTES = 16 << 20;
 
+  /** Producers with few bytes in flight show a backlog as latency instead. */
+  private static final long MIN_BACKLOG_AGE_MILLIS = 500;
+
+  /** Below this, the stores are unreachable or stalled, which is no lack of bandwidth. */
+  private static final long MIN_SYNCED_BYTES = 10_000_000;
+
   private static final long PERIOD_MILLIS = 10_000;
   private static final long MIN_BACKLOG_MILLIS = PERIOD_MILLIS * 3 / 4;
 
@@ -35,14 +41,15 @@ final class BacklogMonitor {
     syncedBytes += byteCount;
   }
 
-  void recordPendingBytes(long byteCount, long nowMillis) {
+  /** {@code ageMillis} is that of the oldest pending frame. */
+  void recordPendingFrames(long byteCount, long ageMillis, long nowMillis) {
     backlogMillis += hasBacklog ? nowMillis - sampleMillis : 0;
-    hasBacklog = byteCount >= MIN_BACKLOG_BYTES;
+    hasBacklog = byteCount >= MIN_BACKLOG_BYTES || ageMillis >= MIN_BACKLOG_AGE_MILLIS;
     sampleMillis = nowMillis;
     long elapsedMillis = nowMillis - periodStartMillis;
     if (elapsedMillis >= PERIOD_MILLIS) {
       problem =
-          backlogMillis < MIN_BACKLOG_MILLIS
+          backlogMillis < MIN_BACKLOG_MILLIS || syncedBytes < MIN_SYNCED_BYTES
               ? Optional.empty()
               : Optional.of(describeBacklog(syncedBytes / elapsedMillis / 1_000));
       periodStartMillis = nowMillis;

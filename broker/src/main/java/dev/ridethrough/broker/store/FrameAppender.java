@@ -169,7 +169,11 @@ final class FrameAppender {
         sender.sendFrames(nowMillis);
       }
     }
-    backlog.recordPendingBytes(reservation.getSizeBytes(), nowMillis);
+    long ageMillis =
+        pendingFrames.isEmpty()
+            ? 0
+            : nowMillis - pendingFrames.firstEntry().getValue().creationMillis;
+    backlog.recordPendingFrames(reservation.getSizeBytes(), ageMillis, nowMillis);
     return hasFailedAny || hasMoreRecords;
   }
 

@@ -23,11 +23,21 @@ final class BacklogMonitorTest {
     assertThat(monitor.findProblem()).isEmpty();
   }
 
+  @Test
+  void reportsLastingLatencyUnlessNothingIsSynced() {
+    monitor.recordPendingFrames(1_000, 800, 0);
+    monitor.recordPendingFrames(1_000, 800, 10_000);
+    assertThat(monitor.findProblem()).isEmpty();
+    monitor.addSyncedBytes(40_000_000);
+    monitor.recordPendingFrames(1_000, 800, 20_000);
+    assertThat(monitor.findProblem().orElseThrow().cause()).contains("at 4 MB/s");
+  }
+
   private void runPeriod(LongUnaryOperator pendingBytesAtTime) {
     for (int stepCount = 0; stepCount < 500; stepCount++) {
       nowMillis += 20;
       monitor.addSyncedBytes(1_000_000);
-      monitor.recordPendingBytes(pendingBytesAtTime.applyAsLong(nowMillis), nowMillis);
+      monitor.recordPendingFrames(pendingBytesAtTime.applyAsLong(nowMillis), 0, nowMillis);
     }
   }
 }
