@@ -28,7 +28,7 @@ The load average was near 100 on 32 cores. There were only two runs, and the CPU
 | 2 | G1 | 7 and 6 | 58 and 92 | 27 and 24 | 380 and 330 |
 | 2 | ZGC, `SoftMaxHeapSize=512m` (chosen) | 0.03 | 0.06 | 24 | 660 |
 
-Heaps under 1 GB keep G1, because ZGC needs free heap to avoid allocation stalls.
+The soft limit was [later removed](bugs/push-congestion.md). Heaps under 1 GB keep G1, because ZGC needs free heap to avoid allocation stalls.
 
 ## What was given up
 
