@@ -97,6 +97,10 @@ final class EarlyResults {
             built.result.groups());
   }
 
+  boolean hasResult(long endMillis) {
+    return results.keySet().stream().anyMatch(key -> key.endMillis == endMillis);
+  }
+
   /** Frees the results of the windows that end before {@code endMillis}. */
   void dropResults(long endMillis) {
     pendingKeys.removeIf(key -> key.endMillis < endMillis);

@@ -289,7 +289,12 @@ public final class MergeService {
       if (batch.exact()) {
         merger.dropFinishedWindows(batch.ends());
       }
-      forwardBatch(root.id, root, operator, batch);
+      // The hints and this worker's own seals can wait.
+      ResultPublisher publisher = Objects.requireNonNull(root.publisher);
+      root.hasOutput = true;
+      publisher.addBatch(operator, batch);
+      publisher.publishEarlyResults(batch.windows().firstKey());
+      hintChannel.publishHints(job, operator, batch);
     }
   }
 

@@ -135,6 +135,11 @@ final class ResultPublisher {
     }
   }
 
+  /** Publishes all candidates up to the last early result, which take no build time. */
+  void publishEarlyResults(long endMillis) {
+    while (earlyResults.hasResult(endMillis) && doWork() > 0) {}
+  }
+
   /** Publishes at most one candidate. */
   int doWork() {
     latch.rethrowFailure();

@@ -64,7 +64,7 @@ public final class TopCandidates {
   /** Returns nothing if the groups are too small to fill the buckets, or a value is too large. */
   public static Optional<Scores> computeScores(MemberTable table, Reduction.TopMembers ranking) {
     return isApplicable(table, ranking)
-        ? Optional.of(new TopCandidates(table, ranking).sortBuckets())
+        ? Optional.of(new TopCandidates(table, ranking).rankBuckets())
         : Optional.empty();
   }
 
@@ -132,19 +132,23 @@ public final class TopCandidates {
     }
   }
 
-  private Scores sortBuckets() {
+  private Scores rankBuckets() {
     Scores scores = new Scores(new long[table.groupCount()], new long[table.groupCount()]);
     for (int group = 0; group < table.groupCount(); group++) {
       int end = (group + 1) * bucketCount;
-      Arrays.sort(maxScores, end - bucketCount, end);
-      scores.firstScores[group] = maxScores[end - 1];
-      scores.minScores[group] = maxScores[end - limit];
+      long firstScore = Long.MIN_VALUE;
+      for (int bucket = end - bucketCount; bucket < end; bucket++) {
+        firstScore = Math.max(firstScore, maxScores[bucket]);
+      }
+      scores.firstScores[group] = firstScore;
+      scores.minScores[group] =
+          OrderStatistics.selectScore(maxScores, end - bucketCount, end, end - limit);
     }
     return scores;
   }
 
   private int[] listSlots() {
-    long[] minScores = sortBuckets().minScores();
+    long[] minScores = rankBuckets().minScores();
     int[] slots = new int[keptSlots.countBits()];
     int count = 0;
     long[] words = keptSlots.getWords(0);

@@ -4,8 +4,9 @@ import dev.ridethrough.core.plan.Reduction;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /**
- * The first {@code limit} members of each group by their pessimistic bound. Each group has a binary
- * heap of {@link TopCandidates} with its last member at the root.
+ * The first {@code limit} members of each group by their pessimistic bound. It finds the score of
+ * the last one among the group's {@link TopCandidates}, and compares keys only for the members with
+ * that score, in a binary heap.
  *
  * <p>A <em>score</em> is a value, complemented if the ranking ascends, so that higher is better.
  */
@@ -16,11 +17,10 @@ public final class TopSelection {
   private final boolean hasCarries;
   private final boolean descending;
 
-  /** Group {@code g} has the heap {@code slots[starts[g]..starts[g + 1])}. */
+  /** Group {@code g} has {@code slots[starts[g]..starts[g + 1])}, its last member first. */
   private final int[] starts;
 
   private final int[] slots;
-  private final int[] sizes;
 
   public TopSelection(MemberTable table, Reduction.TopMembers ranking) {
     this.table = table;
@@ -30,17 +30,28 @@ public final class TopSelection {
     hasCarries = values.hasCarries();
     int[] candidates = TopCandidates.listCandidates(table, ranking);
     int[] groupOfSlot = table.groupOfSlot();
+    int[] candidateEnds = new int[table.groupCount() + 1];
+    for (int slot : candidates) {
+      candidateEnds[groupOfSlot[slot] + 1]++;
+    }
     starts = new int[table.groupCount() + 1];
-    for (int slot : candidates) {
-      starts[groupOfSlot[slot] + 1]++;
-    }
+    int maxCandidateCount = 0;
     for (int group = 0; group < table.groupCount(); group++) {
-      starts[group + 1] = starts[group] + Math.min(starts[group + 1], ranking.limit());
+      starts[group + 1] = starts[group] + Math.min(candidateEnds[group + 1], ranking.limit());
+      maxCandidateCount = Math.max(maxCandidateCount, candidateEnds[group + 1]);
+      candidateEnds[group + 1] += candidateEnds[group];
     }
-    slots = new int[starts[table.groupCount()]];
-    sizes = new int[table.groupCount()];
+    int[] groupedSlots = new int[candidates.length];
     for (int slot : candidates) {
-      offerSlot(groupOfSlot[slot], slot);
+      groupedSlots[candidateEnds[groupOfSlot[slot]]++] = slot;
+    }
+
+    slots = new int[starts[table.groupCount()]];
+    long[] scores = new long[maxCandidateCount];
+    for (int group = 0, start = 0; group < table.groupCount(); start = candidateEnds[group++]) {
+      if (getSize(group) > 0) {
+        selectMembers(group, groupedSlots, start, candidateEnds[group], scores);
+      }
     }
   }
 
@@ -50,18 +61,18 @@ public final class TopSelection {
   }
 
   public int getSize(int group) {
-    return sizes[group];
+    return starts[group + 1] - starts[group];
   }
 
   /** Returns the scores of each group's first and last member; they ignore any carries. */
   public TopCandidates.Scores computeScores(int limit) {
     double[] firstScores = estimateFirstScores();
     TopCandidates.Scores scores =
-        new TopCandidates.Scores(new long[sizes.length], new long[sizes.length]);
-    for (int group = 0; group < sizes.length; group++) {
+        new TopCandidates.Scores(new long[table.groupCount()], new long[table.groupCount()]);
+    for (int group = 0; group < table.groupCount(); group++) {
       scores.firstScores()[group] = (long) firstScores[group];
       scores.minScores()[group] =
-          sizes[group] < limit
+          getSize(group) < limit
               ? Long.MIN_VALUE
               : lows[slots[starts[group]]] ^ (descending ? 0 : -1);
     }
@@ -70,7 +81,7 @@ public final class TopSelection {
 
   /** Returns the approximate score of each group's first member, or 0 if that is higher. */
   public double[] estimateFirstScores() {
-    double[] scores = new double[sizes.length];
+    double[] scores = new double[table.groupCount()];
     for (int group = 0; group < scores.length; group++) {
       for (int index = starts[group]; index < starts[group + 1]; index++) {
         scores[group] = Math.max(scores[group], estimateScore(slots[index]));
@@ -82,7 +93,7 @@ public final class TopSelection {
   /** Returns the selected slots in order of group, then rank. */
   public int[] sortSlots() {
     int[] sorted = slots.clone();
-    for (int group = 0; group < sizes.length; group++) {
+    for (int group = 0; group < table.groupCount(); group++) {
       IntArrays.quickSort(sorted, starts[group], starts[group + 1], this::compareRanks);
     }
     return sorted;
@@ -92,17 +103,44 @@ public final class TopSelection {
     return descending ? values.estimateValue(slot) : -values.estimateValue(slot);
   }
 
-  private void offerSlot(int group, int slot) {
-    int start = starts[group];
-    int capacity = starts[group + 1] - start;
-    if (sizes[group] < capacity) {
-      slots[start + sizes[group]++] = slot;
-      for (int node = capacity / 2 - 1; sizes[group] == capacity && node >= 0; node--) {
-        siftDown(start, capacity, node, slots[start + node]);
-      }
-    } else if (compareRanks(slot, slots[start]) < 0) {
-      siftDown(start, capacity, 0, slot);
+  /** Selects from {@code candidates[start..end)}, and overwrites that range and {@code scores}. */
+  private void selectMembers(int group, int[] candidates, int start, int end, long[] scores) {
+    int count = end - start;
+    for (int index = 0; index < count; index++) {
+      scores[index] = getCoarseScore(candidates[start + index]);
     }
+    long lastScore = OrderStatistics.selectScore(scores, 0, count, count - getSize(group));
+    int heapEnd = starts[group + 1];
+    int tiedEnd = start;
+    for (int index = start; index < end; index++) {
+      int slot = candidates[index];
+      long score = getCoarseScore(slot);
+      if (score > lastScore) {
+        slots[--heapEnd] = slot;
+      } else if (score == lastScore) {
+        candidates[tiedEnd++] = slot;
+      }
+    }
+
+    int heapStart = starts[group];
+    int heapSize = heapEnd - heapStart;
+    System.arraycopy(candidates, start, slots, heapStart, heapSize);
+    for (int node = heapSize / 2 - 1; node >= 0; node--) {
+      siftDown(heapStart, heapSize, node, slots[heapStart + node]);
+    }
+    for (int index = start + heapSize; index < tiedEnd; index++) {
+      if (compareRanks(candidates[index], slots[heapStart]) < 0) {
+        siftDown(heapStart, heapSize, 0, candidates[index]);
+      }
+    }
+  }
+
+  /** A member with a higher result ranks first. Equal results need {@link #compareRanks}. */
+  private long getCoarseScore(int slot) {
+    // A NULL slot stores 0.
+    return hasCarries || (lows[slot] == 0 && values.isNull(slot))
+        ? Long.MIN_VALUE
+        : lows[slot] ^ (descending ? 0 : -1);
   }
 
   private void siftDown(int start, int size, int firstNode, int slot) {
