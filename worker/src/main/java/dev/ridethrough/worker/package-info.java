@@ -76,13 +76,9 @@
  *       those are the panes after the last finished window.
  *   <li>After a takeover, repairs wait up to 5 s for the open pane to be read.
  *   <li>In a live job it pauses from 1 s before each close to 1 s after it (at most a fifth of a
- *       <<<<<<< HEAD pane). If the closing window is approximate, it pauses from 400 ms before to
- *       200 ms after, and not at all if that has no result yet. While a close is overdue, repairs
- *       and revisions run for only a fifth of each pane, or 2 s in every 10 s of a longer one.
- *       ======= pane). If the closing window is approximate, it pauses from 400 ms before to 200 ms
- *       after, and not at all if that has no result yet. While a close is overdue, repairs and
- *       revisions run for only a fifth of each pane, or 2 s in every 10 s of a longer one. >>>>>>>
- *       9e937f19 (Pause replay for the whole early close)
+ *       pane). If the closing window is approximate, it pauses from 400 ms before to 200 ms after,
+ *       and not at all if that has no result yet. While a close is overdue, repairs and revisions
+ *       run for only a fifth of each pane, or 2 s in every 10 s of a longer one.
  *   <li>It uses its own connections to the log, and at most three log partitions at a time.
  *   <li>A lost worker's partitions have their standbys on many workers, so its replay is spread
  *       over them.
