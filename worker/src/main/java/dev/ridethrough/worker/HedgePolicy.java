@@ -37,6 +37,12 @@ final class HedgePolicy {
 
   private static final long OVERDUE_MILLIS = 250;
 
+  /**
+   * A primary that is this late is hedged also during its own takeover, and by the reserve after
+   * twice as long. A worker that is this late itself suspects its own links first.
+   */
+  private static final long STALLED_MILLIS = 1_000;
+
   /** A busier worker would itself become late by duplicating a primary that is only slow. */
   private static final double MAX_BUSY_FRACTION_FOR_SLOW_PRIMARY = 0.6;
 
@@ -116,11 +122,9 @@ final class HedgePolicy {
                   || hedgeEndMillis.keySet().stream()
                       .anyMatch(other -> !sharesRack(other.primary, target.primary));
 
-          // A hedge takes this worker about twice as long as its own seal.
-          long minOverdueMillis = isOverdue ? Long.MAX_VALUE : OVERDUE_MILLIS + 2 * sealMillis;
           if (hedgeEndMillis.containsKey(target)
-              ? continueHedge(target, nowMillis)
-              : startHedge(target, rate, isBusy, minOverdueMillis, nowMillis)) {
+              ? continueHedge(target, isOverdue, nowMillis)
+              : startHedge(target, rate, isBusy, isOverdue, sealMillis, nowMillis)) {
             selected.addAll(partitions);
           }
         });
@@ -128,10 +132,17 @@ final class HedgePolicy {
   }
 
   private boolean startHedge(
-      Target target, ProbeRate rate, boolean isBusy, long minOverdueMillis, long nowMillis) {
+      Target target,
+      ProbeRate rate,
+      boolean isBusy,
+      boolean isOverdue,
+      long sealMillis,
+      long nowMillis) {
     boolean hasBudget = budget.exceedsFraction(0);
-    boolean isEager = rate == ProbeRate.FAST && hasBudget && !isBusy;
-    long minSilenceMillis = hasBudget ? LONG_SILENCE_MILLIS : UNBUDGETED_SILENCE_MILLIS;
+    boolean isStalled = isOverdue && sealMillis >= STALLED_MILLIS;
+    boolean isEager = rate == ProbeRate.FAST && hasBudget && !isBusy && !isStalled;
+    long minSilenceMillis =
+        hasBudget && !isStalled ? LONG_SILENCE_MILLIS : UNBUDGETED_SILENCE_MILLIS;
     boolean starts;
     if (peers.isSilent(target.primary, target.otherStandby == null ? rate : ProbeRate.SLOW)) {
       // Even a saturated standby hedges after a long silence, as the eviction brings the same work.
@@ -141,10 +152,16 @@ final class HedgePolicy {
               && ((isEager && speed.getBusyFraction() < MAX_BUSY_FRACTION)
                   || peers.getSilenceMillis(target.primary) >= minSilenceMillis);
     } else {
+      long minOverdueMillis =
+          target.otherStandby != null
+              ? 2 * STALLED_MILLIS
+              : isBusy ? STALLED_MILLIS : OVERDUE_MILLIS;
+      // A hedge takes this worker about twice as long as its own seal.
       starts =
-          isEager
-              && target.otherStandby == null
-              && peers.getOverdueMillis(target.primary) >= minOverdueMillis
+          rate == ProbeRate.FAST
+              && hasBudget
+              && !isOverdue
+              && peers.getOverdueMillis(target.primary) >= minOverdueMillis + 2 * sealMillis
               && speed.getBusyFraction() < MAX_BUSY_FRACTION_FOR_SLOW_PRIMARY;
     }
     if (starts) {
@@ -160,7 +177,7 @@ final class HedgePolicy {
   }
 
   /** A primary that returns has a backlog, so its hedge continues for as long as it was silent. */
-  private boolean continueHedge(Target target, long nowMillis) {
+  private boolean continueHedge(Target target, boolean isOverdue, long nowMillis) {
     if (peers.isSilent(target.primary)) {
       long silenceMillis = Math.min(peers.getSilenceMillis(target.primary), MAX_LINGER_MILLIS);
       hedgeEndMillis.merge(target, nowMillis + silenceMillis, Math::max);
@@ -169,7 +186,9 @@ final class HedgePolicy {
     boolean isLate =
         nowMillis < hedgeEndMillis.getOrDefault(target, nowMillis)
             || peers.getOverdueMillis(target.primary) >= OVERDUE_MILLIS;
-    if (isLate && speed.getBusyFraction() < MAX_BUSY_FRACTION) {
+    // A catch-up saturates this worker, which matters only if its own partitions become late.
+    boolean isNeeded = !isOverdue && peers.getOverdueMillis(target.primary) >= STALLED_MILLIS;
+    if (isNeeded || (isLate && speed.getBusyFraction() < MAX_BUSY_FRACTION)) {
       return true;
     }
     hedgeEndMillis.remove(target);

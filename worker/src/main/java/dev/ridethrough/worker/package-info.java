@@ -15,18 +15,19 @@
  *
  * <ul>
  *   <li>Leaves a probe unanswered for 110 ms, from 0.5 s before a window's end until its result:
- *       90%.
+ *       90%. A loaded standby, whose takeover would last longer, starts up to 2.5 s before the end.
  *   <li>Answers, but has not sealed a pane after 250 ms and twice the standby's own time for it:
- *       60%, and is itself on time.
+ *       60%, and is itself on time. A primary that is taking over partitions gets 1 s instead of
+ *       250 ms, and the reserve hedges as well after 2 s.
  * </ul>
  *
  * <p>After 400 ms of silence or a closed connection, a standby hedges however busy it is. If the
  * standby is silent too, the reserve hedges. A primary that is taking over partitions gets 400 ms
  * at all times. A hedge ends when the primary has caught up, or becomes the primary at its
  * eviction; if another worker does, it runs until that one is ready. A standby may make three
- * needless hedges, and then one every 4 s; beyond that it waits for 1.2 s of silence. A worker with
- * 30 or more jobs hedges only after 400 ms of silence. A needless hedge can publish an approximate
- * result just before the exact one.
+ * needless hedges, and then one every 4 s; beyond that, or if it is 1 s late itself, it waits for
+ * 1.2 s of silence. A worker with 30 or more jobs hedges only after 400 ms of silence. A needless
+ * hedge can publish an approximate result just before the exact one.
  *
  * <h2>Mergers</h2>
  *

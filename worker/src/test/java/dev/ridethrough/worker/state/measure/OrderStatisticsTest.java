@@ -10,7 +10,9 @@ class OrderStatisticsTest {
   @Test
   void selectsTheScoreThatASortPutsAtTheIndex() {
     Random random = new Random(1);
-    long[] extremes = {Long.MIN_VALUE, Long.MIN_VALUE + 1, -1, 0, Long.MAX_VALUE - 1, Long.MAX_VALUE};
+    long[] extremes = {
+      Long.MIN_VALUE, Long.MIN_VALUE + 1, -1, 0, Long.MAX_VALUE - 1, Long.MAX_VALUE
+    };
     for (int round = 0; round < 3_000; round++) {
       long[] scores = new long[3 + random.nextInt(60)];
       int shift = random.nextInt(Long.SIZE);
