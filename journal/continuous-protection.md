@@ -96,4 +96,4 @@ A standby still fetches whole log partitions. The 2.7 s acknowledgement during a
 | slowest acknowledgement, ms | 757; 405; 282 | 477; 268; 1,031 |
 | million readings per CPU-second | 2.90; 3.11; 3.03 | 2.69; 2.74; 2.75 |
 
-So a single loss is no faster, and a reading costs about 10% more. The 1,880 ms followed the kill of a follower's rack 1.05 s before a long window's end. Neither is traced, and other changes lie between the two commits.
+So a single loss is no faster, and a reading costs about 10% more. The 1,880 ms followed the kill of a follower's rack 1.05 s before a long window's end. Other changes lie between the two commits. [A later entry](takeover-before-the-close.md) traces the delays.

@@ -1,5 +1,7 @@
 # Merging during the watermark delay
 
+[A later entry](takeover-before-the-close.md) adds approximate partials, repeated early closes and results that are built in advance.
+
 ## Problem
 
 Workers [computed their partials early](early-close.md), but kept them until the manifest came. A rack that failed in between still cost a takeover:

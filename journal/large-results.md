@@ -23,3 +23,18 @@ Groups that contain the partition key need no lookup in a merge, which is 0.16 s
 could not be built beside the job's own partitions, and suspended the job instead of being reported as too large. That gap between the two rules exists for other sizes too, and should be closed first.
 
 Not tried: a columnar payload, rendering on several threads, and streaming before all fragments are durable.
+
+## A second pass
+
+A profile of warm windows showed 0.9 s in rendering, of which the JSON generator's bookkeeping was about half, and 0.3 s in the in-place radix sort.
+`ResultJsonWriter` now copies names, punctuation and integers into its buffer, and `KeyOrder` sorts a long run by counting sorts over the bits that vary.
+
+Seconds from the watermark to the last of 140 MB, for 2M random 40-bit keys on three workers, on 8 cores of a shared machine. The clusters alternated, and the two changes were not timed apart.
+
+| | first window | later windows | their first byte |
+| --- | --- | --- | --- |
+| before | 2.74; 2.49 | 2.37, 2.37, 2.36; 2.30, 2.13, 2.07 | 1.0 to 1.25 |
+| after | 2.44; 2.07 | 2.15, 2.04, 2.19; 1.91, 2.11, 1.94 | 0.9 to 1.2 |
+
+So two of six windows met the target. About 0.4 s is still the merge with its lookups, 0.2 s the payload, and 1 s rendering and writing on one thread in chunks of 8 KB.
+A key filter still renders every group, because fragments end at any byte, and a reader cannot start inside one.
