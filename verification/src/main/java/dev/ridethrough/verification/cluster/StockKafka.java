@@ -112,8 +112,8 @@ public final class StockKafka implements AutoCloseable {
   }
 
   private void spawnBroker(int index) {
-    Process previous = processes.get(index);
-    if (previous != null && previous.isAlive()) {
+    // Process.isAlive stays true until the JVM has reaped a killed broker.
+    if (listNodes().get(index).isAlive()) {
       return;
     }
     try {
