@@ -63,12 +63,13 @@ record ShapeCases(LocalCluster cluster, CaseReport report) {
     }
   }
 
-  /** The first case runs twice, because it also compiles the code that all cases share. */
+  /** The first case of each key type runs twice, because it also compiles that type's code. */
   void measureShapes() {
     Purchases base = new Purchases(false, 0);
     List.of(
             new Shape("shape_warm_up", base, "customer_id", 1),
             new Shape("shape_base", base, "customer_id", 1),
+            new Shape("shape_string_warm_up", new Purchases(true, 0), "customer_id", 1),
             new Shape("shape_string_keys", new Purchases(true, 0), "customer_id", 1),
             new Shape("shape_hot_key", new Purchases(false, 0.5), "customer_id", 1),
             new Shape("shape_hopping", base, "customer_id", PANE_COUNT),

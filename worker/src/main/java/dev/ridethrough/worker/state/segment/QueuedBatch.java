@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
  * Consecutive slices of a {@link RowBuffer} that belong to one segment and are aggregated together.
  */
 final class QueuedBatch extends QueuedRows {
-  /** The unpacked columns of this many rows fit the L1 cache. */
-  static final int MAX_ROW_COUNT = 1024;
+  /** The arrays of one loop over this many rows fit the L1 cache. */
+  static final int MAX_ROW_COUNT = 2048;
 
   final Segment segment;
 
