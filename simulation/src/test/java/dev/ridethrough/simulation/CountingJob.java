@@ -43,7 +43,11 @@ final class CountingJob {
   /** Submits the job once the nodes have joined, and returns the gateway's view of it. */
   static JobState submitJob(
       Scheduler scheduler, GatewayNode gateway, int partitionCount, String settings) {
-    return submitJobFile(scheduler, gateway, JOB_FILE.formatted(partitionCount) + settings);
+    return submitJobFile(scheduler, gateway, formatJobFile(partitionCount) + settings);
+  }
+
+  static String formatJobFile(int partitionCount) {
+    return JOB_FILE.formatted(partitionCount);
   }
 
   /** Like {@link #submitJob}, for any {@code jobFile} with the name {@code job}. */

@@ -237,9 +237,12 @@ final class JobRunner {
     return context.live().isSealing();
   }
 
-  /** Returns whether a partition received no record lately, although its log holds a newer seal. */
-  boolean isInputStalled() {
-    return live.isInputStalled();
+  /**
+   * Returns since when a partition has received no record although its log holds a newer seal, or
+   * Long.MAX_VALUE.
+   */
+  long getStallStartMillis() {
+    return live.getStallStartMillis();
   }
 
   int getPartitionCount() {

@@ -18,6 +18,12 @@ final class LiveComponent implements JobComponent {
 
   private static final long QUIET_INTERVAL_MILLIS = 500;
 
+  /**
+   * The closes of many jobs can delay a job's maintenance for seconds, during which its input may
+   * have arrived. An older check is therefore no evidence of a stall.
+   */
+  private static final long MAX_STALL_CHECK_AGE_MILLIS = 1_000;
+
   private final JobContext context;
   private final MergeComponent merges;
   private final ReplayComponent replay;
@@ -33,7 +39,8 @@ final class LiveComponent implements JobComponent {
   private final EarlyCloser earlyCloser;
   private long closedTimeMillis;
   private long closePriorityEndMillis = Long.MIN_VALUE;
-  private boolean inputStalled;
+  private long stallStartMillis = Long.MAX_VALUE;
+  private long stallCheckMillis;
 
   LiveComponent(JobContext context, MergeComponent merges, ReplayComponent replay) {
     this.context = context;
@@ -67,7 +74,11 @@ final class LiveComponent implements JobComponent {
     JobState job = applied.getJob();
     host.restartStalledPartitions(
         job, job.isLive() && merges.findLivePauseTimeMillis() == Long.MAX_VALUE);
-    inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
+    stallCheckMillis = clock.getMonotonicMillis();
+    stallStartMillis =
+        host.isAnyAwaitingSeal(job, live.takeIdleAssemblers())
+            ? Math.min(stallStartMillis, stallCheckMillis)
+            : Long.MAX_VALUE;
   }
 
   @Override
@@ -81,8 +92,11 @@ final class LiveComponent implements JobComponent {
     live.closeScans();
   }
 
-  boolean isInputStalled() {
-    return inputStalled;
+  long getStallStartMillis() {
+    return stallStartMillis != Long.MAX_VALUE
+            && clock.getMonotonicMillis() - stallCheckMillis <= MAX_STALL_CHECK_AGE_MILLIS
+        ? stallStartMillis
+        : Long.MAX_VALUE;
   }
 
   /** No result waits for a new layout while the previous one runs. */

@@ -54,6 +54,7 @@ public final class WorkerNode implements Agent {
   private Consumer<Throwable> jobFailureListener = _ -> {};
   private long nextApplyNanos;
   private boolean wasAnyPeerSilent;
+  private long reportedStallMillis = Long.MAX_VALUE;
   private int backupSessionCount;
   private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private long appliedVersion = Long.MIN_VALUE;
@@ -134,7 +135,7 @@ public final class WorkerNode implements Agent {
     }
 
     long timersStartNanos = environment.clock().getNanos();
-    boolean isInputStalled = false;
+    long oldestStallMillis = Long.MAX_VALUE;
     long overdueMillis = 0;
     boolean isIdle = member.isReady();
     long nowMillis = environment.clock().getMonotonicMillis();
@@ -147,7 +148,9 @@ public final class WorkerNode implements Agent {
     for (JobHost job : jobs.values()) {
       job.runTimers(nowMillis, jobs.size());
       JobRunner runner = job.findRunner();
-      isInputStalled |= runner != null && runner.isInputStalled();
+      if (runner != null) {
+        oldestStallMillis = Math.min(oldestStallMillis, runner.getStallStartMillis());
+      }
       isIdle &= runner == null || runner.isIdle();
       overdueMillis = Math.max(overdueMillis, runner == null ? 0 : runner.getOverdueMillis());
     }
@@ -175,7 +178,7 @@ public final class WorkerNode implements Agent {
                 isIdle ? QUIET_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS));
     controlClient.setDelayTolerant(isIdle);
     member.setOverdueMillis(overdueMillis);
-    member.setInputStalled(isInputStalled);
+    reportInputStall(oldestStallMillis);
     long stepNanos = environment.clock().getNanos() - startNanos;
     counters.addBusyTime(stepNanos);
     speed.recordStep(stepNanos);
@@ -185,6 +188,18 @@ public final class WorkerNode implements Agent {
   @Override
   public long getIdleIntervalMillis() {
     return idleIntervalMillis;
+  }
+
+  /**
+   * A stall is reported anew when the oldest one ends. Short stalls of different jobs overlap under
+   * load, and would otherwise add up to an eviction.
+   */
+  private void reportInputStall(long oldestStallMillis) {
+    if (oldestStallMillis != reportedStallMillis) {
+      reportedStallMillis = oldestStallMillis;
+      member.setInputStalled(false);
+      member.setInputStalled(oldestStallMillis != Long.MAX_VALUE);
+    }
   }
 
   private void applyClusterState(ControlClient controlClient) {
