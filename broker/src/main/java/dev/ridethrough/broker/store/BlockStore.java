@@ -111,16 +111,17 @@ public final class BlockStore implements Agent {
     positionMarkers = new RaftPositionMarkerWriter(segments, writer, coordinator);
     scrubber = new Scrubber(maintenanceQueue, segments, writer, index);
     cleaner = new SegmentCleaner(clock, maintenanceQueue, segments, writer, index, pool);
-    subscriptions =
-        new SubscriptionTable(
-            index,
-            outbox,
-            new EntryReader(queueFactory.apply("store-live"), index, pool),
-            new EntryReader(replayQueue, index, pool));
     inventories =
         new PeerInventories(config.brokerId(), metadata, index, writer, outbox, coordinator);
     catchUp =
         new CatchUpMonitor(config.brokerId(), metadata, inventories, writer, index, coordinator);
+    subscriptions =
+        new SubscriptionTable(
+            index,
+            outbox,
+            catchUp,
+            new EntryReader(queueFactory.apply("store-live"), index, pool),
+            new EntryReader(replayQueue, index, pool));
     redundancy = new RedundancyMonitor(config.brokerId(), metadata, index);
     repair =
         new ReplicaRepair(

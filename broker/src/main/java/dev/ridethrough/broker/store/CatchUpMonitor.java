@@ -57,6 +57,13 @@ final class CatchUpMonitor {
     return nowMillis < validUntilMillis && countLosses() == lossCount;
   }
 
+  /**
+   * Returns whether it has been caught up since its start, latest loss and latest new partition.
+   */
+  boolean hasCaughtUp() {
+    return validUntilMillis != Long.MIN_VALUE && countLosses() == lossCount;
+  }
+
   /** A partition of a new topic is empty, but any other that is assigned must first be copied. */
   void handleMetadataChange(long nowMillis) {
     Set<PartitionKey> assigned = new LinkedHashSet<>();

@@ -17,6 +17,8 @@ final class CursorReplica {
   /** Whether {@link #offeredIds} is an offer, which a failure discards. */
   boolean hasCurrentOffer;
 
+  boolean hasCaughtUp;
+
   private boolean isConnected;
   private long requestMillis;
   private long nextRequestMillis;

@@ -96,7 +96,7 @@ final class MessageCodec {
       case Unsubscribe request -> fields.writeByte(UNSUBSCRIBE).writeLong(request.cursorId());
       case Offer offer -> {
         fields.writeByte(OFFER).writeLong(offer.cursorId()).writeVarLong(offer.epoch());
-        offer.ids().writeTo(fields);
+        offer.ids().writeTo(fields.writeBoolean(offer.hasCaughtUp()));
       }
       case Push push -> {
         fields.writeByte(PUSH).writeLong(push.cursorId()).writeVarLong(push.epoch());
@@ -172,7 +172,12 @@ final class MessageCodec {
               reader.readBoolean(),
               EntryIds.readFrom(reader));
       case UNSUBSCRIBE -> new Unsubscribe(reader.readLong());
-      case OFFER -> new Offer(reader.readLong(), reader.readVarInt(), EntryIds.readFrom(reader));
+      case OFFER ->
+          new Offer(
+              reader.readLong(),
+              reader.readVarInt(),
+              reader.readBoolean(),
+              EntryIds.readFrom(reader));
       case PUSH ->
           new Push(reader.readLong(), reader.readVarInt(), reader.readVarLong(), entries.get());
       case INVENTORY ->

@@ -12,13 +12,15 @@ final class OffsetClock {
    */
   static final long START_OFFSET = 1L << 34;
 
+  /** No reading is lower, so a cursor from this offset or a lower one skips no entry. */
+  static final long MIN_READING = 2 * START_OFFSET;
+
   private final Clock clock;
   private long originMicros;
 
   OffsetClock(Clock clock) {
     this.clock = clock;
-    originMicros =
-        Math.max(2 * START_OFFSET, clock.getEpochMillis() * 1_000) - clock.getNanos() / 1_000;
+    originMicros = Math.max(MIN_READING, clock.getEpochMillis() * 1_000) - clock.getNanos() / 1_000;
   }
 
   long readOffset() {

@@ -130,9 +130,19 @@ final class StoreCursor implements LogCursor {
     return hasReadQuorum(replicas.stream().filter(replica -> replica.hasOffered).count());
   }
 
+  /**
+   * A cursor that resumes at an offset skips entries. A store that is still copying may have lost
+   * entries that it acknowledged, so it counts only if all stores have answered.
+   */
   @Override
   public boolean isAwaitingQuorum() {
-    return !hasReadQuorum(replicas.stream().filter(replica -> replica.hasCurrentOffer).count());
+    boolean haveAllOffered = replicas.stream().allMatch(replica -> replica.hasCurrentOffer);
+    return start.offset() > OffsetClock.MIN_READING
+        || !hasReadQuorum(
+            replicas.stream()
+                .filter(
+                    replica -> replica.hasCurrentOffer && (haveAllOffered || replica.hasCaughtUp))
+                .count());
   }
 
   @Override
@@ -193,9 +203,10 @@ final class StoreCursor implements LogCursor {
   void handleOffer(String address, Offer offer) {
     CursorReplica replica = findReplica(address);
     if (replica != null && replica.epoch == offer.epoch()) {
-      if (!replica.hasOffered) {
+      if (!replica.hasOffered || (offer.hasCaughtUp() && !replica.hasCaughtUp)) {
         initialIds.addAll(offer.ids());
       }
+      replica.hasCaughtUp = offer.hasCaughtUp();
       replica.hasOffered = true;
       replica.hasCurrentOffer = true;
       replica.offeredIds = offer.ids();

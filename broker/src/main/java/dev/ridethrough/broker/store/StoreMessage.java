@@ -41,8 +41,13 @@ sealed interface StoreMessage {
   /** Ends a subscription before its lease does. */
   record Unsubscribe(long cursorId) implements StoreMessage {}
 
-  /** All the entries that the store holds for a subscription, pushed or not. */
-  record Offer(long cursorId, int epoch, EntryIds ids) implements StoreMessage {}
+  /**
+   * All the entries that the store holds for a subscription, pushed or not.
+   *
+   * @param hasCaughtUp see {@link CatchUpMonitor#hasCaughtUp}
+   */
+  record Offer(long cursorId, int epoch, boolean hasCaughtUp, EntryIds ids)
+      implements StoreMessage {}
 
   /** Entries for a subscription, after {@code startBytes} of earlier ones in this epoch. */
   record Push(long cursorId, int epoch, long startBytes, List<Entry> entries)

@@ -100,6 +100,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
 
   private final EntryIndex index;
   private final Outbox outbox;
+  private final CatchUpMonitor catchUp;
   private final ReadQueue liveQueue;
   private final ReadQueue replayQueue;
   private final Map<Long, Subscription> subscriptionsByCursor = new LinkedHashMap<>();
@@ -114,9 +115,14 @@ final class SubscriptionTable implements EntryIndex.Listener {
   private long nextExpiryMillis = Long.MIN_VALUE;
 
   SubscriptionTable(
-      EntryIndex index, Outbox outbox, EntryReader liveReader, EntryReader replayReader) {
+      EntryIndex index,
+      Outbox outbox,
+      CatchUpMonitor catchUp,
+      EntryReader liveReader,
+      EntryReader replayReader) {
     this.index = index;
     this.outbox = outbox;
+    this.catchUp = catchUp;
     liveQueue = new ReadQueue(liveReader, new LinkedHashSet<>());
     replayQueue = new ReadQueue(replayReader, new LinkedHashSet<>());
   }
@@ -375,6 +381,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
     outbox.addMessage(
         subscription.address,
         Channel.STORE_REPLY,
-        new Offer(request.cursorId(), request.epoch(), subscription.offeredIds));
+        new Offer(
+            request.cursorId(), request.epoch(), catchUp.hasCaughtUp(), subscription.offeredIds));
   }
 }

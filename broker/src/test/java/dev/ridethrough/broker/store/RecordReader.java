@@ -84,6 +84,10 @@ final class RecordReader {
     isPaused = paused;
   }
 
+  boolean isAwaitingQuorum() {
+    return cursors.stream().anyMatch(LogCursor::isAwaitingQuorum);
+  }
+
   boolean hasReachedEnd() {
     return cursors.stream().allMatch(LogCursor::hasReachedEnd);
   }
