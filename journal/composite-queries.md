@@ -52,6 +52,29 @@ On real processes, one job ran ten such queries, with 20 s of allowed lateness, 
 
 The final sums of seven queries agreed with the plain query's. Every version was exact, so these runs did not test bounds.
 
+### `examples/utility.yaml`, query by query
+
+A backfill of 15 minutes: 200,000 meters with text IDs on 4,000 uneven feeders, 18M readings as Arrow from the Python package. One broker, one gateway and three workers shared 8 cores of a loaded machine, with a profiler attached.
+Each row is one run of a new job, in this order, so the first rows include JIT compilation. One feeder's value was checked against NumPy, except in the two alerts. The single producer limited each run to 1.6 to 2.3M readings a second.
+
+| query | workers' CPU, ns a reading | from the last close to its exact result, s |
+| --- | --- | --- |
+| `feeder_utilization` | 1,085 | 0.05 |
+| `overload_alert` | 521 | 0.04 |
+| `voltage_quality`, three percentiles | 619 | **1.79** |
+| `register_energy`, nested | 323 | 0.12 |
+| `peak_load`, a window over a window | 451 | **1.17** |
+| `energy_totals`, `ROLLUP` | 315 | 0.07 |
+| `silent_meters` | 343 | 0.06 |
+| `deduplicated_energy` | 1,063 | 0.25 |
+| `energy_today`, `CUMULATE` with a join | 505 | 0.05 |
+| all nine | 3,193 | 7.77; the workers' 57 s of CPU exceeded the 10 s of input |
+| all nine on 10,000 meters, on a cold cluster | | 0.95 |
+
+The worst gap is the close of the two queries with a hidden key, and **it is not fixed**. Each of 48 partitions holds nearly every pair of feeder and voltage, or of feeder and inner window.
+About half of the close is `PartialMerger` looking up and adding those pairs, with no single hot spot, and a quarter to a third is encoding them. It grows with the partitions, so a larger cluster does not shorten it.
+Two designs would: merge each inner window when it closes, and divide a percentile's merge by group among shards, as rankings are.
+
 ## Evidence and wrong guesses
 
 - `CompositeQueryGenerator` composes all constructs at random against H2, exactly and after a lossy restore. The simulation writes about half of its queries in an equivalent nested, joined or united form.

@@ -64,7 +64,18 @@ The 32-core machine was shared and overloaded, so these are not figures to publi
 | CSV over HTTP, million rows/s | 1.2 | 0.9 | 1.7 | |
 
 With priority on 14 cores, at a load average of 90 to 115, the rounds gave 14.5, 7.6 and 7.7 ms for the latest value, 47, 34 and 36 ms for the hour,
-and 0.72, 0.66 and 0.69 million rows/s for `SELECT *`. So a scan that returns every row misses its target. Encoding on a second thread is the next thing to try.
+and 0.72, 0.66 and 0.69 million rows/s for `SELECT *`. So a scan that returns every row missed its target.
+
+A profile then showed 36% of the query process in the driver's conversion of the `status` text, which calls from native code into the JVM three times for each value. `ChunkRows` reads the vectors instead.
+The old and new readers ran alternately on 8 cores of the shared machine, at a load average near 100, with six scans each. The table has the median and range of `SELECT *`, in million rows/s.
+
+| reader | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| `ResultSet` | 0.54 (0.52 to 0.58) | 0.63 (0.51 to 0.64) | 0.55 (0.42 to 0.60) |
+| `ChunkRows` | 0.71 (0.56 to 0.79) | 0.60 (0.52 to 0.68) | 0.74 (0.68 to 0.85) |
+
+One other run reached 1.0 once it was warm. So the gain is about a quarter, within wide noise, and **the target is not shown**; no quiet machine has run it.
+What remains is 38% for reading values, 25% for filling the engine's vectors, and 15% for encoding. Serving an unfiltered `SELECT *` without the engine would be about three times as fast, but was not built, because it helps no other query.
 
 A filtered read decodes only the blocks of 128 groups whose key range can match (`KeyRangeIndex`). Its gain was not measured by itself.
 In a scan, about a quarter of the Java samples fill the engine's vectors, over a quarter read them back, and the same again encodes text. All of it is on one thread.
