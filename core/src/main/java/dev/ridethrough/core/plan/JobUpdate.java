@@ -100,21 +100,17 @@ public record JobUpdate(
       lifetimes.set(index, lifetimes.get(index).discardAt(boundaryMillis));
     }
     while (lifetimes.size() < plan.queries().size()) {
-      WindowSpec window = getWindow(lifetimes.size());
-      String name = plan.queries().get(lifetimes.size()).name();
+      int index = lifetimes.size();
       // Under one name, a window is identified by its end.
       long precedingEndMillis =
-          IntStream.range(0, lifetimes.size())
-              .filter(
-                  index ->
-                      plan.queries().get(index).name().equals(name)
-                          && !lifetimes.get(index).isDiscarded())
-              .mapToLong(index -> lifetimes.get(index).lastEndMillis())
+          streamEndedDefinitions(lifetimes, index)
+              .mapToLong(ended -> lifetimes.get(ended).lastEndMillis())
               .max()
               .orElse(0);
       lifetimes.add(
-          QueryLifetime.startAt(version, window, boundaryMillis)
-              .startAfter(window, precedingEndMillis));
+          QueryLifetime.startAt(
+                  version, getWindow(index), findMinStartMillis(index, boundaryMillis))
+              .startAfter(getWindow(index), precedingEndMillis));
     }
     return List.copyOf(lifetimes);
   }
@@ -126,11 +122,35 @@ public record JobUpdate(
     String name = plan.queries().get(queryIndex).name();
     int lastIndex = plan.queries().stream().map(QueryPlan::name).toList().lastIndexOf(name);
     WindowSpec window = getWindow(lastIndex);
-    return boundaryMillis == 0
+    long minStartMillis = findMinStartMillis(lastIndex, boundaryMillis);
+    return minStartMillis == 0
+            || lastIndex == queryIndex
             || discardedQueryIndexes.contains(queryIndex)
-            || window.equals(getWindow(queryIndex))
         ? boundaryMillis
-        : window.getStart(window.getFirstEndStartingFrom(boundaryMillis));
+        : window.getStart(window.getFirstEndStartingFrom(minStartMillis));
+  }
+
+  /**
+   * An earlier update's handover may be beyond the boundary, and starts must ascend under a name.
+   */
+  private long findMinStartMillis(int queryIndex, long boundaryMillis) {
+    List<QueryLifetime> lifetimes = plan.history().lifetimes();
+    return streamEndedDefinitions(lifetimes, queryIndex)
+        .filter(index -> !discardedQueryIndexes.contains(index))
+        .mapToLong(index -> getWindow(index).getStart(lifetimes.get(index).lastEndMillis()) + 1)
+        .reduce(boundaryMillis, Math::max);
+  }
+
+  /** Returns the removed queries that have the name of {@code queryIndex}, and any window. */
+  private IntStream streamEndedDefinitions(List<QueryLifetime> lifetimes, int queryIndex) {
+    String name = plan.queries().get(queryIndex).name();
+    return IntStream.range(0, lifetimes.size())
+        .filter(index -> plan.queries().get(index).name().equals(name))
+        .filter(
+            index ->
+                lifetimes.get(index).isRemoved()
+                    && !lifetimes.get(index).isDiscarded()
+                    && !lifetimes.get(index).isEmpty());
   }
 
   /** Panes respect the removed queries until their last windows end, and are then larger again. */

@@ -61,6 +61,12 @@ public record QueryLifetime(
     return discardedMillis < UNBOUNDED_MILLIS;
   }
 
+  /** Returns whether the query was removed before its first window. */
+  @JsonIgnore
+  public boolean isEmpty() {
+    return lastEndMillis <= afterEndMillis;
+  }
+
   @JsonIgnore
   public boolean isRemoved() {
     return lastEndMillis < UNBOUNDED_MILLIS;

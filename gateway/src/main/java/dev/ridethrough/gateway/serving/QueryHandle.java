@@ -57,7 +57,7 @@ public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
    * Returns the windows of the definition that publishes the window that ends at {@code endMillis}.
    */
   public WindowSpec findWindow(long endMillis) {
-    List<Integer> indexes = plan.listDefinitionIndexes(queryIndex);
+    List<Integer> indexes = listDefinitionIndexes();
     return getWindow(
         indexes.stream()
             .filter(index -> endMillis <= getLastEndMillis(index))
@@ -65,8 +65,19 @@ public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
             .orElse(indexes.getLast()));
   }
 
+  /** Returns the last definition, and before it the earlier ones that have a window. */
+  public List<Integer> listDefinitionIndexes() {
+    List<Integer> allIndexes = plan.listDefinitionIndexes(queryIndex);
+    return allIndexes.stream()
+        .filter(
+            index ->
+                index.equals(allIndexes.getLast())
+                    || !plan.history().lifetimes().get(index).isEmpty())
+        .toList();
+  }
+
   private List<Integer> listEarlierDefinitions() {
-    List<Integer> indexes = plan.listDefinitionIndexes(queryIndex);
+    List<Integer> indexes = listDefinitionIndexes();
     return indexes.subList(0, indexes.size() - 1);
   }
 

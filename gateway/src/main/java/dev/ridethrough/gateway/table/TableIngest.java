@@ -166,6 +166,15 @@ public final class TableIngest {
       Function<List<List<Long>>, TableCommit> commitFactory,
       Runnable continuation,
       Callback<?> failureCallback) {
+    if (change.tableIndex() >= ledger.getState().getPlan().tables().size()) {
+      // A gateway may read an update in the control topic before it does in the ledger.
+      failureCallback.handleFailure(
+          new IngestRefusedException(
+              IngestRefusedException.Reason.OVERLOADED,
+              "the gateway has not read the update that adds the table yet; retry, or use another"
+                  + " gateway"));
+      return;
+    }
     limitsByTable
         .computeIfAbsent(
             change.tableIndex(), index -> new TableKeyLimit(environment, jobId, ledger, index))

@@ -106,7 +106,7 @@ public final class StatusApi {
       LatePanes panes, QueryHandle query, WindowSelection selection) {
     int limit = selection.limit();
     List<LatePanes.Window> windows = new ArrayList<>();
-    List<Integer> indexes = query.plan().listDefinitionIndexes(query.queryIndex());
+    List<Integer> indexes = query.listDefinitionIndexes();
     long fromEndMillis = selection.findFromEnd(query);
     for (int index : indexes) {
       long toEndMillis =

@@ -97,7 +97,7 @@ final class AccessFilter implements Handler {
     try {
       next.handle(request, response);
     } finally {
-      AuditLog.logChange(principal, right, request, response);
+      AuditLog.logChange(credentials == null ? null : principal, right, request, response);
     }
   }
 

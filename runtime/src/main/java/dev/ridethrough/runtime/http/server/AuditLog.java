@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collections;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,9 +20,15 @@ final class AuditLog {
 
   private AuditLog() {}
 
-  /** Also logs a failed request, which may have had its effect. */
+  /**
+   * Also logs a failed request, which may have had its effect. Without credentials, {@code
+   * principal} is null.
+   */
   static void logChange(
-      Principal principal, AccessRight right, ServerRequest request, ServerResponse response) {
+      @Nullable Principal principal,
+      AccessRight right,
+      ServerRequest request,
+      ServerResponse response) {
     if ((right != AccessRight.ADMIN && !request.getMethod().equals(HttpMethod.DELETE))
         || !CHANGE_PATH.matcher(request.getPath()).matches()) {
       return;
@@ -30,7 +37,7 @@ final class AuditLog {
     String location = response.findHeader("Location");
     LOGGER.info(
         "Audit: token={} method={} path={} status={}{}",
-        formatToken(principal),
+        principal == null ? "(none)" : formatToken(principal),
         request.getMethod(),
         CsvFormat.escapeControlCharacters(request.getRawPath()),
         status == null ? "error" : status.code(),

@@ -1,0 +1,49 @@
+package dev.ridethrough.simulation.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.core.block.ColumnVector;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.table.TableChange;
+import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
+import dev.ridethrough.sql.UpdatePlanner;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class AddedTableTest extends UpdateFixture {
+  private static final String UPDATED_TEXT =
+      SOURCE_TEXT + "tables: {items: {columns: {id: BIGINT}, primary_key: id}}";
+
+  @Test
+  void refusesAChangeUntilTheLedgerHasItsTable() {
+    UUID jobId = awaitOutcome(submitJob(first));
+    JobPlan plan = UpdatePlanner.planUpdate(SOURCE_TEXT, PLAN, UPDATED_TEXT, Set.of()).plan();
+    ColumnVector keys = new ColumnVector(plan.tables().getFirst().getKeyColumn().type(), 1);
+    keys.appendLong(1);
+    TableChange change = TableChange.encodeChange(plan, 0, List.of(keys), _ -> false);
+
+    assertThatThrownBy(() -> commitChange(jobId, change))
+        .hasCauseInstanceOf(IngestRefusedException.class);
+
+    awaitOutcome(updateJob(first, UPDATED_TEXT, Set.of()));
+    assertThat(commitChange(jobId, change)).isZero();
+  }
+
+  private long commitChange(UUID jobId, TableChange change) {
+    return awaitOutcome(
+        this.<Long>startCall(
+            first,
+            (gateway, callback) ->
+                gateway
+                    .getIngestService()
+                    .callTables(
+                        jobId,
+                        callback,
+                        tables ->
+                            tables.commitChange(new BatchRequest(null, 0), change, callback))));
+  }
+}
