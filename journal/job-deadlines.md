@@ -30,5 +30,23 @@ The first version found new records by reading one ahead. The simulation charges
 
 Live jobs whose input had just stopped took 0.75 cores. The run on five cores, for which the targets of 1 s and 0.5 cores are set, has no valid result since the hedging rule: the machine was overloaded.
 
+### On five cores
+
+The same 200 jobs, with all nodes and the clients on five cores of a busy Intel VM. Each row is one run. **The targets are missed with the default of 48 partitions.**
+
+| build | partitions | median delay, s | workers' cores: before any input, under load, after the input stopped |
+| --- | --- | --- | --- |
+| 592eae4a | 48 | 1.98 | 0.54, 1.66, 0.85 |
+| 592eae4a, an hour later | 48 | 12.3, with evictions | 0.66, 1.96, not measured |
+| shortly after 592eae4a | 3 | 1.38 | 0.19, 0.85, 0.32 |
+| fdfefbd3 | 48 | 5.49 | 0.56, 1.85, 1.0 |
+
+Gateways and brokers took another 2.3 to 2.7 cores under load, and about 0.9 after it. In the later runs of both commits, all three roles took 11 to 23% more than in the first, which saturated the five cores. So the machine had become slower, and only the second and the last row are comparable.
+Three further runs [collapsed into evictions](bugs/short-stalls-evict-busy-workers.md).
+A worker's cost follows its 3,200 partitions, each of which seals, encodes and reports by itself, and windows keep closing without input.
+Sorting the tasks was a tenth of the event loop, and now uses cached keys. Running a dormant job's maintenance every 2 s showed no gain, and was not kept.
+
+### An idle worker
+
 **A small idle worker hardly gained**: 37.6 ms of CPU a second against 41.1, side by side, with a target of 15. Its job's tasks and timers are 22% of that.
 Sockets and TLS are about 30%, compilation 19%, and heartbeats and probes 14%, so the next step is fewer messages.

@@ -37,3 +37,11 @@ Arrays of text have 64 bytes of padding for that. A quiet 32-core AMD VM ran the
 | masks, and no pass that touches the candidates | 73.6 | | |
 | masks, and neither of the two | 97.1 | | |
 | the masked comparison for keys of one length too | | 50.0 | 73.1 |
+
+## A whole worker
+
+`interfaces --sections shapes` now warms up each key type. One run on 8 cores of a busy Intel VM, under the profiler, gave 123 ns a row for integers and 277 for text: **2.25 times, against a target of 1.3**.
+Receiving, checking and queueing the longer rows alone takes 40 ns, hashing 20, and comparing 37, of which 15 are the first touch of the stored key.
+The target thus needs keys to be replaced by numbers before the log, with a dictionary that gateways and workers share. That was not built.
+
+Under contention, looking up and comparing each batch in one pass took 122 ns against 127, which is within the noise, and was not kept.

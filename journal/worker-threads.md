@@ -24,5 +24,13 @@ A worker computes on one thread, so a machine ran a JVM for each core, and each 
 
 The six processes had different compiler options, none of which [changed the sum](compiler-options.md) by much.
 
+`rack-loss --rate 4000000 --losses 4 --long-window 20s --warm-up 20s` ran twice with each, alternately, on 8 cores of a busy Intel VM. No run had a violation.
+
+| | 6 processes | 3 processes of 2 threads |
+| --- | --- | --- |
+| slowest result after a loss, ms | 1,212, 830 | 738, 796 |
+| time to the exact results, ms | 2,677, 1,983 | 1,595, 1,552 |
+| workers' cores | 1.21, 1.02 | 0.86, 0.96 |
+
 **Threads are cheaper, but the default stays 1.** `--workers N` has always started N processes that can be killed one by one, and scripts rely on their entries in `cluster.json`. The default cluster has one worker in each rack, so it has nothing to share.
 A collection pauses all threads of a process, and a crash takes all their partitions, as the loss of their rack does.
