@@ -41,6 +41,8 @@ which eight of about 600 simulation seeds showed. The gateway now evaluates it u
 A removed table was freed only when a window finished. A table that does not fit suspends its job, so removing it did not help; a cluster with small heaps showed that.
 A worker now drops it with the new plan, and skips its rows when it reads the shard again.
 
+The first version of the limit halted a gateway in two ways. It took the shards from the job's current layout, which an update may multiply, and it took the table from a ledger that had not applied the update yet.
+
 ## Figures
 
 All are from a shared, heavily loaded machine, with the log in memory. `benchmarks/run gridwell --long-window 30s --warm-up 20s --workers 6` ran alternately with and without `--topology`, on 14 cores,

@@ -73,6 +73,36 @@ class EarlyMergeTest {
     assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(100);
   }
 
+  /**
+   * The distinct count has an operator of its own, and the two merge the new groups one after the
+   * other.
+   */
+  @Test
+  void joinsOnlyTheEarlyMergesOfTheSameRows() {
+    LiveJobFixture joining =
+        new LiveJobFixture(
+            4,
+            64,
+            """
+              distinct_times:
+                sql: >
+                  SELECT item, COUNT(*), COUNT(DISTINCT ts)
+                  FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+                  GROUP BY window_start, window_end, item
+            """);
+    for (int rowCount = 65; rowCount < 75; rowCount++) {
+      long windowEndMillis = joining.selectWindowEnd();
+      int addedCount = rowCount;
+      joining.scheduleAtClose(
+          windowEndMillis,
+          -200,
+          () ->
+              CountingJob.postRows(joining.gateway, joining.job, windowEndMillis - 1, addedCount));
+
+      assertThat(joining.measureDelayMillis(windowEndMillis, 64 + addedCount)).isLessThan(400);
+    }
+  }
+
   private void cutPowerExcept(NodeIdentity survivor) {
     fixture.workers.stream()
         .filter(worker -> !worker.getIdentity().equals(survivor))

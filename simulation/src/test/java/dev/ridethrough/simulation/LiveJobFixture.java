@@ -39,6 +39,10 @@ final class LiveJobFixture {
 
   /** Posts {@code rowCount} rows for each window. */
   LiveJobFixture(int partitionCount, int rowCount) {
+    this(partitionCount, rowCount, "");
+  }
+
+  LiveJobFixture(int partitionCount, int rowCount, String addedQueries) {
     this.rowCount = rowCount;
     cluster = new SimulatedCluster(1);
     scheduler = cluster.getScheduler();
@@ -53,7 +57,7 @@ final class LiveJobFixture {
             scheduler,
             gateway,
             partitionCount,
-            "merge: {fan_in: %d}\n".formatted(partitionCount / 2));
+            addedQueries + "merge: {fan_in: %d}\n".formatted(partitionCount / 2));
     postRowsRepeatedly();
     scheduler.runFor(10_000);
   }

@@ -246,12 +246,9 @@ public final class EarlyMergeTree {
     return false;
   }
 
-  private @Nullable MergedBatch findRootMerge(OperatorPlan operator, long endMillis) {
+  private EarlyWindow.@Nullable Merge findRootMerge(OperatorPlan operator, long endMillis) {
     WindowKey key = new WindowKey(job.getMergeTree().getRoot(), operator.index(), endMillis);
-    return windows.get(key) instanceof EarlyWindow window
-            && window.findMerge() instanceof EarlyWindow.Merge merge
-        ? merge.batch()
-        : null;
+    return windows.get(key) instanceof EarlyWindow window ? window.findMerge() : null;
   }
 
   private EarlyWindow createWindow(WindowKey key) {

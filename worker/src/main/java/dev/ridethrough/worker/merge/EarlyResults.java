@@ -49,7 +49,7 @@ final class EarlyResults {
   boolean buildNextResult(
       JobPlan plan,
       List<OperatorPlan> operators,
-      BiFunction<OperatorPlan, Long, @Nullable MergedBatch> mergeSource) {
+      BiFunction<OperatorPlan, Long, EarlyWindow.@Nullable Merge> mergeSource) {
     if (pendingKeys.isEmpty()) {
       return false;
     }
@@ -61,6 +61,7 @@ final class EarlyResults {
             .withErrorBudget(plan.getErrorBudget(key.queryIndex, key.endMillis));
     List<@Nullable PartialMerger> mergers = new ArrayList<>();
     boolean isExact = true;
+    Long digestSum = null;
     for (Reduction reduction : query.listReductions()) {
       OperatorPlan operator =
           operators.stream()
@@ -68,10 +69,13 @@ final class EarlyResults {
               .filter(each -> each.aggregationIndex() == reduction.aggregationIndex())
               .findFirst()
               .orElseThrow();
-      MergedBatch merge = mergeSource.apply(operator, key.endMillis);
-      if (merge == null) {
+      EarlyWindow.Merge earlyMerge = mergeSource.apply(operator, key.endMillis);
+      // Merges of different blocks have different groups. The next merge requests the result again.
+      if (earlyMerge == null || (digestSum != null && digestSum != earlyMerge.digestSum())) {
         return true;
       }
+      digestSum = earlyMerge.digestSum();
+      MergedBatch merge = earlyMerge.batch();
       isExact &= merge.exact();
       List<PartialMerger> reductions = merge.windows().firstEntry().getValue().reductions();
       mergers.add(reductions.get(operator.reductions().indexOf(reduction)));
