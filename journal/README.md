@@ -20,6 +20,10 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Durable checkpoints](checkpoints.md)
 - [No gap in a partition's protection](continuous-protection.md)
 - [A backup that needs no key dictionary](self-contained-backups.md)
+- [What backups cost](backup-cost.md)
+- [Multiplying a running job's partitions](multiplying-partitions.md)
+- [Split panes](split-panes.md)
+- [Finishing a takeover before the close](takeover-before-the-close.md)
 
 ## Merging and results
 
@@ -39,6 +43,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Results with millions of groups](large-results.md)
 - [Sharding the merge by member](sharded-merge.md)
 - [The PostgreSQL protocol](postgres-protocol.md)
+- [New SQL with other windows under one name](changed-windows.md)
+- [A sink that writes rows](row-sink.md)
 
 ## Cluster
 
@@ -61,6 +67,9 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Several workers in one process](worker-threads.md)
 - [Behind a proxy with its defaults](proxies.md)
 - [Workers ran out of heap while their memory pool had room](heap-regions.md)
+- [Aligned timers, and an idle worker](aligned-timers.md)
+- [The Python package and the Helm chart](python-and-helm.md)
+- [Named tokens for teams](team-tokens.md)
 
 ## The log
 
@@ -170,6 +179,9 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A worker runs only what is due](job-deadlines.md)
 - [The CPU of a reading](per-reading-cost.md)
 - [Text keys of varying length](text-keys.md)
+- [The brokers' CPU](broker-cpu.md)
+- [Compiler options that did not help](compiler-options.md)
+- [Where a draining worker's CPU goes](drain-profile.md)
 
 ## Proofs
 

@@ -118,6 +118,6 @@ An earlier scaling run, before the fix of [repeated frames](#repeated-frames), g
 
 ## Not done
 
-- **Tails from every broker.** A worker between closes now has one source and polls the status every 1.5 s, and all 12 brokers take under 3 cores. The voters remain [the first limit](../docs/sizing.md#what-limits-10000-workers).
+- **Tails from every broker.** A worker between closes now has one source and polls the status every 1.5 s, and all 12 brokers take under 3 cores. The voters remain [the first limit](../docs/sizing.md#600-workers).
 - **Reads without a Raft entry.** A gateway has at most one barrier in flight for each topic, so their rate follows neither the workers nor the API's clients.
 - **One reader for each byte.** Five cost a worker 260 KB/s, under 5% of its CPU. They do make a replay five times as large.

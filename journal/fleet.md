@@ -196,3 +196,20 @@ p99 without a fault from 2.3 to 1.5 s. **The worst loss did not improve**: 5.2 s
 - In the second, the sampled gateways and producers were over 90% idle for one sample of 2 s, and the two surviving voters' machines then fell to 13% idle.
   So ingest seems to have stalled and then caught up. The cause was not traced.
 - The voters each hold a store as well, and serve the control topic to all 604 nodes. Their machines were much busier than another broker's.
+
+## What limits 10,000 workers
+
+In a simulation of 5,000 workers, the busiest worker's traffic is within 1.35 times that at 80 workers on every channel. Its brokers are a model,
+and nothing larger than 1,000 workers ran on real processes. The last two columns are arithmetic.
+
+| limit | at 600 | at 10,000 | what it would take |
+| --- | --- | --- | --- |
+| partitions of a job | 600 | refused above 4,096 | several jobs, or a higher limit |
+| readers of the control topic and of each job's closes, which only the three voters serve | 604 | over 10,000 | tails from every broker, or a relay in each rack |
+| blocks a second, at five workers to a log partition and 160 requests a second | 19,200 | 320,000 | a preferred gateway for each log partition |
+| rows in a block, for a request of 12,500 | 104 | 6 | producers that sort by partition, or larger requests |
+| partials at a close | 600 over 24 mergers | 10,000 over 400, and one more level | nothing |
+| placement, which every node recomputes for each eviction | O(partitions) | 17 times as long, on the event loop | incremental load tables |
+
+The voters are likely to fail first, because their traffic grows with the fleet. During the loss at 1,000 workers, the store
+and network threads of both remaining voters were each up to about 80% busy.
