@@ -97,4 +97,10 @@ Neither showed in these runs of 592eae4a, on a shared machine, with `--long-wind
 Five copies need 570 MB/s, and the disk of the early run's kind of machine [sustained 530 to 630](bugs/late-results-under-load.md). That is the probable cause. It does not explain why one window was still not exact after 295 s, and that run left no trace.
 A reader that is short of CPU could [collapse for good](bugs/push-congestion.md), which would explain it, and is fixed.
 
+**The target is not shown in three runs, nor on the final code.** Its one run had 4M readings/s on 8 cores of a machine at a load average of 100, and was cut off before the checker.
+Three losses took 2,055, 2,824 and 839 ms, and windows were 12 to 19 s late while the racks restarted, with no idle core. Each time it caught up. The old code did not run under those conditions, so a regression is not excluded.
+
+On 16 cores at 8M/s, five brokers took 1.6 to 1.7 cores and five gateways as many. A tolerance of 1 in five racks had taken 0.85 and 1.35 on a quiet machine, so that comparison probably overstates the cost; the bytes grow by 5/3.
+Two racks could be lost again 19 to 23 s after the restart on empty disks, with about 2 GB in each store. The copying ran at about 130 MB/s beside the input, so a full 5-minute window would take about 4 minutes.
+
 A live job now reports a saturated log as the problem `log_slow`. Writing only the three required copies during a backlog would have kept the third run on time. It was not built: redundancy would stay at its minimum for as long as the load lasts, and on separate disks each survivor must take the full rate anyway.

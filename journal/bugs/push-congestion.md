@@ -20,4 +20,7 @@ The longer timeouts apply only to a store that has answered within 500 ms. So a 
 
 The 650 MB also exceeded ZGC's soft limit of 512 MB, so the collector ran continuously. That limit is gone.
 
+On real processes, three `slow-link:worker` faults at 400,000 readings/s each recovered, with every value right. That run, on an overloaded machine, had 18 `NORMAL_DELAY` violations.
+Those that it printed came before the first fault, or 10 s after its recovery, and were not traced. The old code did not run beside it.
+
 **Tests.** `SlowReaderTest`, on a simulated link with FIFO connections.
