@@ -44,7 +44,7 @@ The checker reported 125 violations, all of them late results outside a loss's 7
 | two | 49, 88 and 109 |
 
 In the first loss, standbys on ten machines caught up within 3.6 s, and those on four slow ones took 12 to 31 s. In the second, ingest fell 16 s behind, with two of the remaining brokers' machines at 60% steal time.
-A restarted broker needed up to 128 s to be ready. After the last loss the job reported `missing_input` for under 20 s, although nothing was lost.
+A restarted broker needed up to 128 s to be ready. After the last loss the job reported `missing_input` for under 20 s, although nothing was lost; b4b15651 removes two likely causes, and was not run here.
 
 ## Third run: with flow control for each connection
 
