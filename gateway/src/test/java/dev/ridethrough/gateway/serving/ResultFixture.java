@@ -10,6 +10,7 @@ import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.ResultSchema;
@@ -54,7 +55,7 @@ final class ResultFixture {
             "job",
             new SourcePlan("events", List.of(), 0, 0, 0, 0, 0, TextFormat.DEFAULT, null),
             List.of(),
-            null,
+            new PartitionLayout(1, 1, 2),
             WINDOW_MILLIS,
             List.of(),
             List.of(queryPlan),
@@ -106,7 +107,7 @@ final class ResultFixture {
                 plan.name(),
                 plan.source(),
                 List.of(),
-                null,
+                plan.layout(),
                 WINDOW_MILLIS,
                 List.of(),
                 List.of(query.getQuery(), query.getQuery()),
