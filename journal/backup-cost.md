@@ -70,6 +70,7 @@ None of these was measured by itself.
 | `surge --long-window 90s` | 1.1 times the highest score | 723 ms; peak 22% of the log's traffic at the job's start, and 4.3 to 5.6% in the surge | 3% |
 
 `operators open-pane-backup` at 100M meters with the Gumbel model had no unavailable group in 4 panes at phases 0.72, 0.87 and 0.97, with 6.1, 2.3 and 1.4 bits a meter. The cluster was not run again at that size.
+The published runs took 80 to 82 ns a reading in every mode, against 59 to 63 earlier, as the machine was busier. That probably moved the first backup of a pane so early that it stayed exact; the Gumbel model may have done so too.
 The surge's peak is the first transfer of the dictionaries, so `surge` now also reports `surge_backup_bytes_peak_percent`.
 
 ### Where the remainder goes
