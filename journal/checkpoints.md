@@ -46,6 +46,8 @@ Only exact rows are stored: the capture selects panes that are exact, and `Segme
 - `SourceProgress.floorMillis` means "every earlier row is late", and a table's history is pruned by the same time. Both had read the input floor. They now read `findNonFinalStartMillis`.
 - **Two control records for each checkpoint** were 350 a second with 1,000 workers, and delayed the closes in the simulation. A worker now sends all its reports in one record, at most every 20 ms for each worker of the cluster.
 - **A `CUMULATE` checkpoint waited in its writer** until its steps were final, so restarts within the lateness kept the log from being trimmed. About eight now wait in the control state.
+- **The fault test's anonymous producer got no answer for over a minute**, twice on an overloaded machine, with a log of 64 MiB. A third run passed, and no run recorded the log's size, so the cause is inferred.
+  A partition counted only the blocks that it aggregated, while gateways refuse by the stored bytes, which include failed attempts. Workers now poll that size (`LogPressure`). A small log is also released without the gradual lag.
 
 [Split panes](split-panes.md) and [multiplied partitions](multiplying-partitions.md) have their own entries.
 
@@ -56,14 +58,21 @@ The planted bugs `input-trimmed-early` and `checkpoint-counted-twice` show that 
 
 ## Measurements
 
-`daily-total` has not completed at its full size. Both runs below shared a 32-core machine with a load of over 100, so their times are pessimistic.
+`daily-total` at its full size, once, on a quiet 32-core machine with the log in memory: 9M meters, 5.7 billion readings backfilled at 19.6M/s, 6 workers and 3 brokers. No violation in 1,519 versions.
 
-| run | outcome |
-| --- | --- |
-| 900,000 meters at 400,000 readings/s, 465M backfilled, 3 workers, `max_log_size: 4GiB`, no warm-up | No violation in 662 versions. The log peaked at 6.0 minutes, the rack delayed results by 759 ms, and exact results took at most 4.5 s. Checkpoints took 3.6% of the bytes and 10.5% of the CPU time, which misses the targets of 2% and 1%. |
-| 9M meters at 2M readings/s, a backfill of at least 1.5 billion, 1 broker | It went live with delays of about 600 ms. The checker's process was killed before the faults, probably for lack of memory, so there is no report. The data directory held 5.3 GB some minutes later. |
+| field | measured | target |
+| --- | --- | --- |
+| `log_peak_minutes` | 8.0 | 15 |
+| `checkpoint_bytes_percent` | **2.2** | 2 |
+| `checkpoint_cpu_percent` | **3.8** | 1 |
+| `recovery_delay_max_ms` | 617 | 1,000 |
+| `time_to_exact_max_ms` | 5,455 | 60,000 |
 
-In the first run, the small log made the 2,128 checkpoints due early, and planning polled every operator ten times a second. Planning now follows changes of the job. Its gain has not been measured.
+- Earlier, a tenth of the meters with `max_log_size: 4GiB` took 3.6% and 10.5%. With all meters, 1.3 billion readings and 3 workers on 8 shared cores, it was 2.2% and 6.1%.
+- A profile of such a run had 3.8 s in the checkpoint task: 1.6 s to load after the two faults, 0.9 s to write, 0.7 s to verify, and the rest to plan. A fifth of it was XXH3, which ran too rarely to be compiled.
+  CRCs replaced it, two copies went, and the input ratio rose from 64 to 80. Their gains were not measured singly.
+- I expected 1.1% of the bytes from that ratio. The log's peak is also lower than two intervals, because another rule came first: a sixteenth of the default log is 39 times the state. A twelfth (`MIN_INTERVALS_PER_LOG`) should give 1.7% and 10 minutes, and has not been measured.
+- An earlier full-size run was killed, which I took for a leak in the checker. Its live heap stays near 1.7 GB; the heap was uncapped on a full machine. Set `RUN_JAVA_OPTIONS=-Xmx5g`.
 
 ## Not built
 

@@ -36,3 +36,10 @@ Such a column routes like the key, and its NULL goes to the first child unless i
 ## Evidence
 
 A third of the simulation's updates raise the counts. `PartitionGrowthTest` covers trimmed windows, two changes in a row, a corrupt checkpoint of the parent, and revisions of a window that the parent stored.
+
+`benchmarks/run growth`, from 48 to 192 partitions with 9M meters and the log in memory, one run each, without a violation:
+
+| machine | rate | long window | duration of the change | worst delay before | from then on |
+| --- | --- | --- | --- | --- | --- |
+| quiet, 32 cores, 6 workers, 3 brokers | 8M/s | 3 minutes | 27 s | 581 ms | 645 ms |
+| 8 shared cores, 3 workers, 1 broker | 4M/s | 1 minute | 13 s | 578 ms | 761 ms |

@@ -8,6 +8,7 @@ import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.checkpoint.StoredObject;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
+import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
@@ -30,6 +31,7 @@ import dev.ridethrough.worker.checkpoint.CheckpointPolicy;
 import dev.ridethrough.worker.memory.HeapMonitor;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -216,6 +218,20 @@ final class CheckpointFixture {
         .map(offset -> (input.getRecord(offset).timestampMillis() - START_MILLIS) / MINUTE_MILLIS)
         .min()
         .orElse(closedMinute);
+  }
+
+  /** Adds {@code byteCount} bytes of copies of a block to a minute, as failed attempts do. */
+  void repeatLargestRecord(int minute, int byteCount) {
+    StoredPartition input = cluster.getBroker().findPartition(Topics.getInput(job.getId(), 0));
+    byte[] block =
+        LongStream.range(input.getOffsetRange().startOffset(), input.getOffsetRange().endOffset())
+            .mapToObj(offset -> input.getRecord(offset).value())
+            .max(Comparator.comparingInt(value -> value.length))
+            .orElseThrow();
+    for (int addedBytes = 0; addedBytes < byteCount; addedBytes += block.length) {
+      input.restoreRecord(
+          new LogRecord(input.getOffsetRange().endOffset(), getMillis(minute + 1) - 1, block));
+    }
   }
 
   StoredPartition getCheckpointTopic() {

@@ -255,6 +255,26 @@ final class CheckpointTest {
     assertThat(fixture.job.findInputFloorMillis()).isEqualTo(getMillis(1));
   }
 
+  @Test
+  void releasesALogThatUncommittedBlocksFill() {
+    CheckpointFixture fixture =
+        new CheckpointFixture(
+            CheckpointPolicy.DEFAULT, TUMBLING_WINDOW, ONE_PARTITION, "max_log_size: 64MiB");
+    for (int count = 0; count < 60; count++) {
+      fixture.postRows(0, 0, 20_000);
+    }
+    fixture.closeUntilMinute(1);
+    fixture.scheduler.runFor(10_000);
+    assertThat(fixture.getChain().latest()).isNotNull();
+    fixture.postRows(1, 0, 20_000);
+
+    fixture.repeatLargestRecord(1, 56 << 20);
+    fixture.closeUntilMinute(2);
+    fixture.scheduler.runFor(30_000);
+
+    assertThat(fixture.job.findInputFloorMillis()).isEqualTo(getMillis(2));
+  }
+
   private static CheckpointFixture startAndKillWorkers() {
     CheckpointFixture fixture = new CheckpointFixture(EAGER_POLICY, TUMBLING_WINDOW, ONE_PARTITION);
     fixture.runUntilMinute(5, ITEM_COUNT);

@@ -28,6 +28,9 @@ final class InputTrimmer {
   /** Input that is older than the floor by this much, as after a backfill, is released at once. */
   private static final long MAX_LAG_MILLIS = 300_000;
 
+  /** A smaller log allows less lag, so that released input takes a quarter of it at 32 MB/s. */
+  private static final long LOG_BYTES_PER_LAG_MILLI = 128_000;
+
   private final NodeEnvironment environment;
   private final JobState job;
   private final CommandSubmitter commandSubmitter;
@@ -99,11 +102,13 @@ final class InputTrimmer {
   /** Skips the time without rows, as a job's earlier past may span years. */
   private long chooseTarget(long previousMillis, ClosedInput input) {
     long floorMillis = job.findInputFloorMillis();
+    long maxLagMillis =
+        Math.min(MAX_LAG_MILLIS, job.getPlan().source().maxLogBytes() / LOG_BYTES_PER_LAG_MILLI);
     TimeRanges panes =
         input.findPossiblePanes(
             Math.max(
                 previousMillis,
-                floorMillis - Math.min(MAX_LAG_MILLIS, job.getPlan().getLongestWindowMillis())));
+                floorMillis - Math.min(maxLagMillis, job.getPlan().getLongestWindowMillis())));
     return job.isLive() && panes.hasAny()
         ? Math.min(floorMillis, panes.ranges().getFirst().startMillis() + STEP_MILLIS)
         : floorMillis;

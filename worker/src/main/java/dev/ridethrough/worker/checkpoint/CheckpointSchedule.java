@@ -14,6 +14,7 @@ final class CheckpointSchedule {
 
   private final NodeEnvironment environment;
   private final CheckpointPolicy policy;
+  private final LogPressure pressure;
   private final CheckpointTarget target;
   private final PartitionState state;
 
@@ -26,10 +27,12 @@ final class CheckpointSchedule {
   CheckpointSchedule(
       NodeEnvironment environment,
       CheckpointPolicy policy,
+      LogPressure pressure,
       CheckpointTarget target,
       PartitionState state) {
     this.environment = environment;
     this.policy = policy;
+    this.pressure = pressure;
     this.target = target;
     this.state = state;
     startInterval();
@@ -96,6 +99,10 @@ final class CheckpointSchedule {
               estimateMeanInputBytes(chain.inputBytesAtPrevious()));
     }
 
+    if (Math.max(chain.findReleasedMillis(), target.findNeededStartMillis())
+        < pressure.getFullUntilMillis()) {
+      retainedBytes = Math.max(retainedBytes, getMaxLogBytes());
+    }
     return new CheckpointPolicy.Inputs(
         Math.max(countInputBytes(), estimateMeanInputBytes(chain.inputBytesAtLatest())),
         retainedBytes,

@@ -39,6 +39,7 @@ public final class CheckpointService {
   private final JobState job;
   private final RetryingCall topicCreation;
   private final CheckpointReporter reporter;
+  private final LogPressure pressure;
   private final Map<PartitionState, List<Entry>> entriesByState = new LinkedHashMap<>();
   private final Map<CheckpointTarget, CheckpointVerifier> verifiers = new LinkedHashMap<>();
   private final Map<OperatorKey, OperatorCheckpoints> appliedCheckpoints = new HashMap<>();
@@ -54,6 +55,7 @@ public final class CheckpointService {
     this.context = context;
     this.job = job;
     environment = context.environment();
+    pressure = new LogPressure(context, job);
     reporter = new CheckpointReporter(context, job.getLayoutId());
     topicCreation = new RetryingCall(environment.clock(), RETRY_DELAY_MILLIS);
   }
@@ -160,6 +162,9 @@ public final class CheckpointService {
    * @param primaries the partitions of which this worker writes checkpoints
    */
   public boolean startWrite(Collection<PartitionState> primaries) {
+    if (isInUse() && !primaries.isEmpty()) {
+      pressure.pollIfDue();
+    }
     if (countEntries(entry -> entry.writer().isAppending()) >= MAX_WRITE_COUNT) {
       return false;
     }
@@ -195,7 +200,7 @@ public final class CheckpointService {
     return new Entry(
         target,
         loader,
-        new CheckpointWriter(context, reporter, target, state, operatorIndex, loader));
+        new CheckpointWriter(context, reporter, pressure, target, state, operatorIndex, loader));
   }
 
   private void updateVerifiers() {

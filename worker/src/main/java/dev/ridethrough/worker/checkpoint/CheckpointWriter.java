@@ -54,6 +54,7 @@ final class CheckpointWriter {
   CheckpointWriter(
       CheckpointContext context,
       CheckpointReporter reporter,
+      LogPressure pressure,
       CheckpointTarget target,
       PartitionState state,
       int operatorIndex,
@@ -65,7 +66,7 @@ final class CheckpointWriter {
     this.state = state;
     this.operatorIndex = operatorIndex;
     this.loader = loader;
-    schedule = new CheckpointSchedule(environment, policy, target, state);
+    schedule = new CheckpointSchedule(environment, policy, pressure, target, state);
   }
 
   boolean isAppending() {
