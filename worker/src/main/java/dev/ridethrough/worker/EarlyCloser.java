@@ -55,7 +55,9 @@ final class EarlyCloser {
       if (rowCounts.containsKey(state.getPartition()) || live.hasCaughtUp(state)) {
         Pane pane = state.getLiveAssembler().findOpenPane(paneStartMillis);
         long rowCount = pane == null ? 0 : pane.getRowCount();
-        Long previousCount = rowCounts.put(state.getPartition(), rowCount);
+        Long previousCount = rowCounts.get(state.getPartition());
+        // The seal can precede the job's close, and then removes the open pane.
+        rowCounts.merge(state.getPartition(), rowCount, Math::max);
         if (previousCount != null && rowCount > previousCount) {
           arrivalDelayMillis = delayMillis;
         }
