@@ -24,3 +24,9 @@ Input that uses the whole watermark delay never triggers it. Gateways announce c
 | --- | --- | --- |
 | before | 834, 800, 796, 826 | 1,401 |
 | after | 657, 659, 635, 652 | 1,182 |
+
+## Samples that were dropped
+
+A partition's seal can arrive before the control record of the close. The open pane was then gone, its row count was overwritten with 0, and the pane gave no sample.
+A worker could thus have one delayed pane as its only sample, and not close early. `EarlyMergeTest` failed for 5 of 30 seeds, and for none once the count was kept.
+The bisection first blamed an unrelated commit, which had only changed the schedule of the test's one seed.
