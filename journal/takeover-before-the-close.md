@@ -45,8 +45,13 @@ The later runs shared a machine whose load average was 80 to 130, and had the lo
 | --- | --- | --- | --- | --- |
 | `rack-loss-all-roles --window-end-only --losses 6` | 8 | yes | 683, 690, 576, 653, 667, 654 | 800 |
 | `surge --long-window 90s` | 8 | no | 777 | 900 |
+| the same, seed 2 | 8 | yes | 768 at the peak; **1,800** while the killed rack returned | 900 |
+| `rack-loss-all-roles --window-end-only --losses 4 --string-ids --rate 3000000` | 8 | yes | **949, 940, 907, 1,388**; returns up to 3,068 | 800 |
 | `second-rack --rounds 2 --long-window 20s` | 16 | yes | 784 silent, 661 killed | 1,200 |
 | `second-rack --gap 2500ms --workers 6 --rate 4000000 --set replay.max_records_per_second=100000`, stopped before its final check | 8 | no | 673 silent, 761 killed | a bounded result |
+
+The losses with string IDs were not traced. At 8M readings/s that run was stopped, because its windows closed up to 2.9 s late on 8 cores.
+Not run: `surge` with 5-minute windows, and 100M meters.
 
 The generator's chargers switch every 131 s, so heavy consumers change within windows in every run.
 
@@ -62,7 +67,7 @@ The generator's chargers switch every 131 s, so heavy consumers change within wi
 | manifests, and the digest in the control topic | 550 to 580 |
 | append, and delivery to the client | 590 to 680 |
 
-- **A return on too few cores is still slow.** When a killed rack's four JVMs started on the same 8 cores as all other nodes, results took 0.8 to 6.3 s, and closes up to 3.7 s. A resumed rack cost at most 844 ms there.
+- **A return on too few cores is still slow.** When a killed rack's four JVMs started on the same 8 cores as all other nodes, results took up to 6.3 s, and closes up to 3.7 s. A resumed rack cost at most 844 ms there.
   The 2.7 s acknowledgement at 100M meters was not traced.
 - **Protection.** In `second-rack` every partition was protected again after 2.4, 2.7 and 2.6 s, and once not within 4.5 s. That loss came in the middle of a pane: the last self-contained backup followed after 3.3 s,
   and the last slices after 4.7 s. The result after the second loss took 661 ms.
@@ -95,5 +100,6 @@ It is still a pass over all keys. At that size the larger cost is the partials: 
 
 ## Wrong guesses
 
+- That a result could be built from any early merges. After a late row, two operators of one query had different groups, and their join suspended the job in simulation seed 845. 69b68a62 requires equal digests.
 - That the restore or the catch-up decided the delay. With an open-pane backup, both together take about 100 ms.
 - That replay could run until 200 ms before the close. On 8 cores it stretched the early close from 80 to 280 ms, which then missed the close.
