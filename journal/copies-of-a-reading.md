@@ -45,3 +45,5 @@ Moving five columns into 48 partitions, in nanoseconds a row, one run of a micro
 
 A scatter wins only for very large requests on one kind of core. A cheaper content hash would save up to 6 ns, but it is part of a
 batch's ID, so a retry across the upgrade would count twice.
+
+Arrow bodies and frames have since moved to [direct buffers](direct-bodies.md), which the kernel fills without a copy.

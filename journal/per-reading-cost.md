@@ -1,5 +1,7 @@
 # The CPU of a reading
 
+Later changes and figures are in [direct request bodies](direct-bodies.md).
+
 Unless a figure says otherwise, it is one run on 14 cores of a busy Intel VM, with 6 workers, 2 gateways, 3 brokers, the log in memory, and 8M readings/s. The unit is nanoseconds a reading, over all nodes.
 
 ## Outcome: both targets are missed, and the total did not fall

@@ -79,3 +79,15 @@ Weak spots that remain:
 - Arrow is bound by encoding (about 28 ns a row), not by parsing (11 ns). In the throwaway harness, with
   18-digit strings, string IDs were 1.8 times slower than BIGINT; with the generator's they are 1.3 times slower.
 - With ISO timestamps CSV ran at 4.6 to 5.3, and NDJSON at 3.5 to 3.8.
+
+## Decimals and text in the inner loops
+
+A reading with three string IDs and five decimals left the fast path at almost every field. `PlainValueScanner` now scans integers, decimals and ASCII text for both CSV and JSON.
+Parsing alone, in ns a row; old and new ran once at the same time, on a busy machine:
+
+| schema | CSV before | CSV after | NDJSON before | NDJSON after |
+| --- | --- | --- | --- | --- |
+| five integers | 150 | 142 | 154 | 169 |
+| three strings and five decimals | 446 | 329 | 608 | 381 |
+
+JSON with integers may have become slower: the old scanner had no call for each field, and the difference is near the noise. Arrow parses the real schema in about 55 ns, and its encoding takes about 90 in every format.
