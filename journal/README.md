@@ -182,7 +182,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [The brokers' CPU](broker-cpu.md)
 - [Compiler options that did not help](compiler-options.md)
 - [Where a draining worker's CPU goes](drain-profile.md)
-- [Direct buffers from socket to socket](direct-buffers.md)
+- [Direct request bodies, and what still limits the CPU of a reading](direct-bodies.md)
 
 ## Proofs
 
