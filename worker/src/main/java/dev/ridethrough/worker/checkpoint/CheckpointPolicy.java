@@ -23,8 +23,11 @@ public record CheckpointPolicy(
   public static final CheckpointPolicy DEFAULT =
       new CheckpointPolicy(600_000, 256 << 20, 80, 300_000, 4, 1 << 20);
 
-  /** The log holds two intervals, and up to as many again for partitions with little input. */
-  private static final int MIN_INTERVALS_PER_LOG = 16;
+  /**
+   * The log holds two intervals, and up to as many again for partitions with little input. Two
+   * staggered intervals must stay below {@link #FILLING_LOG_SHARE}.
+   */
+  private static final int MIN_INTERVALS_PER_LOG = 12;
 
   private static final double FILLING_LOG_SHARE = 0.25;
 

@@ -10,7 +10,7 @@ final class CheckpointSchedule {
   /** The size of a key with its measures, until a checkpoint has measured it. */
   private static final long ESTIMATED_KEY_BYTES = 8;
 
-  private static final double MAX_STAGGER_FACTOR = 1.25;
+  static final double MAX_STAGGER_FACTOR = 1.25;
 
   private final NodeEnvironment environment;
   private final CheckpointPolicy policy;
