@@ -171,9 +171,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
       LOGGER.warn(
           "Closing the connection with {}: {}",
           context.channel().remoteAddress(),
-          cause.toString());
+          describeFailure(cause));
     }
     context.close();
+  }
+
+  /** The JDK reports a peer that aborts its TLS handshake only in the innermost cause. */
+  static String describeFailure(Throwable failure) {
+    return failure.getCause() == null ? failure.toString() : describeFailure(failure.getCause());
   }
 
   private void queueMessage(

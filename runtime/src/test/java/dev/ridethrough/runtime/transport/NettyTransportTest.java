@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.node.Transport.Channel;
@@ -12,6 +13,10 @@ import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.node.EventLoop;
 import dev.ridethrough.runtime.security.Credentials;
 import dev.ridethrough.runtime.security.CredentialsGenerator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.DataOutputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -33,6 +38,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -329,6 +335,30 @@ class NettyTransportTest {
 
     assertThat(receiver.messages.take()).isEqualTo(message);
     assertThat(receiver.messages.poll(100, MILLISECONDS)).isNull();
+  }
+
+  @Test
+  void namesTheAlertOfASenderWhoseTlsHandshakeTimedOut(@TempDir Path directory) throws Exception {
+    Credentials credentials = createCredentials(directory.resolve("own"));
+    var limits =
+        new TransportLimits(Duration.ofMillis(300), LIMITS.idleTimeout(), 1 << 20, 1 << 20);
+    Peer sender = new Peer(limits, credentials, Runnable::run);
+    ByteBuf sentBytes;
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+      sender.transport.sendMessage(HOST + ":" + silent.getLocalPort(), Channel.BACKUP, new byte[9]);
+      try (Socket connection = silent.accept()) {
+        sentBytes = Unpooled.wrappedBuffer(connection.getInputStream().readAllBytes());
+      }
+    }
+    SSLEngine engine = credentials.getSslContext().createSSLEngine();
+    engine.setUseClientMode(false);
+    EmbeddedChannel receiver = new EmbeddedChannel(new SslHandler(engine));
+
+    Throwable failure = catchThrowable(() -> receiver.writeInbound(sentBytes));
+
+    assertThat(failure).hasMessageEndingWith("SSLProtocolException: Unexpected exception");
+    assertThat(NettyTransport.describeFailure(failure)).contains("plaintext alert");
+    assertThat(sender.disconnects).isEmpty();
   }
 
   @Test
