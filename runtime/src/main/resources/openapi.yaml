@@ -103,7 +103,7 @@ paths:
       operationId: getJobDefinition
       summary: Get the job file, with the ingest right
       parameters:
-        - {name: plans, in: query, schema: {const: true}, description: "Adds `plans`, an opaque string for `ridethrough ingest`."}
+        - {name: plans, in: query, schema: {type: integer}, description: "Adds `plans`, an opaque string for `ridethrough ingest`, in this format version."}
       responses:
         "200":
           description: The current file, and that of version 0.

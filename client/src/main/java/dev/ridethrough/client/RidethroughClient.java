@@ -143,8 +143,8 @@ public final class RidethroughClient {
   }
 
   /** Returns the job's definition with its opaque "plans", which `ridethrough ingest` needs. */
-  public JsonNode getJobPlans(String job) {
-    return getJson(ApiRequest.formatJobPath(job) + "/definition?plans=true");
+  public JsonNode getJobPlans(String job, int formatVersion) {
+    return getJson(ApiRequest.formatJobPath(job) + "/definition?plans=" + formatVersion);
   }
 
   /** Returns an opaque "load", which tells `ridethrough ingest` what the job has of its input. */

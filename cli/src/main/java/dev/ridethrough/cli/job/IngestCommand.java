@@ -107,7 +107,7 @@ public final class IngestCommand implements Callable<Integer> {
         < paths.size()) {
       throw new ConfigurationException("a file is listed twice, and would be counted twice");
     }
-    JsonNode definition = gateways.createClient().getJobPlans(job);
+    JsonNode definition = gateways.createClient().getJobPlans(job, InputPlans.FORMAT_VERSION);
     InputPlans plans = readPlans(definition);
     UUID jobId = UUID.fromString(definition.path("id").asString());
     ProgressDirectory progressDirectory =

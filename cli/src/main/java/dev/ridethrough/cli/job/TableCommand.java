@@ -3,6 +3,7 @@ package dev.ridethrough.cli.job;
 import dev.ridethrough.cli.load.InputFile;
 import dev.ridethrough.cli.load.TableLoader;
 import dev.ridethrough.client.RidethroughClient;
+import dev.ridethrough.core.plan.InputPlans;
 import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.runtime.config.ConfigurationException;
@@ -44,7 +45,7 @@ public final class TableCommand {
           boolean deletes,
       @Mixin GatewayOptions gateways) {
     List<InputFile> files = paths.stream().map(path -> InputFile.fromPath(path, format)).toList();
-    JsonNode definition = gateways.createClient().getJobPlans(job);
+    JsonNode definition = gateways.createClient().getJobPlans(job, InputPlans.FORMAT_VERSION);
     List<TablePlan> tables = IngestCommand.readPlans(definition).current().tables();
     int index = TablePlan.findIndex(tables, tableName);
     if (index < 0) {

@@ -4,7 +4,7 @@ import dev.ridethrough.core.codec.JsonCodec;
 
 /** The plans with which a client checks records exactly as a gateway does. */
 public record InputPlans(JobPlan submitted, JobPlan current) {
-  private static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 2;
 
   public static InputPlans decodePlans(byte[] bytes) {
     return JsonCodec.decodeValue(FORMAT_VERSION, bytes, InputPlans.class);

@@ -117,6 +117,13 @@ class IngestContractIT {
   }
 
   @Test
+  void tellsTheIngestCommandOfAnEarlierReleaseToUpgrade() {
+    ApiResponse response = job.gateway().sendGet(job.getPath("/definition?plans=true"));
+
+    assertThat(response.requireStatus(400).body()).contains("command of the cluster's release");
+  }
+
+  @Test
   void listsEveryRejectionOfAChunkedBody() throws IOException, InterruptedException {
     byte[] body =
         (CSV_HEADER + ",1700000000000,1\n".repeat(20_000)).getBytes(StandardCharsets.UTF_8);

@@ -137,7 +137,14 @@ public record JobRoutes(JobApi jobs, StatusApi status) {
     body.put("version", job.plan().getVersion());
     body.put("definition", job.sourceText());
     body.put("submitted_definition", job.submittedText());
-    if (request.parseParameters().values().containsKey("plans")) {
+    if (request.parseParameters().findText("plans") instanceof String formatVersion) {
+      if (!formatVersion.equals(Integer.toString(InputPlans.FORMAT_VERSION))) {
+        throw new ProblemException(
+            HttpResponseStatus.BAD_REQUEST,
+            ("the command is of another release than the cluster (plans=%s, expected %d);"
+                    + " use the `ridethrough` command of the cluster's release")
+                .formatted(formatVersion, InputPlans.FORMAT_VERSION));
+      }
       body.put("plans", new InputPlans(job.submittedPlan(), job.plan()).encodePlans());
     }
     JsonResponses.sendJson(response, HttpResponseStatus.OK, body);
