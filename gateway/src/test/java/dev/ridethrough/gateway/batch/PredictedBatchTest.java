@@ -2,10 +2,10 @@ package dev.ridethrough.gateway.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.block.LateRange;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.UpdatePlanner;

@@ -38,11 +38,29 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobUpdateTest extends UpdateFixture {
   @Test
   void keepsWindowOfRemovedQueryThatClocksAheadHavePublished() {
+    assertUpdateKeepsPublishedWindow(awaitOutcome(submitJob(first)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an update reads the published windows from its gateway's index, without a barrier",
+      withExceptions = AssertionError.class)
+  void keepsWindowOfRemovedQueryThatItsGatewayHasNotRead() {
     UUID jobId = awaitOutcome(submitJob(first));
+    first.getLog().setBlockedReadPartitions(Set.of(Topics.getResults(jobId)));
+    cluster
+        .getScheduler()
+        .scheduleMillis(2_000, () -> first.getLog().setBlockedReadPartitions(Set.of()));
+
+    assertUpdateKeepsPublishedWindow(jobId);
+  }
+
+  private void assertUpdateKeepsPublishedWindow(UUID jobId) {
     long endMillis = cluster.getScheduler().getEpochMillis() / 1_000 * 1_000 + 60_000;
     var range = new ResultRecord.WindowRange(0, endMillis, 0, 1, 0);
     cluster
