@@ -13,6 +13,13 @@ Brokers A, B and C run, and C is cut off.
 Gateways and workers store nothing, so all disks are equal in both runs, and the second resumes without the record. Acknowledging only on three brokers would stop ingest whenever one fails,
 and three old disks would defeat it in the same way. A node that keeps running does detect the loss (`ClusterIdentityTest.runningClientDetectsTwoOldDisks`).
 
+With five voters A to E, let D and E be cut off, and let B get an old, empty or corrupt disk.
+
+1. All machines lose power. B starts on that disk, C stays down, and the others start. The log must resume: [the manual](../docs/operations.md#a-broker-with-an-empty-or-old-disk) promises that for any four voters, one of them with any disk.
+2. A, B and C acknowledge a record. The same follows, and A gets back its disk from before the record. If B's disk is corrupt, the corruption has overwritten the record, and left the same bytes as in the first run.
+
+Only C has the record, and the four running voters have equal disks in both runs. Waiting for C would be safe, but would break the promise of the first run. `FiveVoterTest` resumes with an old disk and with an empty one.
+
 ## A first broker with its old disk and options
 
 1. A cluster of one broker reboots, with gateways that list that broker. It must resume.
@@ -36,3 +43,6 @@ at most the last 1,024 or so entries, which is seconds under load, and is not bu
 
 The first two hold. The second one's row in the fault model had omitted the empty disk.
 The third holds only once the other brokers have compacted index i. Its row also excludes the time before that, for which a fix exists and is not built.
+
+A later check found that the first proof covered only three voters, although its row excludes cases of five. The runs for five are now above, and the row excludes no more than they prove:
+`RecoveryQuorum` waits if two disks are known to be bad while a voter is silent, and a reachable holder's log is always recovered.

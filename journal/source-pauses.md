@@ -50,4 +50,4 @@ the metadata is under 400 ms old, or once its own broker has confirmed the IDs a
 - A recreated topic, a rebuilt Kafka and a truncation now need a command.
 - A compacted topic needs the right `DescribeConfigs`, or `source.kafka.compacted`. Each response that starts after a gap costs a fetch from each in-sync follower.
 - Two cases cannot be detected: [a corrupt offset in a compacted topic](proof-compacted-gap.md), and [a reused schema ID](proof-reused-schema-id.md).
-- The scripts `kafka/recreated-topic-closes-windows` and `kafka/retention-gap-not-reported` expect reading to continue by itself, and are outdated on purpose.
+- The scripts `kafka/recreated-topic-closes-windows`, `kafka/retention-gap-not-reported` and `kafka-log/truncation-counts-twice` expect reading to continue by itself, and are outdated on purpose.

@@ -36,7 +36,7 @@ So every commit and election involves three voters, also in a configuration that
 
 `RecoveryQuorum` therefore asks that any three voters include a reporter that has forgotten nothing. That holds if at most two are not current.
 It also holds if one is silent and one disk is old, since two of the three report. With one silent voter and *two* old disks, the three holders of a record may all be missing.
-The reports then equal those of a reboot without the record, which must resume, as in [the proof for three voters](proof-reverted-brokers.md#two-old-disks).
+The reports then equal those of a reboot without the record, which must resume, as [the proof](proof-reverted-brokers.md#two-old-disks) shows. So do those with one old disk and one that is empty or corrupt.
 
 The silent voter may be alive, and count a vote or an acknowledgement that the old disk has lost. One later vote or acknowledgement would complete its majority.
 
@@ -49,8 +49,15 @@ The silent voter may be alive, and count a vote or an acknowledgement that the o
 The recovering voter moves two terms on, and counts a report only once that voter has synced this term. From then on the reporter refuses everything that the silent voter began earlier.
 That costs one election, and replaces the 100 terms for learners too. A voter that falls silent after its report is skipped in the same way.
 
-The bound has three premises: `InlineExecutor` drops MicroRaft's election timeout, so every election of several voters follows a pre-vote; `RaftMember` counts only grants for its next term; and nothing calls `transferLeadership`.
-A second reader found that the argument holds. No tool has model-checked it.
+The bound is on campaigns, not on the silent voter's term, which another recovery may have raised. It has these premises:
+
+1. Every election of several voters follows a pre-vote. `InlineExecutor` drops MicroRaft's election timeout, `ElectionTimer` skips the pre-vote only for a single voter, and nothing calls `transferLeadership`.
+2. `RaftMember` counts only grants for its next term.
+3. The three voters of a pre-vote include a reporter that has forgotten nothing. That is the condition of `RecoveryQuorum`, so it needs at most one old disk while a voter is silent.
+4. A report was sent after the recovering process started, and so after every campaign in which its disk took part. `PeerLink` accepts only messages that name this process.
+5. No broker runs with `--trust-disk`.
+
+Two other readers found that the argument holds; the second added premises 3 to 5. No tool has model-checked it.
 
 ## Split votes
 

@@ -82,3 +82,33 @@ An independent check by a model that wrote none of the changes. It read the diff
 | `KafkaMirrorIT`, `KafkaSinkIT`, `SchemaRegistryTest`, `SourceStateTest`, `JobUpdateTest`, `ClusterIdentityTest` | They assert the new pauses, refusals and takeovers, as strictly. |
 | `SimulationTest`, `QueryHistory` | Stricter. The 200 seeds run on both logs, and a window without groups needs a result. Each regression seed keeps its log, but `SimulatedProducer` draws more random numbers, so its schedule may differ. |
 | `SimulatedProcess`, `SimulatedCluster` | As strict. The random generators split in the same order, and a job's failure still ends the run. |
+
+## From a893ae76 to dc78902d
+
+An independent check by a model that wrote none of the changes. It read the diffs of the tests and checkers below. No limit had to be restored.
+
+| test | verdict |
+| --- | --- |
+| `FaultsIT` | Stricter. The cases of 9f0999b9 are unchanged, and one was added. That one's log grew from 32 to 64 MiB, the minimum, while its rate doubled, and it still waits until checkpoints have replaced input. |
+| `FaultInjector`, `FaultsCommand` | As strict. At a fault tolerance of 1, the same faults are exempt from the timing promises. |
+| `OrderedFaultTest`, `OrderedCluster` | Stricter. The earlier case keeps its rounds, limits and random draws, and runs again on five voters and across distant racks. |
+| `ServingFaultsIT` | As strict. A round has 300 windows instead of 3,000, because a proxy now holds the commit, where the size only made a pause inside a transaction likely. It still requires an aborted message. |
+| `KafkaSourceIT` | Restored: the cases that the default lateness had weakened set `allowed_lateness: 0s`. |
+| `WorkerThreadsIT` | As strict, with the same count, metric and refusal. It has two processes of two threads instead of one of three, and one of them is killed. |
+| `ResponseTableTest` | **Weaker on purpose.** Constant memory for a daily window is asserted only with a log of 8 TiB, where its pane is not split. By default, responses are evicted at a limit, and a late repeat gets 409. A new case asserts that, and the changelog states it. |
+| `OmissionPolicyTest.keepsLargeOpenPaneBackupExactUnlessItCanOmit` | Stricter. The first backup must be exact too, and a later one must still omit values. |
+| `CountedRows`, `RevisionChecker` | As strict. An added log partition counts as sealed only before its first epoch, and expected rows are joined with a model of the tables. |
+| `ProgressChecker` | Stricter. A replaced layout must also have ended, by the same deadline. |
+| Seeds 4 and 9 modulo 11 | Three in four of them now have only worker crashes, so about 27 of the 200 seeds lose their general faults. Each seed runs on both logs, so about 340 runs have those, against 200 at 9f0999b9. No regression seed is among them. |
+| `SimulatedProcess` | As strict. An idle step comes earlier only if the agent asks for it. That changes every seed's schedule, so **a regression seed need not reach its old failure**. |
+| `StoreCluster`, `JournalFilesTest` | Stricter and as strict. The first also fails if a buffer changes before its release. The second injects the same failure, now also below the disk's default methods. |
+| `StoreClientTest.sendsEachValueOnceAndHoldsBackForSlowReader` | As strict. It writes for 16 s instead of 4, to exceed a fetch limit that is larger, and keeps its ratios. |
+| `TakeoverBackupTest` | The deferral is now 500 ms, on purpose. It is asserted as strictly, but the backups after it only by a lower bound, where they were counted. |
+| `SurgeBackupTest` | Stricter. The expected failure remains without a budget, and the same case passes with one. |
+| `UnsupportedPlanTest`, `UpdatePlannerTest`, `SqlScriptTest` | Each removed refusal is of a construct that is now supported. The other cases are unchanged, or expect a new message. |
+| `RecordDefect`, `LogScanTest` | The corrupt offset is gone with Kafka as the log, which alone had it. |
+| The losses of `trade` | Not easier by construction. The silent loss 300 ms before a long window's end is replaced by one 100 ms after it, which leaves less time before the close, and comes first. Every mode gets the same losses and new processes. Its figures cannot be compared with earlier ones. |
+
+A script also compared the bodies of all 1,561 test methods of 9f0999b9 that it could parse. Of those, 1,142 are unchanged, 207 changed, 70 renamed, and 142 removed or rewritten.
+It flagged 40 that lost a number or an assertion. Each is in this file, or follows a refactoring or a change of behaviour.
+The 142 were checked only by class: most tested Kafka as the log, or guesses of the Kafka source that pauses have replaced.

@@ -77,6 +77,21 @@ class FiveVoterTest extends OrderedScenario {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
+  void resumesAfterARebootWithOneVoterDownAndOneEmptyDisk(int seed) {
+    startFiveVoters(seed, 5);
+    List<Machine> holders = commitOnThreeVoters(seed, new ArrayList<>());
+    cluster.machines.forEach(cluster::cutPower);
+    holders.getLast().disk = new SimulatedDisk(cluster.scheduler);
+    cluster.machines.stream()
+        .filter(machine -> machine != holders.getFirst())
+        .forEach(cluster::startBroker);
+
+    assertThat(cluster.scheduler.runUntil(() -> cluster.findLeader().isPresent(), 7_000)).isTrue();
+    assertAllRecordsSurvive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
   void waitsAfterARebootWithTwoVotersDownAndStillListsTheBrokers(int seed) {
     rebootWithOneOldDisk(seed, 2);
     startWriter();
