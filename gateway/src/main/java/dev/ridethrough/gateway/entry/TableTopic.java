@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param offsets the next offset of each partition
  * @param initialEndOffsets the end of each partition when the topic was first found
  * @param invalidCount the messages that were skipped
+ * @param keyEncodingBits the encodings that the keys of the upserts have had; 0 before the first
  */
 public record TableTopic(
     long commitCount,
@@ -20,9 +21,10 @@ public record TableTopic(
     List<Long> offsets,
     List<Long> initialEndOffsets,
     long invalidCount,
-    @Nullable String lastInvalidMessage) {
+    @Nullable String lastInvalidMessage,
+    int keyEncodingBits) {
   public static final TableTopic UNREAD =
-      new TableTopic(0, TopicIdentity.MISSING, List.of(), List.of(), 0, null);
+      new TableTopic(0, TopicIdentity.MISSING, List.of(), List.of(), 0, null, 0);
 
   /** Returns whether the table has all that its topic had when it was first found. */
   public boolean isLoaded() {
@@ -43,7 +45,8 @@ public record TableTopic(
         reader.readList(reader::readVarLong),
         reader.readList(reader::readVarLong),
         reader.readVarLong(),
-        reader.readOptional(reader::readString));
+        reader.readOptional(reader::readString),
+        reader.readByte());
   }
 
   public void writeTo(ByteWriter writer) {
@@ -52,6 +55,7 @@ public record TableTopic(
         .writeList(offsets, writer::writeVarLong)
         .writeList(initialEndOffsets, writer::writeVarLong)
         .writeVarLong(invalidCount)
-        .writeOptional(lastInvalidMessage, writer::writeString);
+        .writeOptional(lastInvalidMessage, writer::writeString)
+        .writeByte(keyEncodingBits);
   }
 }

@@ -11,6 +11,7 @@ import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MessageParser;
 import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.gateway.entry.TableTopic;
+import dev.ridethrough.runtime.ingest.TableKeyEncodings.Encoding;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
 import dev.ridethrough.runtime.kafka.MessageCursor;
 import dev.ridethrough.runtime.kafka.SourceClient;
@@ -21,10 +22,10 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -39,12 +40,15 @@ final class TableMessages {
   /** A value in the parsed rows, in the change's columns, and in its block. */
   private static final int COPY_COUNT = 4;
 
-  private record Origin(int partition, long offset, boolean isDeletion) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Origin(int partition, long offset, byte @Nullable [] key, boolean isDeletion) {}
 
   private final TablePlan table;
   private final boolean hasRegistry;
   private final MessageParser values;
   private final MessageParser keys;
+  private final TableTopic previous;
+  private final TableKeyEncodings keyEncodings;
   private final MemoryPool.Reservation memory;
   private final List<Origin> origins = new ArrayList<>();
   private long byteCount;
@@ -53,12 +57,16 @@ final class TableMessages {
 
   TableMessages(
       TablePlan table,
+      TableTopic previous,
       @Nullable SchemaResolver valueRegistry,
       @Nullable SchemaResolver keyRegistry,
       MemoryPool.Reservation memory) {
     this.table = table;
     this.memory = memory;
+    this.previous = previous;
     hasRegistry = valueRegistry != null;
+    keyEncodings =
+        new TableKeyEncodings(table.getKeyColumn().type(), hasRegistry, previous.keyEncodingBits());
     values = new MessageParser(InputSchema.fromTable(table, false), 0, valueRegistry);
     keys = new MessageParser(InputSchema.fromTable(table, true), 0, keyRegistry);
   }
@@ -77,10 +85,9 @@ final class TableMessages {
         }
         if (cursor.hasValue()) {
           SourceDecoder.parseMessage(cursor, values, hasRegistry);
-        } else {
-          parseKey(cursor.findKey());
         }
-        origins.add(new Origin(partition, cursor.getOffset(), !cursor.hasValue()));
+        origins.add(
+            new Origin(partition, cursor.getOffset(), cursor.findKey(), !cursor.hasValue()));
       }
     }
     return records.end().offset();
@@ -89,8 +96,9 @@ final class TableMessages {
   /** Encodes the valid messages, in their order, and counts the others. */
   TableChange encodeChange(JobPlan plan, int tableIndex) {
     RowBatch valueRows = values.buildBatch();
-    RowBatch keyRows = keys.buildBatch();
     TableChange.rejectOversizedRows(valueRows);
+    List<Origin> parsedOrigins = parseKeys(valueRows);
+    RowBatch keyRows = keys.buildBatch();
     Iterator<Rejection> valueErrors = valueRows.listRejections().iterator();
     Iterator<Rejection> keyErrors = keyRows.listRejections().iterator();
     List<ColumnVector> columns =
@@ -100,7 +108,7 @@ final class TableMessages {
     BitSet deletions = new BitSet();
     int valueRow = 0;
     int keyRow = 0;
-    for (Origin origin : origins) {
+    for (Origin origin : parsedOrigins) {
       RowBatch rows = origin.isDeletion ? keyRows : valueRows;
       int row = origin.isDeletion ? keyRow++ : valueRow++;
       if (rows.isRejected(row)) {
@@ -126,15 +134,16 @@ final class TableMessages {
     return TableChange.encodeChange(plan, tableIndex, columns, deletions::get);
   }
 
-  /** Returns {@code previous} after this batch. {@link #encodeChange} must have run. */
-  TableTopic advanceTopic(TableTopic previous, List<Long> offsets) {
+  /** Returns the topic after this batch. {@link #encodeChange} must have run. */
+  TableTopic advanceTopic(List<Long> offsets) {
     return new TableTopic(
         previous.commitCount() + 1,
         previous.identity(),
         offsets,
         previous.initialEndOffsets(),
         previous.invalidCount() + invalidCount,
-        invalidCount > 0 ? lastInvalidMessage : previous.lastInvalidMessage());
+        invalidCount > 0 ? lastInvalidMessage : previous.lastInvalidMessage(),
+        keyEncodings.getObservedBits());
   }
 
   private boolean reserveMessage(MessageCursor cursor) {
@@ -155,36 +164,64 @@ final class TableMessages {
     return true;
   }
 
+  /** Parses the keys of the deletions. Returns all messages but the deletions in an empty table. */
+  private List<Origin> parseKeys(RowBatch valueRows) {
+    List<Origin> parsedOrigins = new ArrayList<>();
+    int valueRow = 0;
+    for (Origin origin : origins) {
+      if (!origin.isDeletion) {
+        int row = valueRow++;
+        if (!valueRows.isRejected(row)) {
+          keyEncodings.recordUpsert(
+              origin.key, valueRows.getColumn(table.primaryKeyIndex()).getValue(row));
+        }
+      } else if (keyEncodings.hasUpserts()) {
+        parseKey(origin);
+      } else {
+        continue;
+      }
+      parsedOrigins.add(origin);
+    }
+    return parsedOrigins;
+  }
+
   /**
    * A key is an object like a value, or only the primary key: as text, JSON or a binary integer.
    */
-  private void parseKey(byte @Nullable [] key) {
+  private void parseKey(Origin origin) {
+    byte[] key = origin.key;
     if (key == null) {
       keys.rejectMessage("it is null, or exceeds %d bytes".formatted(MessageCursor.MAX_KEY_BYTES));
-    } else if (key.length > 0
-        && (key[0] == '{' || (hasRegistry && key[0] == 0 && key.length > Integer.BYTES))) {
+      return;
+    }
+    Encoding encoding = keyEncodings.findEncoding(key);
+    if (encoding == null) {
+      throw new IllegalStateException(
+          ("the deletion at partition=%d offset=%d has key=0x%s, which names one of two rows, as"
+                  + " the earlier messages have keys in several encodings or none; add a table"
+                  + " whose topic has one encoding")
+              .formatted(origin.partition, origin.offset, HexFormat.of().formatHex(key)));
+    }
+    if (encoding == Encoding.REGISTRY || (encoding == Encoding.JSON && key[0] == '{')) {
       keys.parseMessage(key, 0, key.length);
-    } else {
-      try {
-        byte[] record =
-            ApiJson.MAPPER.writeValueAsBytes(
-                Map.of(table.getKeyColumn().name(), decodeScalar(key)));
-        keys.parseMessage(record, 0, record.length);
-      } catch (JacksonException | CharacterCodingException _) {
-        keys.rejectMessage("it is neither UTF-8 text nor a JSON string");
-      }
+      return;
+    }
+    try {
+      byte[] record =
+          ApiJson.MAPPER.writeValueAsBytes(
+              Map.of(table.getKeyColumn().name(), decodeScalar(key, encoding)));
+      keys.parseMessage(record, 0, record.length);
+    } catch (JacksonException | CharacterCodingException _) {
+      keys.rejectMessage("it is neither UTF-8 text nor a JSON string");
     }
   }
 
-  private String decodeScalar(byte[] key) throws CharacterCodingException {
-    boolean isBinary = IntStream.range(0, key.length).anyMatch(index -> key[index] < ' ');
-    if (isBinary
-        && table.getKeyColumn().type().holdsNumbers()
-        && (key.length == Integer.BYTES || key.length == Long.BYTES)) {
-      return new BigInteger(key).toString();
-    }
-    return key.length > 1 && key[0] == '"' && key[key.length - 1] == '"'
-        ? ApiJson.MAPPER.readValue(key, String.class)
-        : StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(key)).toString();
+  private static String decodeScalar(byte[] key, Encoding encoding)
+      throws CharacterCodingException {
+    return switch (encoding) {
+      case BINARY -> new BigInteger(key).toString();
+      case JSON -> ApiJson.MAPPER.readValue(key, String.class);
+      default -> StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(key)).toString();
+    };
   }
 }

@@ -145,8 +145,9 @@ final class TableTopicReader implements AutoCloseable {
       List<Long> startOffsets = source.fetchStartOffsets(topic.partitionCount(), null);
       List<Long> endOffsets = source.fetchStopOffsets(topic.partitionCount(), KafkaEnd.LATEST);
       commitBatch(
-          new TableMessages(table, null, null, memory).encodeChange(job.getPlan(), tableIndex),
-          new TableTopic(1, topic.identity(), startOffsets, endOffsets, 0, null));
+          new TableMessages(table, TableTopic.UNREAD, null, null, memory)
+              .encodeChange(job.getPlan(), tableIndex),
+          new TableTopic(1, topic.identity(), startOffsets, endOffsets, 0, null, 0));
     }
   }
 
@@ -183,7 +184,8 @@ final class TableTopicReader implements AutoCloseable {
       List<SourceClient.Response<Map<Integer, Long>>> responses) {
     List<Long> nextOffsets = new ArrayList<>(offsets);
     try (MemoryPool.Reservation memory = reservations.get()) {
-      TableMessages messages = new TableMessages(table, valueRegistry, keyRegistry, memory);
+      TableMessages messages =
+          new TableMessages(table, committed, valueRegistry, keyRegistry, memory);
       for (var response : responses) {
         for (PartitionData data : response.partitions()) {
           int partition = data.partitionIndex();
@@ -202,7 +204,7 @@ final class TableTopicReader implements AutoCloseable {
         return false;
       }
       TableChange change = messages.encodeChange(job.getPlan(), tableIndex);
-      commitBatch(change, messages.advanceTopic(committed, nextOffsets));
+      commitBatch(change, messages.advanceTopic(nextOffsets));
       return true;
     }
   }

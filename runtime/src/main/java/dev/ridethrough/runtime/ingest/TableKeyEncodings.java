@@ -1,0 +1,109 @@
+package dev.ridethrough.runtime.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ridethrough.core.plan.ColumnType;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encodings of the message keys in a table's topic. A tombstone's key can have two readings:
+ * the bytes {@code 1234} are also the binary integer 825373492. An upsert has only one, as its
+ * value holds the primary key too. So the earlier upserts decide how a tombstone is read.
+ */
+final class TableKeyEncodings {
+  /** The ordinals are stored in the ledger. */
+  enum Encoding {
+    ABSENT,
+    BINARY,
+    TEXT,
+    JSON,
+    REGISTRY
+  }
+
+  private final ColumnType keyType;
+  private final boolean hasRegistry;
+  private int observedBits;
+
+  /** {@code observedBits} is from {@link #getObservedBits}, or 0 before the first upsert. */
+  TableKeyEncodings(ColumnType keyType, boolean hasRegistry, int observedBits) {
+    this.keyType = keyType;
+    this.hasRegistry = hasRegistry;
+    this.observedBits = observedBits;
+  }
+
+  int getObservedBits() {
+    return observedBits;
+  }
+
+  /** {@code primaryKey} is the stored form of the value's key column. */
+  void recordUpsert(byte @Nullable [] key, @Nullable Object primaryKey) {
+    Encoding encoding;
+    if (key == null) {
+      encoding = Encoding.ABSENT;
+    } else if (mayBeBinary(key)
+        && Long.valueOf(new BigInteger(key).longValue()).equals(primaryKey)) {
+      encoding = Encoding.BINARY;
+    } else if (primaryKey instanceof String text && Arrays.equals(key, text.getBytes(UTF_8))) {
+      encoding = Encoding.TEXT;
+    } else {
+      encoding = classifyFirstByte(key);
+    }
+    observedBits |= getBit(encoding);
+  }
+
+  boolean hasUpserts() {
+    return observedBits != 0;
+  }
+
+  /** Returns null if {@code key} has two readings, and the upserts rule out neither. */
+  @Nullable Encoding findEncoding(byte[] key) {
+    Encoding apparent = classifyFirstByte(key);
+    Encoding alternative =
+        mayBeBinary(key)
+            ? Encoding.BINARY
+            : keyType.kind() == ColumnType.Kind.VARCHAR ? Encoding.TEXT : apparent;
+    boolean hasTwoReadings =
+        alternative != apparent && (!mayBeBinary(key) || mayBeValid(key, apparent));
+    if (observedBits == getBit(Encoding.ABSENT)) {
+      return hasTwoReadings ? null : alternative;
+    }
+    if (!isObserved(alternative)) {
+      return apparent;
+    }
+    return hasTwoReadings && isObserved(apparent) ? null : alternative;
+  }
+
+  private Encoding classifyFirstByte(byte[] key) {
+    if (hasRegistry && key.length > Integer.BYTES && key[0] == 0) {
+      return Encoding.REGISTRY;
+    }
+    boolean isJson =
+        key.length > 1 && (key[0] == '{' || (key[0] == '"' && key[key.length - 1] == '"'));
+    return isJson ? Encoding.JSON : Encoding.TEXT;
+  }
+
+  private boolean mayBeBinary(byte[] key) {
+    return keyType.holdsNumbers()
+        && keyType.kind() != ColumnType.Kind.DOUBLE
+        && keyType.scale() == 0
+        && (key.length == Short.BYTES || key.length == Integer.BYTES || key.length == Long.BYTES);
+  }
+
+  /** A number in text or JSON is ASCII, without control characters other than white space. */
+  private static boolean mayBeValid(byte[] numericKey, Encoding encoding) {
+    return encoding == Encoding.REGISTRY
+        || IntStream.range(0, numericKey.length).allMatch(index -> numericKey[index] >= '\t');
+  }
+
+  private boolean isObserved(Encoding encoding) {
+    return (observedBits & getBit(encoding)) != 0;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private static int getBit(Encoding encoding) {
+    return 1 << encoding.ordinal();
+  }
+}
