@@ -15,7 +15,6 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.MemoryPool;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -230,12 +229,14 @@ final class CommitFilter {
 
   /** Returns a manifest of the pane at {@code timeMillis}, or else the next later one, or null. */
   @Nullable Manifest findManifest(long timeMillis) {
-    Collection<Manifest> later = manifestsByEnd.tailMap(timeMillis, false).values();
-    return later.stream()
-        .filter(manifest -> manifest.startMillis() <= timeMillis)
-        .findFirst()
-        .or(() -> later.stream().findFirst())
-        .orElse(null);
+    Manifest first = null;
+    for (Manifest manifest : manifestsByEnd.tailMap(timeMillis, false).values()) {
+      if (manifest.startMillis() <= timeMillis) {
+        return manifest;
+      }
+      first = first == null ? manifest : first;
+    }
+    return first;
   }
 
   /**

@@ -118,7 +118,6 @@ final class JobHost {
   }
 
   void runTimers(long nowMillis, int jobCount) {
-    callRunner(JobRunner::applyPendingUpdate);
     suspendIfFailed();
     if (nowMillis < nextStatusMillis || (runner != null && runner.isSealing())) {
       return;

@@ -38,6 +38,9 @@ public final class WorkerNode implements Agent {
   /** It also takes time linear in the number of jobs. */
   private static final long APPLY_PAUSE_NANOS_PER_FURTHER_JOB = 300_000;
 
+  /** A pass over many jobs misses the cache for each, so it does not run at every wake-up. */
+  private static final long MANY_JOBS_CHECK_INTERVAL_MILLIS = 50;
+
   private final NodeEnvironment environment;
   private final ClusterMember member;
   private final StatusRelay statusRelay;
@@ -58,6 +61,13 @@ public final class WorkerNode implements Agent {
   private int backupSessionCount;
   private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private long appliedVersion = Long.MIN_VALUE;
+  private long updateCheckVersion = Long.MIN_VALUE;
+  private long nextJobCheckMillis = Long.MIN_VALUE;
+
+  // The results of the latest checkJobs.
+  private long oldestStallMillis = Long.MAX_VALUE;
+  private long overdueMillis;
+  private boolean areJobsIdle;
 
   public WorkerNode(NodeEnvironment environment) {
     this(environment, HeapMonitor.DISABLED);
@@ -135,9 +145,6 @@ public final class WorkerNode implements Agent {
     }
 
     long timersStartNanos = environment.clock().getNanos();
-    long oldestStallMillis = Long.MAX_VALUE;
-    long overdueMillis = 0;
-    boolean isIdle = member.isReady();
     long nowMillis = environment.clock().getMonotonicMillis();
     boolean isAnyPeerSilent = member.getPeerMonitor().isAnyPeerSilent();
     if (isAnyPeerSilent && !wasAnyPeerSilent) {
@@ -145,15 +152,12 @@ public final class WorkerNode implements Agent {
     }
     wasAnyPeerSilent = isAnyPeerSilent;
     log.pollCursors();
-    for (JobHost job : jobs.values()) {
-      job.runTimers(nowMillis, jobs.size());
-      JobRunner runner = job.findRunner();
-      if (runner != null) {
-        oldestStallMillis = Math.min(oldestStallMillis, runner.getStallStartMillis());
-      }
-      isIdle &= runner == null || runner.isIdle();
-      overdueMillis = Math.max(overdueMillis, runner == null ? 0 : runner.getOverdueMillis());
+    applyPendingUpdates(controlClient.getState().getVersion());
+    if (!context.scheduler().hasManyTasks() || nowMillis >= nextJobCheckMillis) {
+      nextJobCheckMillis = nowMillis + MANY_JOBS_CHECK_INTERVAL_MILLIS;
+      checkJobs(nowMillis);
     }
+    boolean isIdle = member.isReady() && areJobsIdle;
     MemoryPool pool = environment.memory();
     long timersNanos = environment.clock().getNanos() - timersStartNanos;
     int[] remainingStepCount = {jobs.size()};
@@ -178,7 +182,7 @@ public final class WorkerNode implements Agent {
                 isIdle ? QUIET_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS));
     controlClient.setDelayTolerant(isIdle);
     member.setOverdueMillis(overdueMillis);
-    reportInputStall(oldestStallMillis);
+    reportInputStall();
     long stepNanos = environment.clock().getNanos() - startNanos;
     counters.addBusyTime(stepNanos);
     speed.recordStep(stepNanos);
@@ -190,11 +194,33 @@ public final class WorkerNode implements Agent {
     return idleIntervalMillis;
   }
 
+  private void applyPendingUpdates(long stateVersion) {
+    if (stateVersion != updateCheckVersion) {
+      updateCheckVersion = stateVersion;
+      jobs.values().forEach(job -> job.callRunner(JobRunner::applyPendingUpdate));
+    }
+  }
+
+  /** Runs each job's suspension and status timers, and aggregates the jobs' delays. */
+  private void checkJobs(long nowMillis) {
+    oldestStallMillis = Long.MAX_VALUE;
+    overdueMillis = 0;
+    areJobsIdle = true;
+    for (JobHost job : jobs.values()) {
+      job.runTimers(nowMillis, jobs.size());
+      if (job.findRunner() instanceof JobRunner runner) {
+        oldestStallMillis = Math.min(oldestStallMillis, runner.getStallStartMillis());
+        overdueMillis = Math.max(overdueMillis, runner.getOverdueMillis());
+        areJobsIdle &= runner.isIdle();
+      }
+    }
+  }
+
   /**
    * A stall is reported anew when the oldest one ends. Short stalls of different jobs overlap under
    * load, and would otherwise add up to an eviction.
    */
-  private void reportInputStall(long oldestStallMillis) {
+  private void reportInputStall() {
     if (oldestStallMillis != reportedStallMillis) {
       reportedStallMillis = oldestStallMillis;
       member.setInputStalled(false);

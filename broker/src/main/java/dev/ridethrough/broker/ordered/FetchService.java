@@ -3,9 +3,11 @@ package dev.ridethrough.broker.ordered;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Answers cursors from the records that this broker has applied, as soon as it has any. */
@@ -46,6 +48,10 @@ final class FetchService {
   private final BlobStore blobs;
   private final BlobRepair repair;
   private final Map<String, TopicReaders> readersByTopic = new LinkedHashMap<>();
+
+  /** The topics that are changed or have unchecked fetches. */
+  private final Set<TopicReaders> dueReaders = new LinkedHashSet<>();
+
   private @Nullable BlobId decodedChunkId;
   private List<StoredRecord> decodedChunk = List.of();
   private long expiryMillis = Long.MIN_VALUE;
@@ -66,18 +72,25 @@ final class FetchService {
         waiting,
         (previous, next) -> previous.fetch.offset() > fetch.offset() ? previous : next);
     OrderedTopic topic = context.state().findTopic(fetch.topic());
-    readers.isChanged |= topic != null && fetch.offset() < topic.getEndOffset();
+    if (topic != null && fetch.offset() < topic.getEndOffset()) {
+      markChanged(readers);
+    }
   }
 
   void markChanged(String topic) {
     TopicReaders readers = readersByTopic.get(topic);
     if (readers != null) {
-      readers.isChanged = true;
+      markChanged(readers);
     }
   }
 
+  private void markChanged(TopicReaders readers) {
+    readers.isChanged = true;
+    dueReaders.add(readers);
+  }
+
   void markAllChanged() {
-    readersByTopic.values().forEach(readers -> readers.isChanged = true);
+    readersByTopic.values().forEach(this::markChanged);
   }
 
   /** Returns the number of fetches that are left for the next step. */
@@ -90,11 +103,12 @@ final class FetchService {
               readers ->
                   readers.fetches.values().removeIf(waiting -> waiting.expiryMillis <= nowMillis));
       readersByTopic.values().removeIf(readers -> readers.fetches.isEmpty());
+      dueReaders.removeIf(readers -> readers.fetches.isEmpty());
       readersByTopic.values().forEach(readers -> readers.readerCount /= 2);
     }
     int remainingCount = 0;
     hasDeferredPass = false;
-    for (TopicReaders readers : readersByTopic.values()) {
+    for (TopicReaders readers : List.copyOf(dueReaders)) {
       if (readers.isChanged
           && readers.uncheckedFetches.isEmpty()
           && nowMillis >= readers.passMillis + getPauseMillis(readers)) {
@@ -109,6 +123,9 @@ final class FetchService {
         remainingCount += readers.uncheckedFetches.size();
       }
       hasDeferredPass |= readers.isChanged;
+      if (!readers.isChanged && readers.uncheckedFetches.isEmpty()) {
+        dueReaders.remove(readers);
+      }
     }
     return remainingCount;
   }

@@ -31,7 +31,7 @@ sealed interface Message
   /** A request that a follower passes to the leader. */
   record Forward(Submit submit) implements Message {}
 
-  /** Has a {@code status} after a {@link Command.MetadataCommand}. */
+  /** Has a {@code status} after a {@link Command.MetadataCommand} other than a trim. */
   record Reply(Request.Id id, Outcome outcome, boolean isFromLeader, Optional<Status> status)
       implements Response {}
 

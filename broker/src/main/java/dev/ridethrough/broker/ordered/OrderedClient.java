@@ -163,7 +163,10 @@ public final class OrderedClient implements Agent {
             callback::handleFailure));
   }
 
-  /** Returns the cached metadata. It includes this client's own changes in their callbacks. */
+  /**
+   * Returns the cached metadata. It includes this client's own changes in their callbacks, apart
+   * from trim times.
+   */
   public BrokerMetadata getMetadata() {
     return view.getMetadata();
   }

@@ -99,8 +99,10 @@ final class RequestRouter {
 
   private void sendReply(@Nullable String clientAddress, Request request, Outcome outcome) {
     if (clientAddress != null) {
+      // A status lists all topics, so one for each job's trim would take quadratic time.
       Optional<Message.Status> status =
           request.command() instanceof Command.MetadataCommand
+                  && !(request.command() instanceof Command.TrimInput)
               ? Optional.of(statusSupplier.get())
               : Optional.empty();
       context

@@ -72,6 +72,9 @@ final class EntryIds {
 
   /** Returns this set. */
   EntryIds removeAll(EntryIds other) {
+    if (isEmpty() || other.isEmpty()) {
+      return this;
+    }
     sequencesByWriter.forEach(
         (writerId, sequences) -> {
           SequenceRanges removed = other.sequencesByWriter.get(writerId);
@@ -85,7 +88,7 @@ final class EntryIds {
 
   /** Returns this set. */
   EntryIds retainAll(EntryIds other) {
-    return removeAll(copyIds().removeAll(other));
+    return isEmpty() ? this : removeAll(copyIds().removeAll(other));
   }
 
   EntryIds copyIds() {

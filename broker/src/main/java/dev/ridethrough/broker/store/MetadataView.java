@@ -6,6 +6,7 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
 import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.core.log.LogPartition;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ final class MetadataView {
   private final Supplier<BrokerMetadata> supplier;
   private final Map<String, Topic> topicsByName = new HashMap<>();
   private final Map<Long, Topic> topicsById = new LinkedHashMap<>();
+  private final Map<String, Broker> brokersById = new HashMap<>();
   private BrokerMetadata metadata = BrokerMetadata.EMPTY;
 
   MetadataView(Supplier<BrokerMetadata> supplier) {
@@ -42,6 +44,8 @@ final class MetadataView {
       return false;
     }
     metadata = latest;
+    brokersById.clear();
+    latest.brokers().forEach(broker -> brokersById.putIfAbsent(broker.id(), broker));
     topicsByName.clear();
     topicsById.clear();
     for (Topic topic : latest.topics()) {
@@ -117,6 +121,12 @@ final class MetadataView {
   }
 
   List<Broker> findBrokers(List<String> ids) {
-    return metadata.findBrokers(ids);
+    List<Broker> brokers = new ArrayList<>(ids.size());
+    for (String id : ids) {
+      if (brokersById.get(id) instanceof Broker broker) {
+        brokers.add(broker);
+      }
+    }
+    return brokers;
   }
 }

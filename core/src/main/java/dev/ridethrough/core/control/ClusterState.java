@@ -1,6 +1,5 @@
 package dev.ridethrough.core.control;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.control.ClusterSnapshot.JobSnapshot;
 import dev.ridethrough.core.control.ControlRecord.Barrier;
 import dev.ridethrough.core.control.ControlRecord.JobAbandoned;
@@ -20,7 +19,6 @@ import dev.ridethrough.core.control.NodeState.Status;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +45,7 @@ public final class ClusterState {
   /** The names of the latest jobs that this node has seen deleted. No snapshot has them. */
   private final SequencedSet<String> deletedJobNames = new LinkedHashSet<>();
 
+  private final JobOwnership ownership = new JobOwnership();
   private final RebalanceSchedule schedule = new RebalanceSchedule();
   private Membership membership = new Membership(List.of());
   private DepartureExpiry departureExpiry = DepartureExpiry.INITIAL;
@@ -99,18 +98,8 @@ public final class ClusterState {
    * moves a job only when its owner leaves or a gateway joins.
    */
   public List<JobState> listOwnedJobs(NodeIdentity gateway) {
-    List<NodeIdentity> gateways = listMembers(NodeIdentity.Role.GATEWAY);
-    return jobs.listJobs().stream()
-        .filter(job -> gateway.equals(findOwner(job, gateways)))
-        .toList();
-  }
-
-  private static @Nullable NodeIdentity findOwner(JobState job, List<NodeIdentity> gateways) {
-    return gateways.stream()
-        .max(
-            Comparator.comparingLong(
-                node -> Hashing.xxh3_64().hashCharsToLong(node.id() + job.getId())))
-        .orElse(null);
+    return ownership.listOwnedJobs(
+        gateway, listMembers(NodeIdentity.Role.GATEWAY), jobs.listJobs());
   }
 
   /**

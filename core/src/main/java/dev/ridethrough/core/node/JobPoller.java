@@ -1,8 +1,9 @@
 package dev.ridethrough.core.node;
 
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.ToIntFunction;
 
@@ -20,8 +21,10 @@ public final class JobPoller {
   private final WakingLog log;
   private final NodeEnvironment environment;
 
-  /** The time of the next step of each job that has had no event or work since its last. */
-  private final Map<UUID, Long> dueMillisByJob = new HashMap<>();
+  /** The jobs that have had an event or work since their last step began. */
+  private final Set<UUID> awakeJobIds = new LinkedHashSet<>();
+
+  private long nextFullPollMillis = Long.MIN_VALUE;
 
   public JobPoller(NodeEnvironment base) {
     log = new WakingLog(base.log(), this::wakeJob);
@@ -41,22 +44,30 @@ public final class JobPoller {
     return environment;
   }
 
-  /** Must be called for each event that is not from the log, and when a job is removed. */
+  /** Must be called for each event that is not from the log, and when a job is added. */
   public void wakeJob(UUID jobId) {
-    dueMillisByJob.remove(jobId);
+    awakeJobIds.add(jobId);
   }
 
   /** Runs {@code step} on the jobs that are due, and returns the sum of its work counts. */
   public <T> int pollJobs(Map<UUID, T> jobs, ToIntFunction<T> step) {
     log.pollCursors();
     long nowMillis = environment.clock().getMonotonicMillis();
-    long intervalMillis =
-        Math.min(MAX_INTERVAL_MILLIS, jobs.size() / JOBS_PER_INTERVAL_STEP * INTERVAL_STEP_MILLIS);
+    List<UUID> dueJobIds;
+    if (nowMillis < nextFullPollMillis) {
+      dueJobIds = List.copyOf(awakeJobIds);
+    } else {
+      dueJobIds = List.copyOf(jobs.keySet());
+      awakeJobIds.clear();
+      nextFullPollMillis =
+          nowMillis
+              + Math.min(
+                  MAX_INTERVAL_MILLIS, jobs.size() / JOBS_PER_INTERVAL_STEP * INTERVAL_STEP_MILLIS);
+    }
     int workCount = 0;
-    for (UUID jobId : List.copyOf(jobs.keySet())) {
-      Long dueMillis = dueMillisByJob.get(jobId);
-      if ((dueMillis == null || nowMillis >= dueMillis) && jobs.get(jobId) instanceof T job) {
-        dueMillisByJob.put(jobId, nowMillis + intervalMillis);
+    for (UUID jobId : dueJobIds) {
+      awakeJobIds.remove(jobId);
+      if (jobs.get(jobId) instanceof T job) {
         int jobWorkCount = step.applyAsInt(job);
         if (jobWorkCount > 0) {
           wakeJob(jobId);

@@ -118,6 +118,10 @@ public final class WindowEnds {
   }
 
   private static TimeRanges mapRanges(TimeRanges times, Function<TimeRange, TimeRanges> mapper) {
-    return TimeRanges.computeUnion(times.ranges().stream().map(mapper));
+    return switch (times.ranges().size()) {
+      case 0 -> TimeRanges.EMPTY;
+      case 1 -> mapper.apply(times.ranges().getFirst());
+      default -> TimeRanges.computeUnion(times.ranges().stream().map(mapper));
+    };
   }
 }

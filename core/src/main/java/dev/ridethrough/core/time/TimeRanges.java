@@ -75,6 +75,9 @@ public record TimeRanges(List<TimeRange> ranges) {
     if (!other.hasAny()) {
       return this;
     }
+    if (!hasAny() && other.ranges.size() == 1) {
+      return other;
+    }
     List<TimeRange> sorted = new ArrayList<>(ranges);
     sorted.addAll(other.ranges);
     sorted.sort(Comparator.comparingLong(TimeRange::startMillis));

@@ -45,7 +45,7 @@ class JobPollerTest {
     assertThat(pollJobs(-1)).containsExactly(7, 9);
     assertThat(pollJobs(-1)).isEmpty();
     nowMillis++;
-    assertThat(pollJobs(-1)).hasSize(198);
+    assertThat(pollJobs(-1)).hasSize(200);
   }
 
   private void addJobs(int count) {

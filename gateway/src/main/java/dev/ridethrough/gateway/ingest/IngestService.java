@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -436,6 +437,7 @@ public final class IngestService implements Agent {
   }
 
   private JobIngest openJob(JobState job) {
+    poller.wakeJob(job.getId());
     JobIngest ingest = new JobIngest(environment, controlClient, peers, job);
     ingest.getPipeline().getCapacity().setIndexLimit(indexLimitFactory.apply(job));
     return ingest;
@@ -448,13 +450,12 @@ public final class IngestService implements Agent {
     }
     clusterVersion = state.getVersion();
     updateGateways(state);
-    List<JobState> ownedJobs = state.listOwnedJobs(environment.identity());
+    Set<JobState> ownedJobs = Set.copyOf(state.listOwnedJobs(environment.identity()));
     for (JobState job : state.listJobs()) {
       jobs.computeIfAbsent(job.getId(), _ -> openJob(job)).setOwned(ownedJobs.contains(job));
     }
     for (UUID jobId : List.copyOf(jobs.keySet())) {
       if (state.findJob(jobId) == null) {
-        poller.wakeJob(jobId);
         Objects.requireNonNull(jobs.remove(jobId)).handleDeletion(createDeletedException(jobId));
       }
     }

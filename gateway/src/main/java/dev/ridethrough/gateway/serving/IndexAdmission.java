@@ -33,11 +33,17 @@ final class IndexAdmission {
 
   private final MemoryPool pool;
   private final Collection<JobResults> jobs;
+  private long totalIndexBytes;
 
   /** {@code jobs} is a view of the gateway's open jobs. */
   IndexAdmission(MemoryPool pool, Collection<JobResults> jobs) {
     this.pool = pool;
     this.jobs = jobs;
+  }
+
+  /** Must be called when a job's index changes its size; {@code deltaBytes} may be negative. */
+  void addIndexBytes(long deltaBytes) {
+    totalIndexBytes += deltaBytes;
   }
 
   /** See {@link ResultService#findIndexRefusal}. */
@@ -123,7 +129,7 @@ final class IndexAdmission {
   }
 
   private long sumOtherIndexBytes(JobResults job) {
-    return jobs.stream().mapToLong(JobResults::getIndexBytes).sum() - job.getIndexBytes();
+    return totalIndexBytes - job.getIndexBytes();
   }
 
   private long computeLiveLimitBytes(JobResults job, long otherPendingBytes) {

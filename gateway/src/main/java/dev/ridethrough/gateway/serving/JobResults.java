@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ final class JobResults {
   private final ResultReader reader;
   private final ReadBarrier barrier;
   private final MemoryPool.Reservation indexMemory;
+  private final LongConsumer indexGrowthListener;
 
   private final Queue<Poll> newPolls = new ArrayDeque<>();
 
@@ -71,7 +73,13 @@ final class JobResults {
   private boolean isLive;
   private long streamedUntilMillis = Long.MIN_VALUE;
 
-  JobResults(NodeEnvironment environment, UUID jobId, JobPlan plan, FragmentStore fragmentStore) {
+  JobResults(
+      NodeEnvironment environment,
+      UUID jobId,
+      JobPlan plan,
+      FragmentStore fragmentStore,
+      LongConsumer indexGrowthListener) {
+    this.indexGrowthListener = indexGrowthListener;
     this.environment = environment;
     this.jobId = jobId;
     this.plan = plan;
@@ -292,8 +300,7 @@ final class JobResults {
     long nowMillis = environment.clock().getMonotonicMillis();
     int workCount = reader.doWork();
     if (workCount > 0) {
-      indexMemory.forceResize(
-          (countWindows() + getIndex().countSupersededVersions()) * WINDOW_INDEX_BYTES);
+      resizeIndex((countWindows() + getIndex().countSupersededVersions()) * WINDOW_INDEX_BYTES);
     }
     long nextOffset = reader.getIndex().getNextOffset();
     long barrierIntervalMillis =
@@ -315,8 +322,14 @@ final class JobResults {
     return workCount;
   }
 
+  private void resizeIndex(long byteCount) {
+    indexGrowthListener.accept(byteCount - indexMemory.getSizeBytes());
+    indexMemory.forceResize(byteCount);
+  }
+
   void close() {
     reader.close();
+    resizeIndex(0);
     indexMemory.close();
     ServingException cause = ServingException.ofUnknownJob(plan.name());
     barrier.failWaiters(cause);

@@ -79,8 +79,10 @@ public final class ResultService implements Agent {
 
   /** Starts to apply the job's results topic. {@code plan} is the submitted version. */
   public void openJob(UUID jobId, JobPlan plan) {
-    JobResults job = new JobResults(environment, jobId, plan, fragmentStore);
+    JobResults job =
+        new JobResults(environment, jobId, plan, fragmentStore, admission::addIndexBytes);
     jobs.put(jobId, job);
+    poller.wakeJob(jobId);
     publishers.put(jobId, new UnavailablePublisher(environment.clock(), job));
     finalizers.put(jobId, new FinalizationPublisher(environment.clock(), job));
   }
@@ -92,7 +94,6 @@ public final class ResultService implements Agent {
 
   /** Fails the job's pending reads, and ends its streams. */
   public void closeJob(UUID jobId) {
-    poller.wakeJob(jobId);
     publishers.remove(jobId);
     finalizers.remove(jobId);
     JobResults job = jobs.remove(jobId);
