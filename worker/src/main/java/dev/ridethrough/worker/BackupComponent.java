@@ -60,6 +60,7 @@ final class BackupComponent implements JobComponent {
 
   @Override
   public void runMaintenance() {
+    backups.setIntervalFactor(context.pollingRate().getIntervalFactor());
     setProtectedCount(backups.countProtectedPartitions());
   }
 

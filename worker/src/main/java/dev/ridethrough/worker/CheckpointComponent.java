@@ -98,8 +98,9 @@ final class CheckpointComponent implements JobComponent {
     return readCount + (hasWritten ? 1 : 0);
   }
 
-  private static long getIntervalMillis(boolean isBusy) {
-    return isBusy ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS;
+  private long getIntervalMillis(boolean isBusy) {
+    int factor = service.isInUse() ? 1 : context.pollingRate().getIntervalFactor();
+    return isBusy ? BUSY_INTERVAL_MILLIS : factor * IDLE_INTERVAL_MILLIS;
   }
 
   private void applyPartitions() {

@@ -27,7 +27,8 @@ record JobContext(
     LiveReader live,
     ReplayScheduler replay,
     PartitionHost host,
-    TakeoverTimeline timeline) {
+    TakeoverTimeline timeline,
+    PollingRate pollingRate) {
   static JobContext createContext(
       WorkerContext worker, WorkerSpeed speed, WorkCounters counters, JobState job) {
     NodeEnvironment environment = worker.environment();
@@ -79,7 +80,8 @@ record JobContext(
         live,
         replay,
         host,
-        new TakeoverTimeline(environment.clock()));
+        new TakeoverTimeline(environment.clock()),
+ new PollingRate(environment.clock(), worker.scheduler()::hasManyTasks));
   }
 
   /** Returns whether no result is due, and no recovery is in progress. */

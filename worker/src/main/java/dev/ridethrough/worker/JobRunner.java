@@ -169,7 +169,7 @@ final class JobRunner {
       nextMaintenanceMillis =
           WorkScheduler.alignDeadline(
               nowMillis, isQuiet ? QUIET_MAINTENANCE_INTERVAL_MILLIS : MAINTENANCE_INTERVAL_MILLIS);
-      if (measurements.pollTimer(nowMillis)) {
+      if (measurements.pollTimer(nowMillis, context.pollingRate().getIntervalFactor())) {
         measureMemory();
       }
     }
@@ -289,11 +289,13 @@ final class JobRunner {
   private int runStep(IntSupplier step) {
     long startNanos = clock.getNanos();
     int workCount = step.getAsInt();
+    long workNanos = workCount == 0 ? 0 : clock.getNanos() - startNanos;
     if (workCount > 0) {
+      context.pollingRate().recordWork(workNanos);
       workedAtMillis = clock.getMonotonicMillis();
       wakeUp();
     }
-    if (measurements.recordWork(workCount == 0 ? 0 : clock.getNanos() - startNanos)) {
+    if (measurements.recordWork(workNanos)) {
       measureMemory();
     }
     return workCount;

@@ -36,12 +36,12 @@ final class MeasurementSchedule {
     hasEvent = true;
   }
 
-  /** Returns whether the periodic measurement is due. */
-  boolean pollTimer(long nowMillis) {
+  /** Returns whether the periodic measurement is due. {@code intervalFactor} applies while memory is ample. */
+  boolean pollTimer(long nowMillis, int intervalFactor) {
     long ampleBytes = Math.min(AMPLE_FREE_BYTES, memory.getCapacityBytes() / 2);
     long intervalMillis =
         hasEvent
-            ? (memory.hasRoom(ampleBytes) ? AMPLE_MEMORY_INTERVAL_MILLIS : 0)
+            ? (memory.hasRoom(ampleBytes) ? intervalFactor * AMPLE_MEMORY_INTERVAL_MILLIS : 0)
             : UNCHANGED_INTERVAL_MILLIS;
     boolean isDue = nowMillis - intervalMillis >= measuredAtMillis;
     measuredAtMillis = isDue ? nowMillis : measuredAtMillis;

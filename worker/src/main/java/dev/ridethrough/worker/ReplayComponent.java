@@ -40,6 +40,7 @@ final class ReplayComponent implements JobComponent {
 
   @Override
   public void runMaintenance() {
+    replay.setIdleIntervalFactor(host.hasHedges() ? 1 : context.pollingRate().getIntervalFactor());
     replayPolicy.updateState(applied.getJob(), applied.getFinished());
     if (revisions.admitRounds(applied.getJob())) {
       handleJobChange();

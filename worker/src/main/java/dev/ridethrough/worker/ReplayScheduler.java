@@ -101,6 +101,7 @@ final class ReplayScheduler {
   private long lastRunMillis;
   private long idleAtMillis;
   private long nextPlanningMillis = Long.MIN_VALUE;
+  private int idleIntervalFactor = 1;
   private long pauseTimeMillis = Long.MAX_VALUE;
   private boolean allowsUrgentScans = true;
   private int runIndex;
@@ -173,6 +174,11 @@ final class ReplayScheduler {
     stopRuns(run -> run.scan.listAssemblers().isEmpty());
   }
 
+  /** Multiplies the interval after a planning that has found nothing to read. */
+  void setIdleIntervalFactor(int factor) {
+    idleIntervalFactor = factor;
+  }
+
   /**
    * Starts scans as needed. Unless urgent, none reads from {@code pauseTimeMillis} on.
    *
@@ -186,7 +192,6 @@ final class ReplayScheduler {
     if (nowMillis < nextPlanningMillis) {
       return;
     }
-    nextPlanningMillis = nowMillis + PLANNING_INTERVAL_MILLIS;
     List<Task> tasks =
         listTasks(partitions.get(), each -> each.getBacklog().findUnreadPanes(), allowsUrgentScans);
     List<Task> revisionTasks =
@@ -210,6 +215,8 @@ final class ReplayScheduler {
     } else if (!runs.isEmpty()) {
       lastRunMillis = nowMillis;
     }
+    int intervalFactor = tasks.isEmpty() && runs.isEmpty() ? idleIntervalFactor : 1;
+    nextPlanningMillis = nowMillis + intervalFactor * PLANNING_INTERVAL_MILLIS;
     boolean hasUrgentTask = tasks.stream().anyMatch(Task::urgent);
     stopRuns(run -> isPaused(run) || (hasUrgentTask && !run.urgent));
     for (Task task : tasks) {

@@ -65,6 +65,7 @@ final class WorkScheduler {
         isAsleep = false;
         idleCycle = -1;
         isPriorityStale = true;
+        isOrderStale = true;
         awakeTasks.add(this);
       }
     }
@@ -122,6 +123,9 @@ final class WorkScheduler {
   /** No sleeping task has an earlier deadline. */
   private long nextDeadlineMillis = Long.MAX_VALUE;
 
+  /** Whether a sort key may have changed, or a task has woken, since the latest sort. */
+  private boolean isOrderStale;
+
   private long createdTaskCount;
   private long cycle;
   private long cycleEndNanos;
@@ -144,6 +148,7 @@ final class WorkScheduler {
     Task task = new Task(priority, step, deadline);
     tasks.add(task);
     awakeTasks.add(task);
+    isOrderStale = true;
     return task;
   }
 
@@ -198,6 +203,10 @@ final class WorkScheduler {
 
   /** Among many tasks, only those that have run or woken are asked for their priority again. */
   private void sortAwakeTasks() {
+    if (!isOrderStale && hasManyTasks()) {
+      return;
+    }
+    isOrderStale = false;
     for (Task task : awakeTasks) {
       task.rank = task.getRank();
       if (task.isPriorityStale || !hasManyTasks()) {
@@ -248,12 +257,18 @@ final class WorkScheduler {
       long stepNanos = clock.getNanos() - startNanos;
       task.isPriorityStale = true;
       long virtualStartNanos = task.getVirtualStartNanos();
+      long previousVirtualNanos = virtualNanos;
+      Priority priority = task.priority.get();
       virtualNanos =
           hasManyTasks()
               ? Math.max(virtualNanos, task.getRank() * QUANTUM_NANOS)
               : virtualStartNanos;
       task.virtualEndNanos =
-          virtualStartNanos + Math.max(MIN_STEP_NANOS, stepNanos) / task.priority.get().weight;
+          virtualStartNanos + Math.max(MIN_STEP_NANOS, stepNanos) / priority.weight;
+      isOrderStale |=
+          virtualNanos != previousVirtualNanos
+              || priority != task.knownPriority
+              || task.getRank() != task.rank;
       if (workCount > 0) {
         return workCount;
       }

@@ -52,6 +52,9 @@ final class FetchService {
   /** The topics that are changed or have unchecked fetches. */
   private final Set<TopicReaders> dueReaders = new LinkedHashSet<>();
 
+  /** The topics with a fetch whose first record exists, but was not in memory. */
+  private final Set<TopicReaders> blockedReaders = new LinkedHashSet<>();
+
   private @Nullable BlobId decodedChunkId;
   private List<StoredRecord> decodedChunk = List.of();
   private long expiryMillis = Long.MIN_VALUE;
@@ -71,10 +74,14 @@ final class FetchService {
         fetch.cursorId(),
         waiting,
         (previous, next) -> previous.fetch.offset() > fetch.offset() ? previous : next);
-    OrderedTopic topic = context.state().findTopic(fetch.topic());
-    if (topic != null && fetch.offset() < topic.getEndOffset()) {
+    if (hasRecord(fetch)) {
       markChanged(readers);
     }
+  }
+
+  private boolean hasRecord(Message.Fetch fetch) {
+    OrderedTopic topic = context.state().findTopic(fetch.topic());
+    return topic != null && fetch.offset() < topic.getEndOffset();
   }
 
   void markChanged(String topic) {
@@ -87,6 +94,12 @@ final class FetchService {
   private void markChanged(TopicReaders readers) {
     readers.isChanged = true;
     dueReaders.add(readers);
+  }
+
+  /** Must be called when a blob has been loaded or copied. */
+  void handleNewContent() {
+    blockedReaders.forEach(this::markChanged);
+    blockedReaders.clear();
   }
 
   void markAllChanged() {
@@ -104,6 +117,7 @@ final class FetchService {
                   readers.fetches.values().removeIf(waiting -> waiting.expiryMillis <= nowMillis));
       readersByTopic.values().removeIf(readers -> readers.fetches.isEmpty());
       dueReaders.removeIf(readers -> readers.fetches.isEmpty());
+      blockedReaders.removeIf(readers -> readers.fetches.isEmpty());
       readersByTopic.values().forEach(readers -> readers.readerCount /= 2);
     }
     int remainingCount = 0;
@@ -146,8 +160,13 @@ final class FetchService {
         && readers.replyCount < maxReplyCount
         && byteCount < MAX_BYTES_PER_STEP) {
       WaitingFetch waiting = readers.uncheckedFetches.remove();
+      if (!hasRecord(waiting.fetch)) {
+        continue;
+      }
       Message.Records reply = createReply(waiting.fetch, readers.readerCount);
-      if (reply != null) {
+      if (reply == null) {
+        blockedReaders.add(readers);
+      } else {
         context.link().sendMessage(waiting.address, reply);
         readers.fetches.remove(waiting.fetch.cursorId(), waiting);
         readers.replyCount++;

@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.ordered;
 
+import dev.ridethrough.core.log.CursorChecks;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
@@ -41,6 +42,7 @@ public final class OrderedClient implements Agent {
   private final HistoryChecker historyChecker;
   private final Map<Long, OrderedCursor> cursors = new LinkedHashMap<>();
   private final Map<Command, List<Callback<Long>>> trimCallbacks = new HashMap<>();
+  private long nextCursorCheckMillis = Long.MIN_VALUE;
   private boolean wasBound;
 
   /** Uses the cluster to which most of {@code bootstrapAddresses} belong. */
@@ -84,8 +86,11 @@ public final class OrderedClient implements Agent {
     uploader.retryUploads(nowMillis);
     historyChecker.sendQueries(nowMillis);
     window.advanceQueues(nowMillis);
-    cursors.values().removeIf(OrderedCursor::isClosed);
-    cursors.values().forEach(cursor -> cursor.retryFetch(nowMillis));
+    if (nowMillis >= nextCursorCheckMillis) {
+      nextCursorCheckMillis = nowMillis + CursorChecks.computePauseMillis(cursors.size());
+      cursors.values().removeIf(OrderedCursor::isClosed);
+      cursors.values().forEach(cursor -> cursor.retryFetch(nowMillis));
+    }
     return 0;
   }
 

@@ -280,7 +280,7 @@ public final class OrderedServer implements Agent {
   }
 
   private void recheckFetches() {
-    fetches.markAllChanged();
+    fetches.handleNewContent();
   }
 
   private void handleMessage(String address, Message message) {
@@ -370,7 +370,7 @@ public final class OrderedServer implements Agent {
 
     @Override
     public void handleRestore() {
-      recheckFetches();
+      fetches.markAllChanged();
     }
   }
 }

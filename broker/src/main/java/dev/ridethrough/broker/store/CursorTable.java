@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.core.log.CursorChecks;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.store.StoreMessage.Offer;
 import dev.ridethrough.broker.store.StoreMessage.Push;
@@ -42,6 +43,7 @@ final class CursorTable {
   private final CongestionMonitor congestion = new CongestionMonitor();
   private final Map<String, Long> contactMillisByAddress = new HashMap<>();
   private long stepMillis;
+  private long nextCursorCheckMillis = Long.MIN_VALUE;
   private long activeMillis;
   private boolean hasSkippedPause;
   private int windowBytes;
@@ -105,6 +107,13 @@ final class CursorTable {
     activeMillis += hasSkippedPause ? TIMER_INTERVAL_MILLIS : elapsedMillis;
     updateWindow();
     congestion.resetIfCaughtUp(activeMillis);
+    if (nowMillis >= nextCursorCheckMillis) {
+      nextCursorCheckMillis = nowMillis + CursorChecks.computePauseMillis(cursors.size());
+      checkCursors();
+    }
+  }
+
+  private void checkCursors() {
     long bufferedBytes = 0;
     for (StoreCursor cursor : cursors.values()) {
       cursor.checkTimers();

@@ -71,6 +71,7 @@ public final class BackupScheduler {
   private final Map<Integer, Long> moveDeadlinesMillis = new HashMap<>();
   private Set<NodeIdentity> silentPeers = Set.of();
   private InputTotals input = new InputTotals(0, 0);
+  private long minIntervalMillis = PLANNING_INTERVAL_MILLIS;
   private long nextPlanningMillis = Long.MIN_VALUE;
   private long plannedAtMillis = Long.MIN_VALUE;
   private long closedTimeMillis;
@@ -132,6 +133,11 @@ public final class BackupScheduler {
         environment.clock().getMonotonicMillis()
             + TAKEOVER_DEFERRAL_MILLIS
             + (leadMillis < CLOSE_LEAD_MILLIS ? Math.max(0, leadMillis) : 0);
+  }
+
+  /** Multiplies the shortest time between two plannings. */
+  public void setIntervalFactor(int factor) {
+    minIntervalMillis = factor * PLANNING_INTERVAL_MILLIS;
   }
 
   /** Notes that early partials have just been computed or sent. */
@@ -307,7 +313,7 @@ public final class BackupScheduler {
                   .min()
                   .orElse(0)
               : 0;
-      nextPlanningMillis = plannedAtMillis + Math.max(PLANNING_INTERVAL_MILLIS, quietMillis);
+      nextPlanningMillis = plannedAtMillis + Math.max(minIntervalMillis, quietMillis);
       cap.recordCost(0, clock.getNanos() - startNanos, true);
       return tasks.isEmpty() ? 0 : 1;
     }
@@ -315,7 +321,7 @@ public final class BackupScheduler {
   }
 
   private void requestPlanning() {
-    nextPlanningMillis = Math.min(nextPlanningMillis, plannedAtMillis + PLANNING_INTERVAL_MILLIS);
+    nextPlanningMillis = Math.min(nextPlanningMillis, plannedAtMillis + minIntervalMillis);
   }
 
   private void planTasks(JobState job) {
