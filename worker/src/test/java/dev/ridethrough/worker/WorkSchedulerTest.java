@@ -42,6 +42,20 @@ class WorkSchedulerTest {
   }
 
   @Test
+  void dividesTimeByWeightBesideManySleepingTasks() {
+    for (int index = 0; index < 200; index++) {
+      scheduler.addTask(() -> Priority.LIVE, () -> 0, () -> Long.MAX_VALUE);
+    }
+    TimedTask live = new TimedTask(Priority.LIVE, 1);
+    TimedTask replay = new TimedTask(Priority.BACKGROUND, 1);
+
+    runFor(10_000);
+
+    assertThat(live.busyMillis).isBetween(8_950L, 9_050L);
+    assertThat(replay.busyMillis).isBetween(950L, 1_050L);
+  }
+
+  @Test
   void runsLiveWorkFirstAfterIdleTimeWithoutStarvingReplay() {
     TimedTask replay = new TimedTask(Priority.BACKGROUND, 4);
     TimedTask live = new TimedTask(Priority.LIVE, 4);

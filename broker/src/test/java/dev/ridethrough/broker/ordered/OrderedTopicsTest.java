@@ -3,6 +3,7 @@ package dev.ridethrough.broker.ordered;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
@@ -47,6 +48,28 @@ class OrderedTopicsTest {
                 assertThat(machine.disk.listFiles())
                     .filteredOn(name -> name.startsWith("blob-"))
                     .hasSize(1));
+  }
+
+  @Test
+  void repliesToTrimsWithoutListingAllTopics() {
+    List<TopicSpec> topics =
+        IntStream.range(0, 100)
+            .mapToObj(index -> new TopicSpec("job" + index + ".input", 6, false))
+            .toList();
+    cluster.<Integer>awaitCall(callback -> client.createTopics(topics, callback));
+    cluster.scheduler.runFor(5_000);
+    long startBytes = cluster.simulation.getNetwork().getSentBytes(Channel.ORDERED_REPLY);
+
+    for (TopicSpec topic : topics) {
+      cluster.<Long>awaitCall(callback -> client.trimInput(topic.name(), 77, callback));
+    }
+    cluster.scheduler.runFor(5_000);
+
+    assertThat(cluster.simulation.getNetwork().getSentBytes(Channel.ORDERED_REPLY) - startBytes)
+        .isLessThan(300_000);
+    assertThat(client.getMetadata().topics())
+        .filteredOn(topic -> topic.trimTimeMillis() == 77)
+        .hasSameSizeAs(topics);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.ridethrough.core.control;
 import static dev.ridethrough.core.control.ControlTopic.listAssignments;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import dev.ridethrough.core.control.ControlRecord.JobSubmitted;
 import dev.ridethrough.core.control.ControlRecord.NodeSuspected;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -16,6 +17,30 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class ClusterStateTest {
+  @Test
+  void dividesTheJobsAmongTheGatewaysAfterEachChange() {
+    ControlTopic topic = new ControlTopic();
+    NodeIdentity first = joinGateway(topic, "first");
+    assertThat(topic.state.listOwnedJobs(first)).isEmpty();
+
+    List<JobState> jobs =
+        IntStream.range(0, 20).mapToObj(index -> topic.submitJob("job" + index, 1, 1)).toList();
+    assertThat(topic.state.listOwnedJobs(first)).isEqualTo(jobs);
+
+    NodeIdentity second = joinGateway(topic, "second");
+    List<JobState> firstJobs = topic.state.listOwnedJobs(first);
+    assertThat(topic.state.listOwnedJobs(second))
+        .isNotEmpty()
+        .isEqualTo(jobs.stream().filter(job -> !firstJobs.contains(job)).toList());
+  }
+
+  private static NodeIdentity joinGateway(ControlTopic topic, String id) {
+    NodeIdentity gateway =
+        new NodeIdentity(id, topic.records.size(), NodeIdentity.Role.GATEWAY, "rack", id, id);
+    topic.appendRecord(new ControlRecord.NodeJoined(gateway, topic.records.size()));
+    return gateway;
+  }
+
   @Test
   void listsOnlyTheJobOfASingleJobRecordAsChanged() {
     ControlTopic topic = new ControlTopic();
