@@ -81,7 +81,7 @@ record JobContext(
         replay,
         host,
         new TakeoverTimeline(environment.clock()),
- new PollingRate(environment.clock(), worker.scheduler()::hasManyTasks));
+        new PollingRate(environment.clock(), worker.scheduler()::hasManyTasks));
   }
 
   /** Returns whether no result is due, and no recovery is in progress. */

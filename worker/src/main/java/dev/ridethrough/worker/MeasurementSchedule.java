@@ -36,7 +36,10 @@ final class MeasurementSchedule {
     hasEvent = true;
   }
 
-  /** Returns whether the periodic measurement is due. {@code intervalFactor} applies while memory is ample. */
+  /**
+   * Returns whether the periodic measurement is due. {@code intervalFactor} applies while memory is
+   * ample.
+   */
   boolean pollTimer(long nowMillis, int intervalFactor) {
     long ampleBytes = Math.min(AMPLE_FREE_BYTES, memory.getCapacityBytes() / 2);
     long intervalMillis =

@@ -27,8 +27,6 @@ import dev.ridethrough.simulator.RecordDefect;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedBroker;
 import dev.ridethrough.simulator.SimulatedCluster;
-import dev.ridethrough.sql.ClusterSize;
-import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import dev.ridethrough.worker.table.WorkerTables;
@@ -44,24 +42,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two panes. Each batch has another power of two as its row count, so a sum identifies a set. */
 class LogScanTest {
-  private static final JobPlan PLAN =
-      JobPlanner.planJob(
-          """
-          name: job
-          source:
-            name: events
-            columns: {item: BIGINT, ts: TIMESTAMP}
-            partition_key: item
-            event_time: ts
-            partitions: 1
-          queries:
-            counts:
-              sql: >
-                SELECT window_start, window_end, COUNT(*) AS row_count
-                FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
-                GROUP BY window_start, window_end
-          """,
-          new ClusterSize(1, 1));
+  private static final JobPlan PLAN = CountingPlan.PLAN;
   private static final InputRecordCodec CODEC = new InputRecordCodec(PLAN);
   private static final UUID JOB_ID = new UUID(1, 2);
   private static final LogPartition INPUT = Topics.getInput(JOB_ID, 0);

@@ -18,8 +18,6 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedCluster;
-import dev.ridethrough.sql.ClusterSize;
-import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import java.util.List;
@@ -27,24 +25,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class LossReporterTest {
-  private static final JobPlan PLAN =
-      JobPlanner.planJob(
-          """
-          name: job
-          source:
-            name: events
-            columns: {item: BIGINT, ts: TIMESTAMP}
-            partition_key: item
-            event_time: ts
-            partitions: 1
-          queries:
-            counts:
-              sql: >
-                SELECT window_end, COUNT(*) AS row_count
-                FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
-                GROUP BY window_end
-          """,
-          new ClusterSize(1, 1));
+  private static final JobPlan PLAN = CountingPlan.PLAN;
   private static final UUID JOB_ID = new UUID(1, 2);
   private static final long END_MILLIS = 8_400_000;
 

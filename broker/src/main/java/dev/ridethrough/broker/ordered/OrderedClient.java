@@ -1,9 +1,9 @@
 package dev.ridethrough.broker.ordered;
 
-import dev.ridethrough.core.log.CursorChecks;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.core.log.CursorChecks;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;

@@ -1,10 +1,10 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.core.log.CursorChecks;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.store.StoreMessage.Offer;
 import dev.ridethrough.broker.store.StoreMessage.Push;
 import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
+import dev.ridethrough.core.log.CursorChecks;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;

@@ -3,11 +3,11 @@ package dev.ridethrough.broker.ordered;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.Transport.Channel;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,6 @@ package dev.ridethrough.core.control;
 import static dev.ridethrough.core.control.ControlTopic.listAssignments;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import dev.ridethrough.core.control.ControlRecord.JobSubmitted;
 import dev.ridethrough.core.control.ControlRecord.NodeSuspected;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;

@@ -2,11 +2,6 @@ package dev.ridethrough.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.log.LogPartition;
-import dev.ridethrough.core.log.TopicSpec;
-import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.node.Log;
-import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedCluster;
 import java.util.ArrayList;
@@ -48,23 +43,7 @@ final class DuplicateBrokerIdTest {
   }
 
   private CompletableFuture<Long> appendRecord() {
-    CompletableFuture<Long> outcome = new CompletableFuture<>();
-    cluster.startProcess(
-        "writer",
-        NodeIdentity.Role.GATEWAY,
-        "rack-1",
-        node -> {
-          node.log()
-              .createTopics(List.of(new TopicSpec("a.input", 1, false)), Callback.ignoreOutcome());
-          node.log()
-              .appendRecord(
-                  new LogPartition("a.input", 0),
-                  1,
-                  new byte[100],
-                  Log.AppendMode.IMMEDIATE,
-                  Callback.of(outcome::complete, outcome::completeExceptionally));
-          return () -> 0;
-        });
+    CompletableFuture<Long> outcome = InputWriter.appendRecord(cluster, 100);
     scheduler.runFor(15_000);
     return outcome;
   }

@@ -2,14 +2,8 @@ package dev.ridethrough.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.log.LogPartition;
-import dev.ridethrough.core.log.TopicSpec;
-import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.node.Log;
-import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedCluster;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,22 +19,7 @@ final class OldBrokerDiskTest {
     scheduler.runFor(40_000);
     BrokerMachine broker = fleet.listMachines().getFirst();
     BrokerMachine.Disks oldDisks = broker.getDisks().copyDisks();
-    cluster.startProcess(
-        "writer",
-        NodeIdentity.Role.GATEWAY,
-        "rack-1",
-        node -> {
-          node.log()
-              .createTopics(List.of(new TopicSpec("a.input", 1, false)), Callback.ignoreOutcome());
-          node.log()
-              .appendRecord(
-                  new LogPartition("a.input", 0),
-                  1,
-                  new byte[100_000],
-                  Log.AppendMode.IMMEDIATE,
-                  Callback.ignoreOutcome());
-          return () -> 0;
-        });
+    var _ = InputWriter.appendRecord(cluster, 100_000);
     scheduler.runFor(5_000);
 
     broker.replaceDisks(oldDisks);

@@ -180,16 +180,7 @@ class JobUpdateTest extends UpdateFixture {
     awaitOutcome(updateJob(first, SOURCE_TEXT, Set.of("large")));
     cluster.getScheduler().runFor(3_000);
 
-    assertThat(
-            listResults(first, "totals")
-                .getFirst()
-                .decodeResult()
-                .groups()
-                .getFirst()
-                .rows()
-                .getFirst()
-                .values())
-        .containsExactly(BigDecimal.valueOf(500_000));
+    assertFirstTotal(first, 500_000);
     assertThatThrownBy(() -> listResults(first, "large"))
         .hasMessageContaining("has no query=large");
   }
@@ -432,8 +423,12 @@ class JobUpdateTest extends UpdateFixture {
 
     long acceptedCount =
         replies.stream().filter(reply -> !reply.isCompletedExceptionally()).count();
+    assertFirstTotal(first, acceptedCount);
+  }
+
+  private void assertFirstTotal(SimulatedProcess<GatewayNode> gateway, long expectedTotal) {
     assertThat(
-            listResults(first, "totals")
+            listResults(gateway, "totals")
                 .getFirst()
                 .decodeResult()
                 .groups()
@@ -441,6 +436,6 @@ class JobUpdateTest extends UpdateFixture {
                 .rows()
                 .getFirst()
                 .values())
-        .containsExactly(BigDecimal.valueOf(acceptedCount));
+        .containsExactly(BigDecimal.valueOf(expectedTotal));
   }
 }

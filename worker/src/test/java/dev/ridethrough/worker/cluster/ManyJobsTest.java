@@ -2,8 +2,8 @@ package dev.ridethrough.worker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.result.ResultStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
