@@ -48,6 +48,23 @@ At 8M readings/s, 8e446612, of 121 in all. The floors are estimates.
 
 At 2M readings/s and an age of a minute, the compilers of all nodes took 276 of 803 ns, and 209 of that in the six workers.
 
+## Against release 9f0999b9: the excess is compilation
+
+`gridwell --long-window 30s --warm-up 40s` at 2M readings/s, on 8 cores of a busy Intel VM, with the log in memory. Both builds had the low compiler thresholds, and each ran its own benchmark program.
+The figures are the threads' scheduler times over 20 s, at an age of about 80 s, in ns a reading. The release ran once, between the two others.
+
+| threads | 9f0999b9 | dc78902d |
+| --- | --- | --- |
+| workers, without compilers | 225 | 242, 240 |
+| gateways, without compilers | 180 | 185, 194 |
+| brokers, without compilers | 177 | 165, 176 |
+| compilers: workers, gateways, brokers | 183, 38, 16 | 295, 63, 24; 257, 56, 66 |
+| all | 819 | 974, 988 |
+
+The threads that do the work cost 2 to 5% more, and compilation 60% more, which is nine tenths of the difference. We did not find out which code that is; checkpoints, tables and Netty's HTTP server are new since the release.
+The optimizing compiler has no hot phase: register allocation is 28% of it, loops 20%, and parsing 15%. [Its options](compiler-options.md) only trade that cost, which decays, against the steady state.
+Even with no compilation, 600 ns are 1.7M readings for each CPU-second at this rate, so 3M needs fewer messages and wake-ups: there are 4,000 a second.
+
 ## Tried, and not kept
 
 | change | outcome |
@@ -55,6 +72,7 @@ At 2M readings/s and an age of a minute, the compilers of all nodes took 276 of 
 | one carrier thread and one HTTP thread, so that a burst finds its code in the cache | 161 against 178 without the compilers, at 1M/s for each gateway. It would limit a gateway to one core. |
 | copying a whole column to an array before the gather | 22 to 29 against 19 to 25 for the encoder. |
 | huge pages for direct buffers | No gain in a microbenchmark. |
+| one reused read buffer and one write buffer for all sockets of an event loop, instead of Netty's allocator (commit 58a32f65) | With 200 small jobs, allocating, filling and releasing them took 26 ms a second in three nodes against 41, of 1,480 in all, in one profile each. At 2M readings/s they take 10 of 950 ns. So it gains at most 1%, which no whole run can show, for a buffer that connections share. |
 | a scatter, or narrowing before the gather | 0.7 to 1.1 a column against 1.2 to 1.3, with a hot cache. |
 
 ## 32M readings a second
