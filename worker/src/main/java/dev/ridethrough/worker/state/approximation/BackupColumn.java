@@ -84,7 +84,11 @@ record BackupColumn(BitVector slots, int[] groupOfSlot, int @Nullable [] shifts)
   /** Copies the slots of one word to {@code chunk} from {@code startIndex}, and returns the end. */
   private int gatherValues(long word, int firstSlot, long[] values, long[] chunk, int startIndex) {
     int index = startIndex;
-    if (shifts != null) {
+    if (shifts != null && word == -1) {
+      for (int slot = firstSlot; slot < firstSlot + Long.SIZE; slot++) {
+        chunk[index++] = values[slot] >> shifts[groupOfSlot[slot]];
+      }
+    } else if (shifts != null) {
       for (long bits = word; bits != 0; bits &= bits - 1) {
         int slot = firstSlot + Long.numberOfTrailingZeros(bits);
         chunk[index++] = values[slot] >> shifts[groupOfSlot[slot]];

@@ -2,12 +2,21 @@ package dev.ridethrough.worker.state.array;
 
 import dev.ridethrough.core.node.ArrayFootprint;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
  * A growable set of non-negative ints. Unlike {@code BitSet}, it exposes its words to hot loops.
  */
 public final class BitVector {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Moves the lowest bits of a long's eight bytes into its highest byte. */
+  private static final long BIT_GATHER_MULTIPLIER = 0x0102040810204080L;
+
   private long[] words = LongArrays.EMPTY_ARRAY;
 
   /** Returns the set of all indexes below {@code bitCount}. */
@@ -15,6 +24,15 @@ public final class BitVector {
     BitVector bits = new BitVector();
     bits.setRange(0, bitCount);
     return bits;
+  }
+
+  /** Returns the word whose bits are the 64 {@code flags} from {@code start} on, each 0 or 1. */
+  public static long packFlags(byte[] flags, int start) {
+    long word = 0;
+    for (int offset = 0; offset < Long.SIZE; offset += Byte.SIZE) {
+      word |= (long) LONG_VIEW.get(flags, start + offset) * BIT_GATHER_MULTIPLIER >>> 56 << offset;
+    }
+    return word;
   }
 
   /** Returns the backing array, grown to hold at least {@code bitCount} bits. */

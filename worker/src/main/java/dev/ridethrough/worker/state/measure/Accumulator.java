@@ -103,7 +103,7 @@ public final class Accumulator {
   public BitVector getNonNullSlots() {
     if (defersFlags) {
       defersFlags = false;
-      nonNullSlots.addAll(SlotFilters.findNonZeroValues(lows, lows.length));
+      SlotFilters.addNonZeroValues(lows, nonNullSlots);
     }
     return nonNullSlots;
   }

@@ -1,20 +1,15 @@
 package dev.ridethrough.worker.state.measure;
 
 import dev.ridethrough.worker.state.array.BitVector;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Predicates over all slots of a table, without a branch on the data. */
 public final class SlotFilters {
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int CHUNK_SLOT_COUNT = 4096;
 
-  /** Moves the lowest bits of a long's eight bytes into its highest byte. */
-  private static final long BIT_GATHER_MULTIPLIER = 0x0102040810204080L;
+  /** Testing single slots is faster than a vectorized pass for at most one slot in this many. */
+  private static final int SPARSE_TEST_RATIO = 16;
 
   private interface ChunkFilter {
     /** Stores 1 or 0 in {@code flags[0..count)}, for the slots from {@code firstSlot} on. */
@@ -40,10 +35,40 @@ public final class SlotFilters {
         (firstSlot, count, flags) -> flagLargeValues(values, firstSlot, count, limit, flags));
   }
 
-  /** Returns the slots below {@code slotCount} whose value is not 0. */
-  static BitVector findNonZeroValues(long[] values, int slotCount) {
-    return collectFlags(
-        slotCount, (firstSlot, count, flags) -> flagNonZeroValues(values, firstSlot, count, flags));
+  /** Adds the slots whose value is not 0 to {@code slots}. It skips most of those it has. */
+  static void addNonZeroValues(long[] values, BitVector slots) {
+    long[] words = slots.getWords(values.length);
+    byte[] flags = createFlags(values.length);
+    for (int firstSlot = 0; firstSlot < values.length; firstSlot += CHUNK_SLOT_COUNT) {
+      int count = Math.min(CHUNK_SLOT_COUNT, values.length - firstSlot);
+      if (count == CHUNK_SLOT_COUNT && hasFewClearBits(words, firstSlot >>> 6)) {
+        testClearSlots(values, words, firstSlot >>> 6);
+      } else {
+        flagNonZeroValues(values, firstSlot, count, flags);
+        addFlags(flags, count, words, firstSlot >>> 6);
+      }
+    }
+  }
+
+  private static boolean hasFewClearBits(long[] words, int firstWordIndex) {
+    int clearCount = 0;
+    for (int offset = 0; offset < CHUNK_SLOT_COUNT / Long.SIZE; offset++) {
+      clearCount += Long.bitCount(~words[firstWordIndex + offset]);
+    }
+    return clearCount <= CHUNK_SLOT_COUNT / SPARSE_TEST_RATIO;
+  }
+
+  /** Sets each clear bit of one whole chunk whose value is not 0. */
+  private static void testClearSlots(long[] values, long[] words, int firstWordIndex) {
+    for (int index = firstWordIndex; index < firstWordIndex + CHUNK_SLOT_COUNT / Long.SIZE; index++) {
+      long word = words[index];
+      for (long clearBits = ~word; clearBits != 0; clearBits &= clearBits - 1) {
+        int bit = Long.numberOfTrailingZeros(clearBits);
+        long value = values[index << 6 | bit];
+        word |= (value | -value) >>> 63 << bit;
+      }
+      words[index] = word;
+    }
   }
 
   /**
@@ -74,11 +99,11 @@ public final class SlotFilters {
   private static BitVector collectFlags(int slotCount, ChunkFilter filter) {
     BitVector slots = new BitVector();
     long[] words = slots.getWords(slotCount);
-    byte[] flags = new byte[Math.min(CHUNK_SLOT_COUNT, slotCount + Long.SIZE)];
+    byte[] flags = createFlags(slotCount);
     for (int firstSlot = 0; firstSlot < slotCount; firstSlot += CHUNK_SLOT_COUNT) {
       int count = Math.min(CHUNK_SLOT_COUNT, slotCount - firstSlot);
       filter.flagSlots(firstSlot, count, flags);
-      packFlags(flags, count, words, firstSlot >>> 6);
+      addFlags(flags, count, words, firstSlot >>> 6);
     }
     return slots;
   }
@@ -116,15 +141,14 @@ public final class SlotFilters {
     }
   }
 
-  private static void packFlags(byte[] flags, int count, long[] words, int firstWordIndex) {
+  private static byte[] createFlags(int slotCount) {
+    return new byte[Math.min(CHUNK_SLOT_COUNT, slotCount + Long.SIZE)];
+  }
+
+  private static void addFlags(byte[] flags, int count, long[] words, int firstWordIndex) {
     Arrays.fill(flags, count, flags.length, (byte) 0);
     for (int start = 0; start < count; start += Long.SIZE) {
-      long word = 0;
-      for (int offset = 0; offset < Long.SIZE; offset += Byte.SIZE) {
-        word |=
-            (long) LONG_VIEW.get(flags, start + offset) * BIT_GATHER_MULTIPLIER >>> 56 << offset;
-      }
-      words[firstWordIndex + (start >>> 6)] = word;
+      words[firstWordIndex + (start >>> 6)] |= BitVector.packFlags(flags, start);
     }
   }
 }
