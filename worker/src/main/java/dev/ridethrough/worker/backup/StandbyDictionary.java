@@ -59,13 +59,15 @@ final class StandbyDictionary {
     /** Grows each dictionary once for all entries that are not decoded. */
     private void reserveKeys() {
       int[] counts = keyCounts.clone();
+      long[] addedBytes = new long[counts.length];
       for (BackupEntry.Keys entry : entries.subList(decodedCount, entries.size())) {
         // A key takes at least one bit, which bounds the allocation for malformed input.
         counts[entry.aggregationIndex()] +=
             (int) Math.min(entry.keyCount(), (long) Byte.SIZE * entry.keys().length);
+        addedBytes[entry.aggregationIndex()] += entry.keys().length;
       }
       for (int index = 0; index < counts.length; index++) {
-        aggregations.get(index).getDictionary().getKeyTable().getKeys().reserveRows(counts[index]);
+        aggregations.get(index).getDictionary().getKeyTable().getKeys().reserveRows(counts[index], addedBytes[index]);
       }
     }
   }

@@ -43,7 +43,9 @@ public final class IdNumbering {
   /** Replaces each ID in {@code values[0..count)} with its number. */
   public void resolveIds(int[] values, int count) {
     for (int index = 0; index < count; index++) {
-      values[index] = resolveId(values[index]);
+      int id = values[index];
+      int entry = id < numberArray.length ? numberArray[id] : 0;
+      values[index] = entry != 0 ? entry - 1 : resolveId(id);
     }
   }
 

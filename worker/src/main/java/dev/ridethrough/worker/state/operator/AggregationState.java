@@ -91,7 +91,7 @@ public final class AggregationState implements SegmentOwner {
         new ByteWriter(ENCODED_KEY_BYTES * (toId - fromId) + 2_048)
             .writeByte(KEYS_VERSION)
             .writeVarLong(fromId);
-    dictionary.writeKeys(writer, IntMapping.createRange(fromId, toId));
+    dictionary.writeKeyRange(writer, fromId, toId);
     return writer.toByteArray();
   }
 

@@ -85,15 +85,12 @@ public final class KeyDictionary {
 
   /** Writes keys in a form that refers to no ID of this dictionary. */
   public void writeKeys(ByteWriter writer, int[] keyIds) {
-    if (!schema.hasMembers()) {
-      getGroupKeys().selectRows(keyIds).writeRows(writer);
-      return;
-    }
-    RowSet memberRows = getMemberKeys().selectRows(keyIds);
-    IdNumbering numbering = new IdNumbering(getGroupCount(), keyIds.length);
-    numbering.resolveIds(memberRows.getGroupIds(), keyIds.length);
-    getGroupKeys().selectRows(numbering.listIds()).writeRows(writer);
-    memberRows.writeRows(writer);
+    writeKeyRows(writer, getKeyTable().getKeys().selectRows(keyIds));
+  }
+
+  /** As {@link #writeKeys}, for the IDs in {@code [fromId, toId)}. */
+  public void writeKeyRange(ByteWriter writer, int fromId, int toId) {
+    writeKeyRows(writer, getKeyTable().getKeys().selectRange(fromId, toId));
   }
 
   /** Reads keys that are all new, and appends them without indexing them. */
@@ -151,6 +148,16 @@ public final class KeyDictionary {
 
   public KeyTable getKeyTable() {
     return schema.hasMembers() ? members : groups;
+  }
+
+  /** Overwrites the group IDs of {@code rows}. */
+  private void writeKeyRows(ByteWriter writer, RowSet rows) {
+    if (schema.hasMembers()) {
+      IdNumbering numbering = new IdNumbering(getGroupCount(), rows.getRowCount());
+      numbering.resolveIds(rows.getGroupIds(), rows.getRowCount());
+      getGroupKeys().selectRows(numbering.listIds()).writeRows(writer);
+    }
+    rows.writeRows(writer);
   }
 
   private void orderNewGroups() {

@@ -112,6 +112,12 @@ public final class LongVector extends ValueVector {
   }
 
   @Override
+  void appendValueRange(ValueVector source, int sourceRow, int count, int targetRow) {
+    values = Capacity.ensureLength(values, targetRow + count);
+    System.arraycopy(((LongVector) source).values, sourceRow, values, targetRow, count);
+  }
+
+  @Override
   void reserveValues(int count) {
     values = Capacity.ensureLength(values, count);
   }

@@ -7,7 +7,6 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.node.ArrayFootprint;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.worker.state.array.Capacity;
-import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.array.IntegerCodec;
 import dev.ridethrough.worker.state.array.Prefetcher;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -76,13 +75,22 @@ public final class RowSet {
   }
 
   public void appendRows(RowSet source) {
-    appendRows(source, IntMapping.createIdentity(source.rowCount));
+    appendRange(source, 0, source.rowCount);
   }
 
-  /** Makes room for {@code count} rows in all, except for the bytes of text. */
-  public void reserveRows(int count) {
+  /**
+   * Makes room for {@code count} rows in all.
+   *
+   * @param maxAddedTextBytes is reserved for the further rows if exactly one column has text
+   */
+  public void reserveRows(int count, long maxAddedTextBytes) {
     for (ValueVector column : columns) {
       column.reserveValues(count);
+    }
+    List<ValueVector> textColumns =
+        Arrays.stream(columns).filter(TextVector.class::isInstance).toList();
+    if (textColumns.size() == 1) {
+      ((TextVector) textColumns.getFirst()).reserveBytes(rowCount, maxAddedTextBytes);
     }
     if (grouped) {
       groupIds = Capacity.ensureLength(groupIds, count);
@@ -101,6 +109,13 @@ public final class RowSet {
   public RowSet selectRows(int[] rows) {
     RowSet selection = new RowSet(types, grouped);
     selection.appendRows(this, rows);
+    return selection;
+  }
+
+  /** Returns a copy of the rows in {@code [fromRow, toRow)}. */
+  public RowSet selectRange(int fromRow, int toRow) {
+    RowSet selection = new RowSet(types, grouped);
+    selection.appendRange(this, fromRow, toRow - fromRow);
     return selection;
   }
 
@@ -250,6 +265,17 @@ public final class RowSet {
     addRowCount(sourceRows.length);
     for (int index = 0; grouped && index < sourceRows.length; index++) {
       groupIds[firstRow + index] = source.groupIds[sourceRows[index]];
+    }
+  }
+
+  private void appendRange(RowSet source, int sourceRow, int count) {
+    int firstRow = rowCount;
+    for (int index = 0; index < columns.length; index++) {
+      columns[index].appendRange(source.columns[index], sourceRow, count, firstRow);
+    }
+    addRowCount(count);
+    if (grouped) {
+      System.arraycopy(source.groupIds, sourceRow, groupIds, firstRow, count);
     }
   }
 

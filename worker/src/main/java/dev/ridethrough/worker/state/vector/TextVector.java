@@ -177,8 +177,29 @@ final class TextVector extends ValueVector {
   }
 
   @Override
+  void appendValueRange(ValueVector source, int sourceRow, int count, int targetRow) {
+    TextVector text = (TextVector) source;
+    int sourceOffset = text.offsets[sourceRow];
+    int targetOffset = offsets[targetRow];
+    offsets = Capacity.ensureLength(offsets, targetRow + count + 1);
+    appendBytes(
+        text.bytes, sourceOffset, text.offsets[sourceRow + count] - sourceOffset, targetOffset);
+    for (int offset = 0; offset < count; offset++) {
+      offsets[targetRow + offset + 1] =
+          text.offsets[sourceRow + offset + 1] - sourceOffset + targetOffset;
+      recordLength(text.getLength(sourceRow + offset));
+    }
+  }
+
+  @Override
   void reserveValues(int count) {
     offsets = Capacity.ensureLength(offsets, count + 1);
+  }
+
+  /** Makes room for {@code byteCount} bytes after the first {@code rowCount} rows. */
+  void reserveBytes(int rowCount, long byteCount) {
+    long length = offsets[rowCount] + byteCount + MAX_CHUNKED_BYTES;
+    bytes = Capacity.ensureLength(bytes, Math.clamp(length, 0, Integer.MAX_VALUE / 2));
   }
 
   @Override
@@ -207,7 +228,9 @@ final class TextVector extends ValueVector {
   @Override
   void writeValues(ByteWriter writer, int count) {
     long[] lengths = new long[count];
-    Arrays.setAll(lengths, this::getLength);
+    for (int row = 0; row < count; row++) {
+      lengths[row] = getLength(row);
+    }
     writer.writeVarLong(offsets[count]).writeRawBytes(bytes, 0, offsets[count]);
     PackedChunks.writeLongs(writer, lengths, count);
   }

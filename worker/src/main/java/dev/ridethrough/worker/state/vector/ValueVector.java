@@ -37,6 +37,9 @@ public abstract sealed class ValueVector permits LongVector, TextVector {
 
   abstract void appendValues(ValueVector source, int[] sourceRows, int targetRow);
 
+  /** Copies {@code count} consecutive values. {@code targetRow} is this vector's row count. */
+  abstract void appendValueRange(ValueVector source, int sourceRow, int count, int targetRow);
+
   abstract void reserveValues(int count);
 
   abstract void prefetchValues(Prefetcher prefetcher, int count);
@@ -99,6 +102,15 @@ public abstract sealed class ValueVector permits LongVector, TextVector {
     for (int index = 0; source.hasNulls() && index < sourceRows.length; index++) {
       if (source.isNull(sourceRows[index])) {
         setNull(targetRow + index);
+      }
+    }
+  }
+
+  final void appendRange(ValueVector source, int sourceRow, int count, int targetRow) {
+    appendValueRange(source, sourceRow, count, targetRow);
+    for (int offset = 0; source.hasNulls() && offset < count; offset++) {
+      if (source.isNull(sourceRow + offset)) {
+        setNull(targetRow + offset);
       }
     }
   }
