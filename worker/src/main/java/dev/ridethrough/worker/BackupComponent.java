@@ -44,7 +44,7 @@ final class BackupComponent implements JobComponent {
     backups = context.backups();
     host = context.host();
     policy = BackupPolicy.fromPlan(applied.getPlan());
-    warmUp = new TakeoverWarmUp(clock, standbyStore);
+    warmUp = new TakeoverWarmUp(clock, standbyStore, context.mergeService().getEarlyTree()::isRootOrAlternate);
   }
 
   @Override

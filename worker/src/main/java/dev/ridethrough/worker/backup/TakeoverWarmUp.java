@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -51,11 +52,18 @@ public final class TakeoverWarmUp {
 
   private final Clock clock;
   private final StandbyStore store;
+  private final BooleanSupplier mayPublish;
   private final Map<Boolean, Integer> countsByOmission = new HashMap<>();
+
+  /** The keys of {@link #countsByOmission} for which a rehearsal has included results. */
+  private final Set<Boolean> omissionsWithResults = new HashSet<>();
+
   private final Set<ResultKind> builtResults = new HashSet<>();
   private long nextRehearsalMillis = Long.MIN_VALUE;
 
-  public TakeoverWarmUp(Clock clock, StandbyStore store) {
+  /** Results are half of the cost, so they are built only while {@code mayPublish} is true. */
+  public TakeoverWarmUp(Clock clock, StandbyStore store, BooleanSupplier mayPublish) {
+    this.mayPublish = mayPublish;
     this.clock = clock;
     this.store = store;
   }
@@ -66,15 +74,18 @@ public final class TakeoverWarmUp {
       return false;
     }
     nextRehearsalMillis = clock.getMonotonicMillis() + INTERVAL_MILLIS;
+    boolean buildsResults = mayPublish.getAsBoolean();
     for (int partition : store.listPartitions()) {
       if (store.findCopy(partition) instanceof StandbyCopy copy
           && copy.holdsValues()
-          && countsByOmission.getOrDefault(copy.omitsValues(), 0)
-              < (copy.omitsValues() ? SUMMARY_REHEARSAL_COUNT : DENSE_REHEARSAL_COUNT)
+          && needsRehearsal(copy.omitsValues(), buildsResults)
           && copy.getDictionary().isDecoded()
           && copy.getRetainedBytes() >= MIN_COPY_BYTES) {
         countsByOmission.merge(copy.omitsValues(), 1, Integer::sum);
-        reduceCopy(copy, plan, operators, partition);
+        if (buildsResults) {
+          omissionsWithResults.add(copy.omitsValues());
+        }
+        reduceCopy(copy, plan, operators, partition, buildsResults);
         return true;
       }
     }
@@ -82,8 +93,14 @@ public final class TakeoverWarmUp {
     return false;
   }
 
+  private boolean needsRehearsal(boolean omitsValues, boolean buildsResults) {
+    return countsByOmission.getOrDefault(omitsValues, 0)
+            < (omitsValues ? SUMMARY_REHEARSAL_COUNT : DENSE_REHEARSAL_COUNT)
+        || (buildsResults && !omissionsWithResults.contains(omitsValues));
+  }
+
   private void reduceCopy(
-      StandbyCopy copy, JobPlan plan, List<OperatorPlan> operators, int partition) {
+      StandbyCopy copy, JobPlan plan, List<OperatorPlan> operators, int partition, boolean buildsResults) {
     PartitionRestore restore =
         copy.beginRestore(
             plan,
@@ -109,7 +126,7 @@ public final class TakeoverWarmUp {
       List<byte[]> partials = state.listAggregations().get(index).encodePartials(reductions, parts);
       for (int queryIndex : operator.getPlan().queryIndexes()) {
         List<Reduction> queryReductions = plan.queries().get(queryIndex).listReductions();
-        if (reductions.containsAll(queryReductions)
+        if (buildsResults && reductions.containsAll(queryReductions)
             && partials.stream().allMatch(partial -> partial.length <= MAX_PARTIAL_BYTES)
             && !parts.stream().allMatch(Segment::isEmpty)
             && builtResults.add(
@@ -121,7 +138,7 @@ public final class TakeoverWarmUp {
     store.reclaimKeys(state);
   }
 
-  /** Any worker may become the root, and the root may never have built an approximate result. */
+  /** The root and its alternates may never have built an approximate result. */
   private static void buildResult(
       JobPlan plan, int queryIndex, Function<Reduction, byte[]> partials) {
     QueryPlan query = plan.queries().get(queryIndex);

@@ -192,6 +192,14 @@ public final class EarlyMergeTree {
                         || results.buildNextResult(job.getPlan(), operators, this::findRootMerge));
   }
 
+  /** Returns whether this worker is the root or one of its alternates. */
+  public boolean isRootOrAlternate() {
+    NodeIdentity root = job.getMergerAssignment(job.getMergeTree().getRoot()).primary();
+    return root != null
+        && (root.equals(environment.identity())
+            || alternates.listAlternates(root).contains(environment.identity()));
+  }
+
   EarlyResults getResults() {
     return results;
   }
