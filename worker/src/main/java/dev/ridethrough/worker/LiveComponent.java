@@ -141,21 +141,22 @@ final class LiveComponent implements JobComponent {
     if (workCount == 0 && dueTimeMillis < pauseTimeMillis) {
       workCount = measureAggregation(() -> live.readRecords(pauseTimeMillis));
     }
-    if (backups.hasWork() && !live.isSealing()) {
-      workCount += measureAggregation(backups::prepareBackup);
-      long startNanos = clock.getNanos();
-      workCount += backups.doWork(job, live.getCounters()::getTotals);
-      counters.addBackupCost(backups.takeSentBytes(), clock.getNanos() - startNanos);
-    }
     if (job.isLive()) {
       earlyCloser.observeInput(job, host.listPartitions());
       // Early partials bypass the flow control, and can take half as much as the state.
-      if (workCount == 0 && memory.hasRoom(memory.getReservedBytes() / 2)) {
-        workCount = measureAggregation(() -> earlyCloser.closeEarly(job, host.listPartitions()));
-        if (workCount > 0) {
-          backups.recordEarlyCloseStep();
-        }
+      if (workCount == 0
+          && memory.hasRoom(memory.getReservedBytes() / 2)
+          && measureAggregation(() -> earlyCloser.closeEarly(job, host.listPartitions())) > 0) {
+        backups.recordEarlyCloseStep();
+        // A result waits for the early close, and a backup serves only a further failure.
+        return 1;
       }
+    }
+    if (backups.hasWork() && !live.isSealing()) {
+      workCount += measureAggregation(backups::prepareBackup);
+      long startNanos = clock.getNanos();
+      workCount += backups.doWork(job, live::getTotals);
+      counters.addBackupCost(backups.takeSentBytes(), clock.getNanos() - startNanos);
     }
     return workCount;
   }

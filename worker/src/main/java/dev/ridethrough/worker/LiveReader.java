@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
+import dev.ridethrough.worker.backup.InputTotals;
 import dev.ridethrough.worker.state.partition.PaneAssembler;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import dev.ridethrough.worker.table.WorkerTables;
@@ -44,6 +45,11 @@ final class LiveReader {
 
   ReadCounters getCounters() {
     return counters;
+  }
+
+  InputTotals getTotals() {
+    return counters.getTotals(
+        scans.stream().filter(LogScan::isCurrent).mapToInt(scan -> scan.listAssemblers().size()).sum());
   }
 
   long getPendingBytes() {

@@ -149,6 +149,11 @@ final class LogScan {
     return caughtUp;
   }
 
+  /** Returns whether it reads at the rate at which the job receives input. */
+  boolean isCurrent() {
+    return caughtUp || !job.isLive();
+  }
+
   /** Returns whether the log has delivered a record, or confirmed that it has none. */
   boolean hasLogAnswered() {
     return cursor.hasReturnedRecord()
@@ -238,7 +243,7 @@ final class LogScan {
       rowCount += assemblers.get(index).applyBlock(block);
     }
     counters.addRows(
-        rowCount, (long) block.getByteCount() * rowCount / Math.max(1, block.getRowCount()));
+        rowCount, (long) block.getByteCount() * rowCount / Math.max(1, block.getRowCount()), isCurrent());
     isSealCheckDue |= isIncomplete;
     return true;
   }

@@ -6,17 +6,19 @@ import dev.ridethrough.worker.backup.InputTotals;
 final class ReadCounters {
   private long rowCount;
   private long byteCount;
+  private long currentByteCount;
 
-  void addRows(long addedRows, long addedBytes) {
+  void addRows(long addedRows, long addedBytes, boolean isCurrent) {
     rowCount += addedRows;
     byteCount += addedBytes;
+    currentByteCount += isCurrent ? addedBytes : 0;
   }
 
   long getRowCount() {
     return rowCount;
   }
 
-  InputTotals getTotals() {
-    return new InputTotals(rowCount, byteCount);
+  InputTotals getTotals(int currentPartitionCount) {
+    return new InputTotals(rowCount, byteCount, currentByteCount, currentPartitionCount);
   }
 }

@@ -48,13 +48,11 @@ final class BackupCap {
   /** The input rate keeps this share at each sample, so that a stall does not end a surge. */
   private static final double PEAK_DECAY = 0.9;
 
-  /** A new partition's catch-up and the change of the job share can inflate this many samples. */
-  private static final int CATCH_UP_SAMPLE_COUNT = 2;
-
-  /** Repeated catch-ups hide a surge for at most this many samples. */
-  private static final int MAX_IGNORED_SAMPLE_COUNT = 3;
-
   private static final long SAMPLE_MILLIS = 5_000;
+
+  /** A worker that joins a running job assumes a surge until its first sample. */
+  private static final long FIRST_LATE_SAMPLE_MILLIS = 2_000;
+
   private static final int MAX_SAMPLE_COUNT = 120;
   private static final int MIN_LATE_SAMPLE_COUNT = 24;
 
@@ -74,9 +72,11 @@ final class BackupCap {
   private double jobKeyCount;
   private long sampleStartMillis;
   private long sampleStartBytes;
-  private double lastJobShare;
-  private int catchUpSampleCount;
-  private int ignoredSampleCount;
+  private long updatedAtMillis;
+  private double inputShare;
+
+  /** The integral of {@link #inputShare} since {@link #sampleStartMillis}. */
+  private double sampleShareMillis;
 
   /**
    * Creates a cap without a history.
@@ -93,7 +93,6 @@ final class BackupCap {
     bytes = new TokenBucket(clock, getJobBytesPerSecond(), BYTE_BURST_SECONDS);
     optionalBytes = new TokenBucket(clock, MIN_WORKER_BYTES_PER_SECOND, BYTE_BURST_SECONDS);
     cpuSeconds = new TokenBucket(clock, getMinCpuFraction(), CPU_BURST_SECONDS);
-    sampleStartMillis = clock.getMonotonicMillis();
   }
 
   private double getMinCpuFraction() {
@@ -138,36 +137,44 @@ final class BackupCap {
   /**
    * Takes new measurements.
    *
-   * @param inputBytes the log bytes of this worker's partitions that it has read so far
-   * @param keyCount the keys in those partitions
+   * @param keyCount the keys in this worker's partitions
    * @param jobShare this worker's fraction of the job's partitions
    * @param utilization the fraction of time in which the worker is busy
    */
-  void updateCap(long inputBytes, long keyCount, double jobShare, double utilization) {
+  void updateCap(long keyCount, double jobShare, double utilization) {
     jobKeyCount = jobShare > 0 ? keyCount / jobShare : 0;
-    if (jobShare != lastJobShare) {
-      lastJobShare = jobShare;
-      recordCatchUp();
-    }
     cpuSeconds.setRate(
         getMinCpuFraction() + IDLE_CPU_FRACTION * StrictMath.pow(1 - utilization, 3));
-    long elapsedMillis = clock.getMonotonicMillis() - sampleStartMillis;
-    if (elapsedMillis >= SAMPLE_MILLIS) {
-      if (inputBytes > sampleStartBytes && jobShare > 0) {
-        addSample(1e3 * (inputBytes - sampleStartBytes) / elapsedMillis / jobShare);
-      }
-      sampleStartMillis += elapsedMillis;
-      sampleStartBytes = inputBytes;
-    }
     bytes.setRate(Math.max(MIN_WORKER_BYTES_PER_SECOND, getJobBytesPerSecond() * jobShare));
     optionalBytes.setRate(
         (isSurge() ? SURGE_OPTIONAL_SHARE : OPTIONAL_SHARE)
             * Math.max(MIN_WORKER_BYTES_PER_SECOND, getBaseBytesPerSecond() * jobShare));
   }
 
-  /** Keeps the next samples, which include a new partition's earlier input, from being a surge. */
-  void recordCatchUp() {
-    catchUpSampleCount = latestBytesPerSecond > 0 ? CATCH_UP_SAMPLE_COUNT : 0;
+  /**
+   * Measures the job's input rate. A catch-up must not count, since it would look like a surge.
+   *
+   * @param inputBytes the log bytes that partitions have read so far after they had caught up
+   * @param currentShare the fraction of the job's partitions that have caught up on this worker
+   */
+  void recordInput(long inputBytes, double currentShare) {
+    long nowMillis = clock.getMonotonicMillis();
+    // The share changed at an unknown time, and the larger one cannot overstate the rate.
+    sampleShareMillis += Math.max(inputShare, currentShare) * (nowMillis - updatedAtMillis);
+    boolean isFirstLateSample = joinedLate && latestBytesPerSecond == 0;
+    boolean isComplete =
+        nowMillis - sampleStartMillis
+            >= (isFirstLateSample ? FIRST_LATE_SAMPLE_MILLIS : SAMPLE_MILLIS);
+    if (inputShare > 0 && isComplete && inputBytes > sampleStartBytes) {
+      addSample(1e3 * (inputBytes - sampleStartBytes) / sampleShareMillis);
+    }
+    if (inputShare == 0 || isComplete) {
+      sampleStartMillis = nowMillis;
+      sampleStartBytes = inputBytes;
+      sampleShareMillis = 0;
+    }
+    inputShare = currentShare;
+    updatedAtMillis = nowMillis;
   }
 
   /** Returns whether the bytes of {@code task} are not limited or counted. None are in a surge. */
@@ -198,14 +205,7 @@ final class BackupCap {
   }
 
   private void addSample(double jobInputBytesPerSecond) {
-    if (catchUpSampleCount > 0 && ignoredSampleCount < MAX_IGNORED_SAMPLE_COUNT) {
-      catchUpSampleCount--;
-      ignoredSampleCount++;
-    } else {
-      catchUpSampleCount = 0;
-      ignoredSampleCount = 0;
-      latestBytesPerSecond = Math.max(jobInputBytesPerSecond, PEAK_DECAY * latestBytesPerSecond);
-    }
+    latestBytesPerSecond = Math.max(jobInputBytesPerSecond, PEAK_DECAY * latestBytesPerSecond);
     samples.addLast(jobInputBytesPerSecond);
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();

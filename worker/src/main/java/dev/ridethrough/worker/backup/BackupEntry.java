@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** One update of a standby's copy of a partition. */
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface BackupEntry {
+  /** Covers the block set and the admitted limits of an open-pane backup in most jobs. */
+  int BLOCK_SET_BYTES = 2_048;
+
   /**
    * The next keys of an aggregation's dictionary.
    *
@@ -137,7 +140,7 @@ sealed interface BackupEntry {
           case Keys keys -> keys.keys().length;
           case Window window -> window.countBytes();
           case OpenPanes openPaneBackup ->
-              openPaneBackup.panes().stream()
+              BLOCK_SET_BYTES + openPaneBackup.panes().stream()
                   .mapToInt(
                       pane ->
                           Long.BYTES * pane.blockIds().size()

@@ -3,6 +3,8 @@ package dev.ridethrough.worker.backup;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.worker.state.approximation.BackupHeader;
+import dev.ridethrough.core.node.Transport;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -61,7 +63,8 @@ public record BackupMessage(
         .anyMatch(backup -> BackupHeader.fromBackup(backup).omitsValues());
   }
 
-  byte[] encodeMessage() {
+  /** Sends this message without a copy of its buffer, and returns its size. */
+  int sendTo(Transport transport, String address) {
     ByteWriter writer =
         new ByteWriter(entries.stream().mapToInt(BackupEntry::estimateBytes).sum())
             .writeByte(VERSION)
@@ -69,9 +72,11 @@ public record BackupMessage(
             .writeVarLong(partition);
     writer.writeLong(session.senderIncarnation()).writeVarLong(session.number());
     writer.writeBoolean(fromStandby).writeVarLong(sequence);
-    return writer
-        .writeList(entries, entry -> entry.writeTo(writer))
-        .writeVarLong(planVersion)
-        .toByteArray();
+    writer.writeList(entries, entry -> entry.writeTo(writer)).writeVarLong(planVersion);
+    transport.sendParts(
+        address,
+        Transport.Channel.BACKUP,
+        List.of(ByteBuffer.wrap(writer.getBuffer(), 0, writer.getLength())));
+    return writer.getLength();
   }
 }

@@ -6,7 +6,6 @@ import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.status.OperatorStatus;
 import dev.ridethrough.worker.backup.policy.BackupPolicy;
@@ -70,8 +69,8 @@ public final class BackupScheduler {
   private final Deque<BackupTask> tasks = new ArrayDeque<>();
   private final Map<Integer, Long> moveDeadlinesMillis = new HashMap<>();
   private Set<NodeIdentity> silentPeers = Set.of();
-  private InputTotals input = new InputTotals(0, 0);
   private long minIntervalMillis = PLANNING_INTERVAL_MILLIS;
+  private InputTotals input = new InputTotals(0, 0, 0, 0);
   private long nextPlanningMillis = Long.MIN_VALUE;
   private long plannedAtMillis = Long.MIN_VALUE;
   private long closedTimeMillis;
@@ -105,7 +104,6 @@ public final class BackupScheduler {
   }
 
   public void addPartition(JobState job, PartitionState state) {
-    cap.recordCatchUp();
     requestPlanning();
     partitions.put(
         state.getPartition(),
@@ -325,10 +323,11 @@ public final class BackupScheduler {
   }
 
   private void planTasks(JobState job) {
+    double partitionCount = job.getPlan().layout().partitionCount();
+    cap.recordInput(input.currentByteCount(), input.currentPartitionCount() / partitionCount);
     cap.updateCap(
-        input.byteCount(),
         partitions.values().stream().mapToLong(PartitionBackups::countKeys).sum(),
-        (double) partitions.size() / job.getPlan().layout().partitionCount(),
+        partitions.size() / partitionCount,
         speed.getBusyFraction());
     tasks.clear();
     partitions.entrySet().stream()
@@ -372,8 +371,7 @@ public final class BackupScheduler {
   }
 
   private void sendReply(String address, BackupMessage request, BackupEntry entry) {
-    BackupMessage reply = BackupMessage.createReply(request, List.of(entry));
-    environment.transport().sendMessage(address, Transport.Channel.BACKUP, reply.encodeMessage());
+    BackupMessage.createReply(request, List.of(entry)).sendTo(environment.transport(), address);
   }
 
   private void correctUtilization(

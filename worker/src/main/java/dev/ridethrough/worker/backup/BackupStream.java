@@ -3,7 +3,6 @@ package dev.ridethrough.worker.backup;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
@@ -358,7 +357,7 @@ final class BackupStream {
     if (pendingEntries.isEmpty()) {
       return 0;
     }
-    byte[] bytes =
+    int byteCount =
         new BackupMessage(
                 jobId,
                 state.getPartition(),
@@ -367,10 +366,9 @@ final class BackupStream {
                 nextSequence++,
                 pendingEntries,
                 state.getPlanVersion())
-            .encodeMessage();
+            .sendTo(environment.transport(), standby.address());
     pendingEntries.clear();
-    environment.transport().sendMessage(standby.address(), Transport.Channel.BACKUP, bytes);
-    return bytes.length;
+    return byteCount;
   }
 
   /** Encoding aggregates the buffered rows, so the keys are added after it and before its entry. */

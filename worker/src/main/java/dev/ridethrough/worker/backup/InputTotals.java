@@ -1,4 +1,10 @@
 package dev.ridethrough.worker.backup;
 
-/** The rows of its own partitions that a worker has read live, and their share of the log bytes. */
-public record InputTotals(long rowCount, long byteCount) {}
+/**
+ * The live input that one worker has read for one job. A partition is <em>current</em> unless it is
+ * catching up in a live job.
+ *
+ * @param currentByteCount the part of {@code byteCount} that current partitions have read
+ */
+public record InputTotals(
+    long rowCount, long byteCount, long currentByteCount, int currentPartitionCount) {}

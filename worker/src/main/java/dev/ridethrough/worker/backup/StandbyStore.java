@@ -4,7 +4,6 @@ import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.backup.policy.BackupPolicy;
@@ -48,10 +47,7 @@ public final class StandbyStore {
     if (!copies
         .computeIfAbsent(message.partition(), _ -> new PartitionCopies())
         .handleMessage(message, environment.clock().getMonotonicMillis())) {
-      BackupMessage request = BackupMessage.createReply(message, List.of());
-      environment
-          .transport()
-          .sendMessage(senderAddress, Transport.Channel.BACKUP, request.encodeMessage());
+      BackupMessage.createReply(message, List.of()).sendTo(environment.transport(), senderAddress);
     }
   }
 

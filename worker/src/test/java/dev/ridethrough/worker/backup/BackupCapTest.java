@@ -14,6 +14,7 @@ class BackupCapTest {
   private long nowMillis;
   private long inputBytes;
   private long keyCount;
+  private double currentShare = 1;
   private final Clock clock = new SuppliedClock(() -> nowMillis);
   private BackupCap cap = new BackupCap(clock, false, false);
 
@@ -66,7 +67,7 @@ class BackupCapTest {
 
   @Test
   void admitsNextBackupSoonAfterOpenPaneBackupOfSmallWorker() {
-    cap.updateCap(0, 15_000, 1.0 / 600, 0);
+    cap.updateCap(15_000, 1.0 / 600, 0);
     nowMillis += 10_000;
     assertThat(cap.admitsTask(DUE_TASK)).isTrue();
     cap.recordCost(100_000, 0, true);
@@ -85,13 +86,15 @@ class BackupCapTest {
   }
 
   @Test
-  void exemptsKeysOfMovedPartitionDuringItsCatchUp() {
-    sendForSeconds(60, 100e6);
+  void exemptsKeysWhenShareOfPartitionsChangesWithinSample() {
+    sendForSeconds(64, 100e6);
 
-    cap.recordCatchUp();
-    sendForSeconds(5, 200e6);
-    sendForSeconds(5, 100e6);
+    currentShare = 0.25;
+    sendForSeconds(7, 25e6);
+    assertThat(cap.exemptsBytes(DUE_TASK.withUncapped(true))).isTrue();
 
+    currentShare = 1;
+    sendForSeconds(7, 100e6);
     assertThat(cap.exemptsBytes(DUE_TASK.withUncapped(true))).isTrue();
   }
 
@@ -100,16 +103,30 @@ class BackupCapTest {
     sendForSeconds(60, 100e6);
 
     for (int round = 0; round < 4; round++) {
-      cap.recordCatchUp();
-      sendForSeconds(5, 400e6);
+      currentShare = round % 2 == 0 ? 0.5 : 1;
+      sendForSeconds(2, 400e6 * currentShare);
     }
 
     assertThat(cap.exemptsBytes(DUE_TASK.withUncapped(true))).isFalse();
   }
 
   @Test
+  void assumesSurgeOnlyUntilFirstSampleAfterCatchUp() {
+    cap = new BackupCap(clock, false, true);
+    cap.adoptBaseline(new BackupEntry.InputBaseline(100_000_000, 40));
+    currentShare = 0;
+    sendForSeconds(6, 0);
+    assertThat(cap.isSurge()).isTrue();
+
+    currentShare = 1;
+    sendForSeconds(3, 100e6);
+
+    assertThat(cap.isSurge()).isFalse();
+  }
+
+  @Test
   void reservesBurstForDueBackups() {
-    cap.updateCap(0, 0, 1, 1);
+    cap.updateCap(0, 1, 1);
     cap.recordCost(2_000_000, 0, true);
 
     assertThat(cap.admitsTask(DUE_TASK)).isTrue();
@@ -125,7 +142,7 @@ class BackupCapTest {
     nowMillis += 5_000;
     assertThat(cap.admitsTask(DUE_TASK)).isFalse();
 
-    cap.updateCap(0, 0, 1, 0.1);
+    cap.updateCap(0, 1, 0.1);
     nowMillis += 5_000;
     assertThat(cap.admitsTask(DUE_TASK)).isTrue();
   }
@@ -135,7 +152,8 @@ class BackupCapTest {
     for (int step = 0; step < 10 * seconds; step++) {
       nowMillis += 100;
       inputBytes += (long) (inputBytesPerSecond / 10);
-      cap.updateCap(inputBytes, keyCount, 1, 1);
+      cap.recordInput(inputBytes, currentShare);
+      cap.updateCap(keyCount, 1, 1);
       for (; cap.admitsTask(DUE_TASK); sentBytes += 10_000) {
         cap.recordCost(10_000, 0, true);
       }

@@ -49,6 +49,18 @@ class SurgeBackupTest extends WorkerFixture {
   }
 
   @Test
+  void sendsKeysFromNewWorkerSoonAfterItsCatchUp() {
+    JobState job = startJob(5, "id");
+    ingestFor(job, 37, 3 * USUAL_ROWS_PER_SECOND);
+    addWorkers(1, 1 << 30);
+
+    ingestFor(job, 12, 3 * USUAL_ROWS_PER_SECOND);
+
+    // Its partition has 14 MB of keys, and the cap of a surge admits 0.3 MB/s.
+    assertThat(workers.getLast().getAgent().getMetrics().backupBytes()).isGreaterThan(14_000_000L);
+  }
+
+  @Test
   void servesResultWithinTwoSecondsAfterSecondLossWithoutSurge() {
     assertUsableResultAfterSecondLoss(USUAL_ROWS_PER_SECOND);
   }
@@ -97,7 +109,15 @@ class SurgeBackupTest extends WorkerFixture {
   }
 
   private JobState runUntilTakeover(int lastRowsPerSecond, String partitionKey) {
-    addWorkers(6, 1 << 30);
+    JobState job = startJob(6, partitionKey);
+    ingestFor(job, 35, USUAL_ROWS_PER_SECOND);
+    ingestFor(job, 12, lastRowsPerSecond);
+    workers.getFirst().killProcess();
+    return job;
+  }
+
+  private JobState startJob(int workerCount, String partitionKey) {
+    addWorkers(workerCount, 1 << 30);
     workers.forEach(worker -> worker.setInputRecordNanos(10_000_000));
     JobState job =
         submitJob(
@@ -111,9 +131,6 @@ class SurgeBackupTest extends WorkerFixture {
                 .replace("partition_key: id", "partition_key: " + partitionKey)
                 .replace("amount: BIGINT", "amount: VARCHAR"));
     scheduler.runFor(60_000 - scheduler.getEpochMillis() % 60_000);
-    ingestFor(job, 35, USUAL_ROWS_PER_SECOND);
-    ingestFor(job, 12, lastRowsPerSecond);
-    workers.getFirst().killProcess();
     return job;
   }
 
