@@ -44,7 +44,9 @@ final class BackupComponent implements JobComponent {
     backups = context.backups();
     host = context.host();
     policy = BackupPolicy.fromPlan(applied.getPlan());
-    warmUp = new TakeoverWarmUp(clock, standbyStore, context.mergeService().getEarlyTree()::isRootOrAlternate);
+    warmUp =
+        new TakeoverWarmUp(
+            clock, standbyStore, context.mergeService().getEarlyTree()::isRootOrAlternate);
   }
 
   @Override

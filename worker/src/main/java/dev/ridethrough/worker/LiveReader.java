@@ -49,7 +49,10 @@ final class LiveReader {
 
   InputTotals getTotals() {
     return counters.getTotals(
-        scans.stream().filter(LogScan::isCurrent).mapToInt(scan -> scan.listAssemblers().size()).sum());
+        scans.stream()
+            .filter(LogScan::isCurrent)
+            .mapToInt(scan -> scan.listAssemblers().size())
+            .sum());
   }
 
   long getPendingBytes() {

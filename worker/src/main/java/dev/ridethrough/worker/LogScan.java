@@ -243,7 +243,9 @@ final class LogScan {
       rowCount += assemblers.get(index).applyBlock(block);
     }
     counters.addRows(
-        rowCount, (long) block.getByteCount() * rowCount / Math.max(1, block.getRowCount()), isCurrent());
+        rowCount,
+        (long) block.getByteCount() * rowCount / Math.max(1, block.getRowCount()),
+        isCurrent());
     isSealCheckDue |= isIncomplete;
     return true;
   }

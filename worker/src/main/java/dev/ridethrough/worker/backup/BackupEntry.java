@@ -140,12 +140,13 @@ sealed interface BackupEntry {
           case Keys keys -> keys.keys().length;
           case Window window -> window.countBytes();
           case OpenPanes openPaneBackup ->
-              BLOCK_SET_BYTES + openPaneBackup.panes().stream()
-                  .mapToInt(
-                      pane ->
-                          Long.BYTES * pane.blockIds().size()
-                              + pane.segments().stream().mapToInt(bytes -> bytes.length).sum())
-                  .sum();
+              BLOCK_SET_BYTES
+                  + openPaneBackup.panes().stream()
+                      .mapToInt(
+                          pane ->
+                              Long.BYTES * pane.blockIds().size()
+                                  + pane.segments().stream().mapToInt(bytes -> bytes.length).sum())
+                      .sum();
           default -> 0;
         };
   }

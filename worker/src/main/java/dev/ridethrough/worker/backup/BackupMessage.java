@@ -2,8 +2,8 @@ package dev.ridethrough.worker.backup;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.worker.state.approximation.BackupHeader;
 import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.worker.state.approximation.BackupHeader;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;

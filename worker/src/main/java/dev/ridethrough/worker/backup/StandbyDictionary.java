@@ -67,7 +67,12 @@ final class StandbyDictionary {
         addedBytes[entry.aggregationIndex()] += entry.keys().length;
       }
       for (int index = 0; index < counts.length; index++) {
-        aggregations.get(index).getDictionary().getKeyTable().getKeys().reserveRows(counts[index], addedBytes[index]);
+        aggregations
+            .get(index)
+            .getDictionary()
+            .getKeyTable()
+            .getKeys()
+            .reserveRows(counts[index], addedBytes[index]);
       }
     }
   }

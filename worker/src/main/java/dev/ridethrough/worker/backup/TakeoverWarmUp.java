@@ -100,7 +100,11 @@ public final class TakeoverWarmUp {
   }
 
   private void reduceCopy(
-      StandbyCopy copy, JobPlan plan, List<OperatorPlan> operators, int partition, boolean buildsResults) {
+      StandbyCopy copy,
+      JobPlan plan,
+      List<OperatorPlan> operators,
+      int partition,
+      boolean buildsResults) {
     PartitionRestore restore =
         copy.beginRestore(
             plan,
@@ -126,7 +130,8 @@ public final class TakeoverWarmUp {
       List<byte[]> partials = state.listAggregations().get(index).encodePartials(reductions, parts);
       for (int queryIndex : operator.getPlan().queryIndexes()) {
         List<Reduction> queryReductions = plan.queries().get(queryIndex).listReductions();
-        if (buildsResults && reductions.containsAll(queryReductions)
+        if (buildsResults
+            && reductions.containsAll(queryReductions)
             && partials.stream().allMatch(partial -> partial.length <= MAX_PARTIAL_BYTES)
             && !parts.stream().allMatch(Segment::isEmpty)
             && builtResults.add(

@@ -60,7 +60,9 @@ public final class SlotFilters {
 
   /** Sets each clear bit of one whole chunk whose value is not 0. */
   private static void testClearSlots(long[] values, long[] words, int firstWordIndex) {
-    for (int index = firstWordIndex; index < firstWordIndex + CHUNK_SLOT_COUNT / Long.SIZE; index++) {
+    for (int index = firstWordIndex;
+        index < firstWordIndex + CHUNK_SLOT_COUNT / Long.SIZE;
+        index++) {
       long word = words[index];
       for (long clearBits = ~word; clearBits != 0; clearBits &= clearBits - 1) {
         int bit = Long.numberOfTrailingZeros(clearBits);
