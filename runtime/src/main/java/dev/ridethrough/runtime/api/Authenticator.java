@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the {@link Principal} of a token: one of the credentials directory, or a named one.
  *
  * @param credentials without them a node listens on loopback, and grants every right
- * @param barrier blocks until {@code tokens} has every token that was created before the call
+ * @param barrier blocks until {@code tokens} has every creation and revocation before the call
  */
 public record Authenticator(
     @Nullable Credentials credentials, Supplier<TokenTable> tokens, Runnable barrier) {
@@ -30,8 +30,8 @@ public record Authenticator(
   }
 
   /**
-   * Also finds a token that another gateway has just created. A known token passes no barrier, so
-   * that ingest does not wait for the control topic.
+   * Also finds a token that another gateway has just created. A known token passes no barrier
+   * until {@link Principal#confirmToken}.
    */
   public Principal resolvePrincipal(@Nullable String secret) {
     Principal principal = findPrincipal(secret);
@@ -76,6 +76,7 @@ public record Authenticator(
         rights,
         token.name(),
         token.jobPrefix(),
-        () -> tokens.get().findByHash(token.secretHash()).isEmpty());
+        () -> tokens.get().findByHash(token.secretHash()).isEmpty(),
+        barrier);
   }
 }

@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.api;
 
+import dev.ridethrough.gateway.serving.ResultService;
+import java.time.Duration;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
@@ -42,6 +44,6 @@ public record GatewayApi(
         new Authenticator(
             config.credentials(),
             gateway.getMember().getControlClient().getState()::getTokens,
-            () -> caller.callAgent(gateway::readClusterState)));
+            () -> caller.callAgent(Duration.ofMillis(ResultService.BARRIER_TIMEOUT_MILLIS), gateway::readClusterState)));
   }
 }

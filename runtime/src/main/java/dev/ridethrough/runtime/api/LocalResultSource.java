@@ -31,6 +31,7 @@ record LocalResultSource(
   @Override
   public List<QueryHandle> listQueries() {
     principal.checkRight(AccessRight.READ);
+    principal.confirmToken();
     return caller.callAndRead(
         gateway::readClusterState,
         state ->
@@ -42,6 +43,7 @@ record LocalResultSource(
 
   @Override
   public Page readPage(QueryHandle query, long fromEndMillis, long toEndMillis) {
+    principal.confirmToken();
     ResultPage page =
         new ResultRead(createContext(query))
             .readPageByEnd(fromEndMillis, toEndMillis, WindowSelection.MAX_LIMIT);
@@ -50,11 +52,13 @@ record LocalResultSource(
 
   @Override
   public Page readLatest(QueryHandle query) {
+    principal.confirmToken();
     return new Page(new ResultRead(createContext(query)).readLatest().stream().toList(), true);
   }
 
   @Override
   public Subscription openSubscription(QueryHandle query) {
+    principal.confirmToken();
     return new ResultStream(createContext(query)).openSubscription(null, null);
   }
 

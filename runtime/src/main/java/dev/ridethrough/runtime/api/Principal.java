@@ -12,15 +12,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tokenName null unless it has a named token
  * @param jobPrefix starts the name of every job that it may use
+ * @param barrier blocks until {@code revocationCheck} knows every revocation before the call
  */
 public record Principal(
     Set<AccessRight> rights,
     @Nullable String tokenName,
     String jobPrefix,
-    BooleanSupplier revocationCheck) {
+    BooleanSupplier revocationCheck,
+    Runnable barrier) {
   /** Creates the principal of a token from the credentials directory. */
   public Principal(Set<AccessRight> rights) {
-    this(rights, null, "", () -> false);
+    this(rights, null, "", () -> false, () -> {});
+  }
+
+  /**
+   * Refuses a token that any gateway has revoked before this call. For a named token it blocks, and
+   * fails while the log is unavailable.
+   */
+  public void confirmToken() {
+    barrier.run();
+    checkRevocation();
   }
 
   /** A long operation repeats this check, so that a revocation ends it. */
@@ -29,10 +40,7 @@ public record Principal(
       throw new ServingException(
           ErrorCode.UNAUTHENTICATED, "the request needs the token in " + right.getTokenFileName());
     }
-    if (revocationCheck.getAsBoolean()) {
-      throw new ServingException(
-          ErrorCode.UNAUTHENTICATED, "token=%s is revoked; use another".formatted(tokenName));
-    }
+    checkRevocation();
     if (!rights.contains(right)) {
       throw new ServingException(
           ErrorCode.PERMISSION_DENIED,
@@ -60,6 +68,13 @@ public record Principal(
 
   public boolean mayUseJob(String jobName) {
     return jobName.startsWith(jobPrefix);
+  }
+
+  private void checkRevocation() {
+    if (revocationCheck.getAsBoolean()) {
+      throw new ServingException(
+          ErrorCode.UNAUTHENTICATED, "token=%s is revoked; use another".formatted(tokenName));
+    }
   }
 
   private ServingException createScopeRefusal() {

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.runtime.http.Authentication;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -105,6 +106,7 @@ final class RecordsHandler implements Handler {
             holds.trackRequest(() -> renewProducer(target, producer));
         RequestBody body = new RequestBody(bodyBuffers, bodyBudget.createReservation());
         MemoryBudget.Reservation rowMemory = rowBudget.createReservation()) {
+      Authentication.getPrincipal(request).confirmToken();
       readBody(request, target, hold, body);
       BatchRequest batch = new BatchRequest(producer, body.computeHash());
       if (!rejectionStatus.equals(HttpResponseStatus.OK)) {

@@ -1,5 +1,10 @@
 package dev.ridethrough.verification.deployment;
 
+import dev.ridethrough.verification.http.ApiResponse;
+import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -186,6 +191,42 @@ class SecureClusterIT {
         .contains("token=(admin.token) method=DELETE path=/v1/tokens/north status=204")
         .doesNotContain(secret);
     List.of("north-grid", "south-grid").forEach(admin::deleteJob);
+  }
+
+  @Test
+  void refusesATokenThatWasRevokedWhileItsGatewayWasPaused() {
+    ApiClient admin = createClient(machines.getFirst().getUrl("gateway"), "admin");
+    String secret = runTokenCommand("create", "east", "--rights=admin").strip();
+    Credentials token = new Credentials(secret, credentials.resolve("ca.pem"));
+    admin.submitJob(ENDPOINT_JOB.formatted("east-grid", "", "")).requireStatus(201);
+    List<Function<ApiClient, ApiResponse>> requests =
+        List.of(
+            client -> client.deleteJob("east-grid"),
+            client -> client.postRecords("east-grid", "text/csv", "id,ts\n1,1000\n"),
+            client -> client.sendGet(ApiClient.getResultsPath("east-grid", "totals")));
+    List<Supplier<ApiResponse>> calls = new ArrayList<>();
+    for (Function<ApiClient, ApiResponse> request : requests) {
+      ApiClient client = new ApiClient(machines.getLast().getUrl("gateway"), token);
+      // On an open connection, the request can overtake the revocation.
+      client.getJobStatus("east-grid");
+      calls.add(() -> request.apply(client));
+    }
+
+    List<CompletableFuture<ApiResponse>> responses;
+    machines.getLast().signalNode("gateway", "-STOP");
+    try {
+      admin.sendDelete("/v1/tokens/east").requireStatus(204);
+      responses =
+          calls.stream()
+              .map(call -> CompletableFuture.supplyAsync(call, Thread::startVirtualThread))
+              .toList();
+      LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+    } finally {
+      machines.getLast().signalNode("gateway", "-CONT");
+    }
+
+    responses.forEach(response -> response.join().requireStatus(401));
+    admin.deleteJob("east-grid").requireStatus(204);
   }
 
   @Test

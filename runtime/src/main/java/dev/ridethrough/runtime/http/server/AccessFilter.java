@@ -40,6 +40,13 @@ final class AccessFilter implements Handler {
   /** Their operations limit themselves to the principal's jobs, or show no job. */
   private static final Pattern TEAM_PATH = Pattern.compile("/v1/(jobs/?|plans|cluster|brokers/?)");
 
+  /**
+   * The metrics and the list of brokers must answer while the log is down. The handler of records
+   * confirms the token itself, so that the producer keeps its hold during that wait.
+   */
+  private static final Pattern UNCONFIRMED_PATH =
+      Pattern.compile("/metrics|/v1/brokers/?|/v1/jobs/[^/]+/records");
+
   /** Names that no foreign DNS server resolves. */
   private static final Pattern LOCAL_HOST =
       Pattern.compile("localhost|\\d{1,3}(\\.\\d{1,3}){3}|\\[[0-9a-f:.]+]");
@@ -93,6 +100,9 @@ final class AccessFilter implements Handler {
     // This precedes the reading of a body, and also covers the routes that do not use GatewayApi.
     if (credentials != null && !PUBLIC_PATH.matcher(request.getPath()).matches()) {
       checkAccess(principal, right, request.getPath());
+      if (!UNCONFIRMED_PATH.matcher(request.getPath()).matches()) {
+        principal.confirmToken();
+      }
     }
     try {
       next.handle(request, response);
