@@ -12,6 +12,6 @@ If two fit, the table stops with `table_error`. A tombstone before the first ups
 
 A setting for the encoding was rejected. Every text key of 2, 4 or 8 digits is ambiguous, so the commonest topics would have needed it, and a wrong setting would again delete another key.
 
-**Limit.** The message key must be the primary key. A topic that is keyed by another column is not detected.
+The first fix took any other key for text, so in a topic that is keyed by another column a tombstone still deleted the wrong row. An upsert whose key differs from its text or integer or decimal primary key now makes every later tombstone a `table_error`.
 
 **Test.** `TableMessagesTest`.

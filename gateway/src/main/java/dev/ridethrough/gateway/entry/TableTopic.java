@@ -11,20 +11,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commitCount the batches so far. A commit applies only if it raises this by one.
  * @param offsets the next offset of each partition
+ * @param leaderEpochs that of the message before each offset, or {@link #NO_EPOCH}
  * @param initialEndOffsets the end of each partition when the topic was first found
  * @param invalidCount the messages that were skipped
  * @param keyEncodingBits the encodings that the keys of the upserts have had; 0 before the first
+ * @param lossMessage set once the topic has lost messages, after which it is never read again
  */
 public record TableTopic(
     long commitCount,
     TopicIdentity identity,
     List<Long> offsets,
+    List<Long> leaderEpochs,
     List<Long> initialEndOffsets,
     long invalidCount,
     @Nullable String lastInvalidMessage,
-    int keyEncodingBits) {
+    int keyEncodingBits,
+    @Nullable String lossMessage) {
+  public static final long NO_EPOCH = -1;
+
   public static final TableTopic UNREAD =
-      new TableTopic(0, TopicIdentity.MISSING, List.of(), List.of(), 0, null, 0);
+      new TableTopic(0, TopicIdentity.MISSING, List.of(), List.of(), List.of(), 0, null, 0, null);
+
+  /** Returns the next commit, which ends the reading. */
+  public TableTopic recordLoss(String message) {
+    return new TableTopic(commitCount + 1, identity, offsets, leaderEpochs, initialEndOffsets, invalidCount, lastInvalidMessage, keyEncodingBits, message);
+  }
 
   /** Returns whether the table has all that its topic had when it was first found. */
   public boolean isLoaded() {
@@ -43,19 +54,22 @@ public record TableTopic(
         reader.readVarLong(),
         TopicIdentity.readFrom(reader),
         reader.readList(reader::readVarLong),
+        reader.readList(reader::readSignedVarLong),
         reader.readList(reader::readVarLong),
         reader.readVarLong(),
         reader.readOptional(reader::readString),
-        reader.readByte());
+        reader.readByte(),
+ reader.readOptional(reader::readString));
   }
 
   public void writeTo(ByteWriter writer) {
     identity.writeTo(writer.writeVarLong(commitCount));
     writer
         .writeList(offsets, writer::writeVarLong)
+        .writeList(leaderEpochs, writer::writeSignedVarLong)
         .writeList(initialEndOffsets, writer::writeVarLong)
         .writeVarLong(invalidCount)
         .writeOptional(lastInvalidMessage, writer::writeString)
-        .writeByte(keyEncodingBits);
+        .writeByte(keyEncodingBits).writeOptional(lossMessage, writer::writeString);
   }
 }

@@ -1,5 +1,10 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.runtime.result.ApiJson;
+import tools.jackson.core.JacksonException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.ByteBuffer;
+import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.plan.ColumnType;
@@ -20,7 +25,9 @@ final class TableKeyEncodings {
     BINARY,
     TEXT,
     JSON,
-    REGISTRY
+    REGISTRY,
+    /** A single value that differs from the primary key. */
+    UNRELATED
   }
 
   private final ColumnType keyType;
@@ -49,7 +56,8 @@ final class TableKeyEncodings {
     } else if (primaryKey instanceof String text && Arrays.equals(key, text.getBytes(UTF_8))) {
       encoding = Encoding.TEXT;
     } else {
-      encoding = classifyFirstByte(key);
+      Encoding apparent = classifyFirstByte(key);
+      encoding = isRecord(key, apparent) || mayEqual(key, apparent, primaryKey) ? apparent : Encoding.UNRELATED;
     }
     observedBits |= getBit(encoding);
   }
@@ -58,8 +66,11 @@ final class TableKeyEncodings {
     return observedBits != 0;
   }
 
-  /** Returns null if {@code key} has two readings, and the upserts rule out neither. */
+  /** Returns null if the upserts do not show which row {@code key} names. */
   @Nullable Encoding findEncoding(byte[] key) {
+    if (isObserved(Encoding.UNRELATED)) {
+      return null;
+    }
     Encoding apparent = classifyFirstByte(key);
     Encoding alternative =
         mayBeBinary(key)
@@ -76,6 +87,42 @@ final class TableKeyEncodings {
     return hasTwoReadings && isObserved(apparent) ? null : alternative;
   }
 
+  /** Returns whether {@code key} names its column, like a value. */
+  static boolean isRecord(byte[] key, Encoding encoding) {
+    return encoding == Encoding.REGISTRY || (encoding == Encoding.JSON && key[0] == '{');
+  }
+
+  /** Returns the text of a key that is no record, or null if it is malformed. */
+  static @Nullable String decodeScalar(byte[] key, Encoding encoding) {
+    try {
+      return switch (encoding) {
+        case BINARY -> new BigInteger(key).toString();
+        case JSON -> ApiJson.MAPPER.readValue(key, String.class);
+        default -> UTF_8.newDecoder().decode(ByteBuffer.wrap(key)).toString();
+      };
+    } catch (JacksonException | CharacterCodingException _) {
+      return null;
+    }
+  }
+
+  /** Compares only text and exact numbers, as other types have many notations. */
+  private boolean mayEqual(byte[] key, Encoding encoding, @Nullable Object primaryKey) {
+    String text = decodeScalar(key, encoding);
+    if (text == null || !(primaryKey instanceof Long unscaledValue)) {
+      return text != null && text.equals(primaryKey);
+    }
+    try {
+      return !isExactNumber()
+          || new BigDecimal(text.strip()).compareTo(BigDecimal.valueOf(unscaledValue, keyType.scale())) == 0;
+    } catch (NumberFormatException _) {
+      return false;
+    }
+  }
+
+  private boolean isExactNumber() {
+    return keyType.holdsNumbers() && keyType.kind() != ColumnType.Kind.DOUBLE;
+  }
+
   private Encoding classifyFirstByte(byte[] key) {
     if (hasRegistry && key.length > Integer.BYTES && key[0] == 0) {
       return Encoding.REGISTRY;
@@ -86,8 +133,7 @@ final class TableKeyEncodings {
   }
 
   private boolean mayBeBinary(byte[] key) {
-    return keyType.holdsNumbers()
-        && keyType.kind() != ColumnType.Kind.DOUBLE
+    return isExactNumber()
         && keyType.scale() == 0
         && (key.length == Short.BYTES || key.length == Integer.BYTES || key.length == Long.BYTES);
   }

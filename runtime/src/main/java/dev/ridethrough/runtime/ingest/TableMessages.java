@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.runtime.kafka.SourcePosition;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
@@ -71,8 +72,9 @@ final class TableMessages {
     keys = new MessageParser(InputSchema.fromTable(table, true), 0, keyRegistry);
   }
 
-  /** Adds messages until the batch is full, and returns the offset of the first other one. */
-  long addMessages(int partition, CommittedRecords records) {
+  /** Adds messages until the batch is full, and returns the position after them. */
+  SourcePosition addMessages(int partition, CommittedRecords records) {
+    SourcePosition position = records.start();
     try (MessageCursor cursor = new MessageCursor()) {
       cursor.retainKeys();
       cursor.openRecords(records);
@@ -81,16 +83,17 @@ final class TableMessages {
             || byteCount >= MAX_BYTES
             || values.isFull()
             || !reserveMessage(cursor)) {
-          return cursor.getOffset();
+          return position;
         }
         if (cursor.hasValue()) {
           SourceDecoder.parseMessage(cursor, values, hasRegistry);
         }
         origins.add(
             new Origin(partition, cursor.getOffset(), cursor.findKey(), !cursor.hasValue()));
+        position = new SourcePosition(cursor.getOffset() + 1, cursor.getPosition().leaderEpoch());
       }
     }
-    return records.end().offset();
+    return records.end();
   }
 
   /** Encodes the valid messages, in their order, and counts the others. */
@@ -135,15 +138,16 @@ final class TableMessages {
   }
 
   /** Returns the topic after this batch. {@link #encodeChange} must have run. */
-  TableTopic advanceTopic(List<Long> offsets) {
+  TableTopic advanceTopic(List<SourcePosition> positions) {
     return new TableTopic(
         previous.commitCount() + 1,
         previous.identity(),
-        offsets,
+        positions.stream().map(SourcePosition::offset).toList(),
+        positions.stream().map(each -> each.leaderEpoch() instanceof Integer epoch ? (long) epoch : TableTopic.NO_EPOCH).toList(),
         previous.initialEndOffsets(),
         previous.invalidCount() + invalidCount,
         invalidCount > 0 ? lastInvalidMessage : previous.lastInvalidMessage(),
-        keyEncodings.getObservedBits());
+        keyEncodings.getObservedBits(), null);
   }
 
   private boolean reserveMessage(MessageCursor cursor) {
@@ -197,31 +201,18 @@ final class TableMessages {
     Encoding encoding = keyEncodings.findEncoding(key);
     if (encoding == null) {
       throw new IllegalStateException(
-          ("the deletion at partition=%d offset=%d has key=0x%s, which names one of two rows, as"
-                  + " the earlier messages have keys in several encodings or none; add a table"
-                  + " whose topic has one encoding")
-              .formatted(origin.partition, origin.offset, HexFormat.of().formatHex(key)));
+          ("the deletion at partition=%d offset=%d has key=0x%s, which names no single row, as the"
+                  + " keys of earlier messages are absent, have several encodings, or are not"
+                  + " primary_key=%s; add a table whose topic has that key in one encoding")
+              .formatted(origin.partition, origin.offset, HexFormat.of().formatHex(key, 0, Math.min(key.length, 64)), table.getKeyColumn().name()));
     }
-    if (encoding == Encoding.REGISTRY || (encoding == Encoding.JSON && key[0] == '{')) {
+    if (TableKeyEncodings.isRecord(key, encoding)) {
       keys.parseMessage(key, 0, key.length);
-      return;
-    }
-    try {
-      byte[] record =
-          ApiJson.MAPPER.writeValueAsBytes(
-              Map.of(table.getKeyColumn().name(), decodeScalar(key, encoding)));
+    } else if (TableKeyEncodings.decodeScalar(key, encoding) instanceof String text) {
+      byte[] record = ApiJson.MAPPER.writeValueAsBytes(Map.of(table.getKeyColumn().name(), text));
       keys.parseMessage(record, 0, record.length);
-    } catch (JacksonException | CharacterCodingException _) {
+    } else {
       keys.rejectMessage("it is neither UTF-8 text nor a JSON string");
     }
-  }
-
-  private static String decodeScalar(byte[] key, Encoding encoding)
-      throws CharacterCodingException {
-    return switch (encoding) {
-      case BINARY -> new BigInteger(key).toString();
-      case JSON -> ApiJson.MAPPER.readValue(key, String.class);
-      default -> StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(key)).toString();
-    };
   }
 }

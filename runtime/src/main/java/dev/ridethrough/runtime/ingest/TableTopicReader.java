@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
+import org.apache.kafka.common.requests.FetchResponse;
+import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.KafkaEnd;
@@ -24,7 +26,6 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
@@ -41,6 +42,8 @@ final class TableTopicReader implements AutoCloseable {
   private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
   private static final int FETCH_BYTES = 2 << 20;
+  private static final String LOSS_REMEDY =
+      "add a table with another name, which reads the topic anew, and then remove this one";
 
   private final IngestClient client;
   private final JobState job;
@@ -51,8 +54,8 @@ final class TableTopicReader implements AutoCloseable {
   private final @Nullable SchemaResolver valueRegistry;
   private final @Nullable SchemaResolver keyRegistry;
 
-  /** A fetch carries the offsets that it asks for. */
-  private final SourceClient<Map<Integer, Long>> kafka;
+  /** A fetch carries the positions that it asks for. */
+  private final SourceClient<Map<Integer, SourcePosition>> kafka;
 
   private long responseNanos = System.nanoTime();
   private int firstPartition;
@@ -95,6 +98,9 @@ final class TableTopicReader implements AutoCloseable {
    * read.
    */
   boolean runCycle(TableTopic committed) {
+    if (committed.lossMessage() != null) {
+      throw new KafkaException(committed.lossMessage());
+    }
     SourceClient.Topic topic = kafka.findTopic();
     if (topic == null) {
       if (kafka.hasMetadata() || System.nanoTime() - responseNanos > METADATA_TIMEOUT.toNanos()) {
@@ -115,10 +121,9 @@ final class TableTopicReader implements AutoCloseable {
           "it has %s, but the table has read %s"
               .formatted(topic.identity().formatIds(), committed.identity().formatIds()));
     }
-    List<Long> offsets = new ArrayList<>(committed.offsets());
-    offsets.addAll(Collections.nCopies(Math.max(0, topic.partitionCount() - offsets.size()), 0L));
-    sendFetches(topic, offsets);
-    List<SourceClient.Response<Map<Integer, Long>>> responses = kafka.pollResponses(IDLE_PAUSE);
+    List<SourcePosition> positions = listPositions(committed, topic.partitionCount());
+    sendFetches(topic, positions);
+    List<SourceClient.Response<Map<Integer, SourcePosition>>> responses = kafka.pollResponses(IDLE_PAUSE);
     if (responses.stream().allMatch(response -> response.partitions().isEmpty())) {
       if (System.nanoTime() - responseNanos > FETCH_TIMEOUT.toNanos()) {
         throw new KafkaException(
@@ -127,7 +132,7 @@ final class TableTopicReader implements AutoCloseable {
       return false;
     }
     responseNanos = System.nanoTime();
-    if (!commitResponses(committed, offsets, responses)) {
+    if (!commitResponses(committed, positions, responses)) {
       LockSupport.parkNanos(IDLE_PAUSE.toNanos());
     }
     return true;
@@ -139,20 +144,17 @@ final class TableTopicReader implements AutoCloseable {
   }
 
   private void openTopic(SourceClient.Topic topic) {
-    try (SourceTopic source = new SourceTopic(settings, kafka.getTopicName());
-        MemoryPool.Reservation memory = reservations.get()) {
+    try (SourceTopic source = new SourceTopic(settings, kafka.getTopicName())) {
       source.checkClusterId(kafka.findClusterId());
       List<Long> startOffsets = source.fetchStartOffsets(topic.partitionCount(), null);
       List<Long> endOffsets = source.fetchStopOffsets(topic.partitionCount(), KafkaEnd.LATEST);
-      commitBatch(
-          new TableMessages(table, TableTopic.UNREAD, null, null, memory)
-              .encodeChange(job.getPlan(), tableIndex),
-          new TableTopic(1, topic.identity(), startOffsets, endOffsets, 0, null, 0));
+      List<Long> epochs = Collections.nCopies(startOffsets.size(), TableTopic.NO_EPOCH);
+      commitWithoutRows(new TableTopic(1, topic.identity(), startOffsets, epochs, endOffsets, 0, null, 0, null));
     }
   }
 
   /** A broker fills its response in the order of the request, so that order rotates. */
-  private void sendFetches(SourceClient.Topic topic, List<Long> offsets) {
+  private void sendFetches(SourceClient.Topic topic, List<SourcePosition> positions) {
     Map<Node, SequencedMap<Integer, SourcePosition>> positionsByBroker = new HashMap<>();
     firstPartition = (firstPartition + 1) % topic.partitionCount();
     for (int count = 0; count < topic.partitionCount(); count++) {
@@ -160,67 +162,92 @@ final class TableTopicReader implements AutoCloseable {
       if (kafka.findLeader(partition) instanceof Node leader && kafka.canSend(leader)) {
         positionsByBroker
             .computeIfAbsent(leader, _ -> new LinkedHashMap<>())
-            .put(partition, new SourcePosition(offsets.get(partition), null));
+            .put(partition, positions.get(partition));
       }
     }
     var options =
         new SourceClient.FetchOptions(
             FETCH_BYTES / topic.leaderCount(), FETCH_TIMEOUT, true, Integer.MAX_VALUE, false);
     positionsByBroker.forEach(
-        (broker, positions) ->
-            kafka.sendFetch(
-                broker,
-                topic,
-                positions,
-                options,
-                positions.keySet().stream()
-                    .collect(Collectors.toMap(partition -> partition, offsets::get))));
+        (broker, fetched) -> kafka.sendFetch(broker, topic, fetched, options, fetched));
   }
 
   /** Returns false if the responses have nothing new. */
   private boolean commitResponses(
       TableTopic committed,
-      List<Long> offsets,
-      List<SourceClient.Response<Map<Integer, Long>>> responses) {
-    List<Long> nextOffsets = new ArrayList<>(offsets);
+      List<SourcePosition> positions,
+      List<SourceClient.Response<Map<Integer, SourcePosition>>> responses) {
+    List<SourcePosition> nextPositions = new ArrayList<>(positions);
     try (MemoryPool.Reservation memory = reservations.get()) {
       TableMessages messages =
           new TableMessages(table, committed, valueRegistry, keyRegistry, memory);
       for (var response : responses) {
         for (PartitionData data : response.partitions()) {
           int partition = data.partitionIndex();
-          long offset = nextOffsets.get(partition);
-          if (Objects.equals(response.context().get(partition), offset)
-              && hasRecords(data, offset)) {
-            nextOffsets.set(
+          SourcePosition position = nextPositions.get(partition);
+          if (!position.equals(response.context().get(partition))) {
+            continue;
+          }
+          if (findLoss(data, position.offset()) instanceof String message) {
+            commitWithoutRows(committed.recordLoss(message));
+            return true;
+          }
+          if (hasRecords(data)) {
+            nextPositions.set(
                 partition,
-                messages.addMessages(
-                    partition,
-                    CommittedRecords.fromResponse(data, new SourcePosition(offset, null))));
+                messages.addMessages(partition, CommittedRecords.fromResponse(data, position)));
           }
         }
       }
-      if (nextOffsets.equals(offsets)) {
+      if (nextPositions.equals(positions)) {
         return false;
       }
       TableChange change = messages.encodeChange(job.getPlan(), tableIndex);
-      commitBatch(change, messages.advanceTopic(nextOffsets));
+      commitBatch(change, messages.advanceTopic(nextPositions));
       return true;
     }
   }
 
-  /** Returns false after an error that a retry resolves. */
-  private static boolean hasRecords(PartitionData data, long offset) {
-    Errors error = Errors.forCode(data.errorCode());
-    if (error == Errors.OFFSET_OUT_OF_RANGE) {
-      throw new KafkaException(
-          "partition=%d no longer has offset=%d, so the table would miss changes"
-              .formatted(data.partitionIndex(), offset));
+  /** A partition that has been added since the commit starts at offset 0. */
+  static List<SourcePosition> listPositions(TableTopic committed, int partitionCount) {
+    List<SourcePosition> positions = new ArrayList<>();
+    for (long offset : committed.offsets()) {
+      long epoch = committed.leaderEpochs().get(positions.size());
+      positions.add(new SourcePosition(offset, epoch == TableTopic.NO_EPOCH ? null : (int) epoch));
     }
+    positions.addAll(
+        Collections.nCopies(Math.max(0, partitionCount - positions.size()), new SourcePosition(0, null)));
+    return positions;
+  }
+
+  /**
+   * Returns why the table cannot continue at {@code offset}, or null. The ledger must keep that
+   * reason, since the topic can grow past the offset again, with other messages before it.
+   */
+  static @Nullable String findLoss(PartitionData data, long offset) {
+    if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+      return "partition=%d no longer has offset=%d, so the table would miss changes; %s"
+          .formatted(data.partitionIndex(), offset, LOSS_REMEDY);
+    }
+    if (data.errorCode() == Errors.NONE.code() && FetchResponse.isDivergingEpoch(data)) {
+      return "partition=%d has lost messages before offset=%d that the table has read; %s"
+          .formatted(data.partitionIndex(), offset, LOSS_REMEDY);
+    }
+    return null;
+  }
+
+  /** Returns false after an error that a retry resolves. */
+  private static boolean hasRecords(PartitionData data) {
+    Errors error = Errors.forCode(data.errorCode());
     if (error != Errors.NONE && !(error.exception() instanceof RetriableException)) {
       throw error.exception();
     }
     return error == Errors.NONE;
+  }
+
+  private void commitWithoutRows(TableTopic topic) {
+    ColumnVector noKeys = new ColumnVector(table.getKeyColumn().type(), 0);
+    commitBatch(TableChange.encodeDeletion(job.getPlan(), tableIndex, noKeys), topic);
   }
 
   private void commitBatch(TableChange change, TableTopic topic) {

@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.apache.kafka.common.message.FetchResponseData.EpochEndOffset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,6 +52,7 @@ class TableMessagesTest {
             GROUP BY window_end
       """;
   private static final int SCHEMA_ID = 9;
+  private static final int LEADER_EPOCH = 3;
 
   private JobPlan plan = planJob("BIGINT");
   private TableTopic topic = TableTopic.UNREAD;
@@ -137,7 +140,45 @@ class TableMessagesTest {
 
     assertDeletion(encodeInt(7), 7L);
     assertThatThrownBy(() -> readMessage("1234".getBytes(UTF_8), null))
-        .hasMessageContaining("one of two rows");
+        .hasMessageContaining("names no single row");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BIGINT, 1", "BIGINT, '\"1\"'", "BIGINT, north", "VARCHAR, 1"})
+  void refusesATombstoneInATopicWithAnotherKey(String keyType, String messageKey) {
+    plan = planJob(keyType);
+    readMessage(messageKey.getBytes(UTF_8), encodeRow("2"));
+
+    assertThatThrownBy(() -> readMessage(messageKey.getBytes(UTF_8), null))
+        .hasMessageContaining("primary_key=meter_id");
+  }
+
+  @Test
+  void deletesANumberWithLeadingZeros() {
+    readMessage("00001234".getBytes(UTF_8), encodeRow(1234));
+
+    assertDeletion("00001234".getBytes(UTF_8), 1234L);
+  }
+
+  @Test
+  void fetchesWithTheLeaderEpochOfTheLastMessage() {
+    readMessage(null, encodeRow(1));
+
+    assertThat(TableTopicReader.listPositions(topic, 2))
+        .containsExactly(new SourcePosition(1, LEADER_EPOCH), new SourcePosition(0, null));
+  }
+
+  @Test
+  void storesTheLossOfMessagesThatHaveBeenRead() {
+    var diverged =
+        new PartitionData().setDivergingEpoch(new EpochEndOffset().setEpoch(2).setEndOffset(1));
+    ByteWriter writer = new ByteWriter();
+
+    topic.recordLoss(TableTopicReader.findLoss(diverged, 4)).writeTo(writer);
+
+    assertThat(TableTopic.readFrom(new ByteReader(writer.toByteArray())).lossMessage())
+        .contains("before offset=4");
+    assertThat(TableTopicReader.findLoss(new PartitionData(), 4)).isNull();
   }
 
   private void assertDeletion(byte[] messageKey, Object expectedKey) {
@@ -154,14 +195,14 @@ class TableMessagesTest {
   private TableChange readMessage(byte[] key, byte[] value) {
     var memory = new MemoryPool(1 << 20).createReservation("table");
     var messages = new TableMessages(plan.tables().getFirst(), topic, registry, registry, memory);
-    var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(key, value));
-    messages.addMessages(
+    var records = MemoryRecords.withRecords(0, Compression.NONE, LEADER_EPOCH, new SimpleRecord(key, value));
+    SourcePosition end = messages.addMessages(
         0,
         CommittedRecords.fromResponse(
             new PartitionData().setRecords(records), new SourcePosition(0, null)));
     TableChange change = messages.encodeChange(plan, 0);
     ByteWriter writer = new ByteWriter();
-    messages.advanceTopic(List.of(1L)).writeTo(writer);
+    messages.advanceTopic(List.of(end)).writeTo(writer);
     topic = TableTopic.readFrom(new ByteReader(writer.toByteArray()));
     return change;
   }

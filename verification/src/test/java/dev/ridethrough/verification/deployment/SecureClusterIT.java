@@ -196,7 +196,7 @@ class SecureClusterIT {
   @Test
   void refusesATokenThatWasRevokedWhileItsGatewayWasPaused() {
     ApiClient admin = createClient(machines.getFirst().getUrl("gateway"), "admin");
-    String secret = runTokenCommand("create", "east", "--rights=admin").strip();
+    String secret = runTokenCommand("create", "east", "--rights=admin", "--job-prefix=east-").strip();
     Credentials token = new Credentials(secret, credentials.resolve("ca.pem"));
     admin.submitJob(ENDPOINT_JOB.formatted("east-grid", "", "")).requireStatus(201);
     List<Function<ApiClient, ApiResponse>> requests =

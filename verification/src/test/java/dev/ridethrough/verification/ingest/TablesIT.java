@@ -1,5 +1,9 @@
 package dev.ridethrough.verification.ingest;
 
+import dev.ridethrough.verification.cluster.Role;
+import dev.ridethrough.verification.cluster.Node;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
@@ -262,6 +266,46 @@ class TablesIT {
     sendReadings("a,1000,8");
 
     assertThat(closeWindow("load", 0)).containsExactly("null=12", "100=1", "200=2");
+  }
+
+  /** A partition that has grown past the table's offset again differs only in its leader epoch. */
+  @Test
+  void stopsReadingATopicThatHasLostMessages() throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()))) {
+      admin.createTopics(List.of(new NewTopic(job, 1, (short) 1))).all().get();
+    }
+    produceTransformers(1);
+    List<Node> brokers = cluster.listNodes(Role.KAFKA);
+    Path segment =
+        brokers.getFirst().dataDirectory().resolve("log/" + job + "-0/00000000000000000000.log");
+    long retainedBytes = Files.size(segment);
+    produceTransformers(2, 3);
+    String tables = METERS + TRANSFORMERS.formatted(", kafka: {topic: %s}".formatted(job));
+    gateway.submitJob(formatJob(tables, LOAD_QUERY)).requireStatus(201);
+    waitForRow(3, 200);
+
+    cluster.killNodes(brokers);
+    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.truncate(retainedBytes);
+    }
+    cluster.startNodes(brokers);
+    produceTransformers(4, 5, 6);
+
+    Waits.waitUntil(
+        "the table's error",
+        TIMEOUT,
+        () -> gateway.getJobStatus(job).get("problems").toString().contains("has lost messages before offset=3"));
+    gateway.sendGet(getRowsPath("transformers") + "?key=6").requireStatus(404);
+  }
+
+  private void produceTransformers(int... ids) throws InterruptedException, ExecutionException {
+    Map<String, Object> properties = Map.of("bootstrap.servers", cluster.getKafkaServers());
+    try (var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      for (int id : ids) {
+        String row = "{\"transformer_id\": %d, \"feeder_id\": 1}".formatted(id);
+        producer.send(new ProducerRecord<>(job, "" + id, row)).get();
+      }
+    }
   }
 
   private String formatJob(String tables, String queries) {
