@@ -43,7 +43,8 @@ class SimulationTest {
     "6210734,BROKERS",
     "19005935,MODEL",
     "81204657,MODEL",
-    "91100560,MODEL"
+    "91100560,MODEL",
+    "104000613,BROKERS"
   })
   void keepsPromisesInRegressionSeed(long seed, LogKind logKind) {
     assertPassed(Simulation.runSeed(seed, logKind, null, null));

@@ -386,6 +386,10 @@ final class RaftMember implements io.microraft.transport.Transport {
   }
 
   private boolean isPermitted(RaftMessage message) {
+    if (message instanceof InstallSnapshotRequest request) {
+      // The library would answer a former leader's snapshot to the leader, even if there is none.
+      return request.isSenderLeader();
+    }
     if (message instanceof VoteRequest request) {
       return fence.permitsCandidate(
           new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
