@@ -34,7 +34,16 @@ public record TableTopic(
 
   /** Returns the next commit, which ends the reading. */
   public TableTopic recordLoss(String message) {
-    return new TableTopic(commitCount + 1, identity, offsets, leaderEpochs, initialEndOffsets, invalidCount, lastInvalidMessage, keyEncodingBits, message);
+    return new TableTopic(
+        commitCount + 1,
+        identity,
+        offsets,
+        leaderEpochs,
+        initialEndOffsets,
+        invalidCount,
+        lastInvalidMessage,
+        keyEncodingBits,
+        message);
   }
 
   /** Returns whether the table has all that its topic had when it was first found. */
@@ -59,7 +68,7 @@ public record TableTopic(
         reader.readVarLong(),
         reader.readOptional(reader::readString),
         reader.readByte(),
- reader.readOptional(reader::readString));
+        reader.readOptional(reader::readString));
   }
 
   public void writeTo(ByteWriter writer) {
@@ -70,6 +79,7 @@ public record TableTopic(
         .writeList(initialEndOffsets, writer::writeVarLong)
         .writeVarLong(invalidCount)
         .writeOptional(lastInvalidMessage, writer::writeString)
-        .writeByte(keyEncodingBits).writeOptional(lossMessage, writer::writeString);
+        .writeByte(keyEncodingBits)
+        .writeOptional(lossMessage, writer::writeString);
   }
 }

@@ -30,8 +30,8 @@ public record Authenticator(
   }
 
   /**
-   * Also finds a token that another gateway has just created. A known token passes no barrier
-   * until {@link Principal#confirmToken}.
+   * Also finds a token that another gateway has just created. A known token passes no barrier until
+   * {@link Principal#confirmToken}.
    */
   public Principal resolvePrincipal(@Nullable String secret) {
     Principal principal = findPrincipal(secret);

@@ -1,13 +1,13 @@
 package dev.ridethrough.runtime.api;
 
-import dev.ridethrough.gateway.serving.ResultService;
-import java.time.Duration;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.serving.ResultService;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.NodeRuntime;
+import java.time.Duration;
 
 /**
  * The operations of a gateway, for the adapter of any protocol.
@@ -44,6 +44,9 @@ public record GatewayApi(
         new Authenticator(
             config.credentials(),
             gateway.getMember().getControlClient().getState()::getTokens,
-            () -> caller.callAgent(Duration.ofMillis(ResultService.BARRIER_TIMEOUT_MILLIS), gateway::readClusterState)));
+            () ->
+                caller.callAgent(
+                    Duration.ofMillis(ResultService.BARRIER_TIMEOUT_MILLIS),
+                    gateway::readClusterState)));
   }
 }

@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.runtime.http.Authentication;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -14,6 +13,7 @@ import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.PredictedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.runtime.http.Authentication;
 import dev.ridethrough.runtime.http.Handler;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;

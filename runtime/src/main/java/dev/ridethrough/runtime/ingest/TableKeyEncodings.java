@@ -1,17 +1,17 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.runtime.result.ApiJson;
-import tools.jackson.core.JacksonException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.ByteBuffer;
-import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.runtime.result.ApiJson;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * The encodings of the message keys in a table's topic. A tombstone's key can have two readings:
@@ -57,7 +57,10 @@ final class TableKeyEncodings {
       encoding = Encoding.TEXT;
     } else {
       Encoding apparent = classifyFirstByte(key);
-      encoding = isRecord(key, apparent) || mayEqual(key, apparent, primaryKey) ? apparent : Encoding.UNRELATED;
+      encoding =
+          isRecord(key, apparent) || mayEqual(key, apparent, primaryKey)
+              ? apparent
+              : Encoding.UNRELATED;
     }
     observedBits |= getBit(encoding);
   }
@@ -113,7 +116,9 @@ final class TableKeyEncodings {
     }
     try {
       return !isExactNumber()
-          || new BigDecimal(text.strip()).compareTo(BigDecimal.valueOf(unscaledValue, keyType.scale())) == 0;
+          || new BigDecimal(text.strip())
+                  .compareTo(BigDecimal.valueOf(unscaledValue, keyType.scale()))
+              == 0;
     } catch (NumberFormatException _) {
       return false;
     }

@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.runtime.kafka.SourcePosition;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
@@ -16,11 +15,8 @@ import dev.ridethrough.runtime.ingest.TableKeyEncodings.Encoding;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
 import dev.ridethrough.runtime.kafka.MessageCursor;
 import dev.ridethrough.runtime.kafka.SourceClient;
+import dev.ridethrough.runtime.kafka.SourcePosition;
 import dev.ridethrough.runtime.result.ApiJson;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -28,7 +24,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /**
  * Parses messages of a table's Kafka topic to one change. A value is a row, and a message without
@@ -143,11 +138,18 @@ final class TableMessages {
         previous.commitCount() + 1,
         previous.identity(),
         positions.stream().map(SourcePosition::offset).toList(),
-        positions.stream().map(each -> each.leaderEpoch() instanceof Integer epoch ? (long) epoch : TableTopic.NO_EPOCH).toList(),
+        positions.stream()
+            .map(
+                each ->
+                    each.leaderEpoch() instanceof Integer epoch
+                        ? (long) epoch
+                        : TableTopic.NO_EPOCH)
+            .toList(),
         previous.initialEndOffsets(),
         previous.invalidCount() + invalidCount,
         invalidCount > 0 ? lastInvalidMessage : previous.lastInvalidMessage(),
-        keyEncodings.getObservedBits(), null);
+        keyEncodings.getObservedBits(),
+        null);
   }
 
   private boolean reserveMessage(MessageCursor cursor) {
@@ -204,7 +206,11 @@ final class TableMessages {
           ("the deletion at partition=%d offset=%d has key=0x%s, which names no single row, as the"
                   + " keys of earlier messages are absent, have several encodings, or are not"
                   + " primary_key=%s; add a table whose topic has that key in one encoding")
-              .formatted(origin.partition, origin.offset, HexFormat.of().formatHex(key, 0, Math.min(key.length, 64)), table.getKeyColumn().name()));
+              .formatted(
+                  origin.partition,
+                  origin.offset,
+                  HexFormat.of().formatHex(key, 0, Math.min(key.length, 64)),
+                  table.getKeyColumn().name()));
     }
     if (TableKeyEncodings.isRecord(key, encoding)) {
       keys.parseMessage(key, 0, key.length);

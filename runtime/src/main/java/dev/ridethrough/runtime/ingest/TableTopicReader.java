@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.ingest;
 
-import org.apache.kafka.common.requests.FetchResponse;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
@@ -31,6 +30,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,7 +123,8 @@ final class TableTopicReader implements AutoCloseable {
     }
     List<SourcePosition> positions = listPositions(committed, topic.partitionCount());
     sendFetches(topic, positions);
-    List<SourceClient.Response<Map<Integer, SourcePosition>>> responses = kafka.pollResponses(IDLE_PAUSE);
+    List<SourceClient.Response<Map<Integer, SourcePosition>>> responses =
+        kafka.pollResponses(IDLE_PAUSE);
     if (responses.stream().allMatch(response -> response.partitions().isEmpty())) {
       if (System.nanoTime() - responseNanos > FETCH_TIMEOUT.toNanos()) {
         throw new KafkaException(
@@ -149,7 +150,8 @@ final class TableTopicReader implements AutoCloseable {
       List<Long> startOffsets = source.fetchStartOffsets(topic.partitionCount(), null);
       List<Long> endOffsets = source.fetchStopOffsets(topic.partitionCount(), KafkaEnd.LATEST);
       List<Long> epochs = Collections.nCopies(startOffsets.size(), TableTopic.NO_EPOCH);
-      commitWithoutRows(new TableTopic(1, topic.identity(), startOffsets, epochs, endOffsets, 0, null, 0, null));
+      commitWithoutRows(
+          new TableTopic(1, topic.identity(), startOffsets, epochs, endOffsets, 0, null, 0, null));
     }
   }
 
@@ -216,7 +218,8 @@ final class TableTopicReader implements AutoCloseable {
       positions.add(new SourcePosition(offset, epoch == TableTopic.NO_EPOCH ? null : (int) epoch));
     }
     positions.addAll(
-        Collections.nCopies(Math.max(0, partitionCount - positions.size()), new SourcePosition(0, null)));
+        Collections.nCopies(
+            Math.max(0, partitionCount - positions.size()), new SourcePosition(0, null)));
     return positions;
   }
 

@@ -1,7 +1,5 @@
 package dev.ridethrough.runtime.ingest;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.apache.kafka.common.message.FetchResponseData.EpochEndOffset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,12 +26,14 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A tombstone deletes the row that an upsert with the same message key has written. */
@@ -195,11 +195,13 @@ class TableMessagesTest {
   private TableChange readMessage(byte[] key, byte[] value) {
     var memory = new MemoryPool(1 << 20).createReservation("table");
     var messages = new TableMessages(plan.tables().getFirst(), topic, registry, registry, memory);
-    var records = MemoryRecords.withRecords(0, Compression.NONE, LEADER_EPOCH, new SimpleRecord(key, value));
-    SourcePosition end = messages.addMessages(
-        0,
-        CommittedRecords.fromResponse(
-            new PartitionData().setRecords(records), new SourcePosition(0, null)));
+    var records =
+        MemoryRecords.withRecords(0, Compression.NONE, LEADER_EPOCH, new SimpleRecord(key, value));
+    SourcePosition end =
+        messages.addMessages(
+            0,
+            CommittedRecords.fromResponse(
+                new PartitionData().setRecords(records), new SourcePosition(0, null)));
     TableChange change = messages.encodeChange(plan, 0);
     ByteWriter writer = new ByteWriter();
     messages.advanceTopic(List.of(end)).writeTo(writer);

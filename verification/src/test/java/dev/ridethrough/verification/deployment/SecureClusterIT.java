@@ -1,10 +1,5 @@
 package dev.ridethrough.verification.deployment;
 
-import dev.ridethrough.verification.http.ApiResponse;
-import java.util.function.Supplier;
-import java.util.function.Function;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +10,7 @@ import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.PortRange;
 import dev.ridethrough.verification.cluster.StockKafka;
 import dev.ridethrough.verification.http.ApiClient;
+import dev.ridethrough.verification.http.ApiResponse;
 import dev.ridethrough.verification.http.EventStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +22,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -196,7 +196,8 @@ class SecureClusterIT {
   @Test
   void refusesATokenThatWasRevokedWhileItsGatewayWasPaused() {
     ApiClient admin = createClient(machines.getFirst().getUrl("gateway"), "admin");
-    String secret = runTokenCommand("create", "east", "--rights=admin", "--job-prefix=east-").strip();
+    String secret =
+        runTokenCommand("create", "east", "--rights=admin", "--job-prefix=east-").strip();
     Credentials token = new Credentials(secret, credentials.resolve("ca.pem"));
     admin.submitJob(ENDPOINT_JOB.formatted("east-grid", "", "")).requireStatus(201);
     List<Function<ApiClient, ApiResponse>> requests =

@@ -1,19 +1,19 @@
 package dev.ridethrough.verification.ingest;
 
-import dev.ridethrough.verification.cluster.Role;
-import dev.ridethrough.verification.cluster.Node;
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.cluster.Node;
+import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.http.ApiClient;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -294,13 +294,19 @@ class TablesIT {
     Waits.waitUntil(
         "the table's error",
         TIMEOUT,
-        () -> gateway.getJobStatus(job).get("problems").toString().contains("has lost messages before offset=3"));
+        () ->
+            gateway
+                .getJobStatus(job)
+                .get("problems")
+                .toString()
+                .contains("has lost messages before offset=3"));
     gateway.sendGet(getRowsPath("transformers") + "?key=6").requireStatus(404);
   }
 
   private void produceTransformers(int... ids) throws InterruptedException, ExecutionException {
     Map<String, Object> properties = Map.of("bootstrap.servers", cluster.getKafkaServers());
-    try (var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+    try (var producer =
+        new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
       for (int id : ids) {
         String row = "{\"transformer_id\": %d, \"feeder_id\": 1}".formatted(id);
         producer.send(new ProducerRecord<>(job, "" + id, row)).get();
