@@ -21,6 +21,8 @@ import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.entry.LegacyCommand;
 import dev.ridethrough.gateway.entry.LoadSummary;
 import dev.ridethrough.gateway.entry.SourceReset;
+import dev.ridethrough.gateway.entry.TableCommit;
+import dev.ridethrough.gateway.entry.TableTopic;
 import dev.ridethrough.gateway.entry.TopicIdentity;
 import dev.ridethrough.gateway.entry.TopicRanges;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -89,6 +91,20 @@ class LedgerFormatTest {
     String sample =
         "0601fbffffffffffffff0380a0abfef9620100041bffffffffffffffff0201016301740103040101"
             + "672109017005060107000000000000000108000000000000000f0e80d095ffbc310a";
+
+    assertThat(LedgerCodec.decodeRecord(HexFormat.of().parseHex(sample))).isEqualTo(expected);
+  }
+
+  @Test
+  void readsTheKafkaTableSampleOfVersion6() {
+    var topic = new TableTopic(2, new TopicIdentity("c", "t"), List.of(4L), List.of(5L), 6, "m", 4);
+    var commit = new TableCommit(9, null, 1, List.of(List.of(3L), List.of()), topic);
+    List<LedgerCommand> commands =
+        List.of(new LedgerCommand.CommitTable(commit), new LedgerCommand.SetTableError(1, "e"));
+    var expected = new LedgerRecord.Entry(6, -5, 3, TIME_MILLIS, true, LatePosition.ZERO, commands);
+    String sample =
+        "0601fbffffffffffffff0380a0abfef962010002300900000000000000000102010300"
+            + "01020101630174010401050601016d043201010165";
 
     assertThat(LedgerCodec.decodeRecord(HexFormat.of().parseHex(sample))).isEqualTo(expected);
   }
