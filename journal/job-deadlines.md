@@ -72,7 +72,7 @@ All changes together, alternately, on five cores of a busy Intel VM whose other 
 | 32ca3a30 | 2.4, 3.5, 3.0 | 1,200, 1,200, 1,098 | 3.89, 4.07, 4.16 | 0.95, 1.06, 1.07 | 1.88, 1.94, 2.29 |
 
 Results that came more than 3 s after the measured period are missing from the medians, which favours the slower builds. A further run of dc78902d, under the profiler, had 15.7 s. Every result of the two newer builds was right.
-**The targets of 1 s and 0.5 cores are missed.** The Python clients take most of the fifth core, so all five are busy, and a worker gets half a core during a close.
+**The targets of 1 s and 0.5 cores are missed.** The nodes alone take four of the five cores, which they share with the Python clients, and a worker's event loop ran for only half of each second of a close.
 
 | what remains | ms a second in one node | what would close the gap |
 | --- | --- | --- |
