@@ -48,7 +48,7 @@ At 8M readings/s, 8e446612, of 121 in all. The floors are estimates.
 
 At 2M readings/s and an age of a minute, the compilers of all nodes took 276 of 803 ns, and 209 of that in the six workers.
 
-## Against release 9f0999b9: the excess is compilation
+## Against release 9f0999b9: the excess is later compilation
 
 `gridwell --long-window 30s --warm-up 40s` at 2M readings/s, on 8 cores of a busy Intel VM, with the log in memory. Both builds had the low compiler thresholds, and each ran its own benchmark program.
 The figures are the threads' scheduler times over 20 s, at an age of about 80 s, in ns a reading. The release ran once, between the two others.
@@ -61,7 +61,10 @@ The figures are the threads' scheduler times over 20 s, at an age of about 80 s,
 | compilers: workers, gateways, brokers | 183, 38, 16 | 295, 63, 24; 257, 56, 66 |
 | all | 819 | 974, 988 |
 
-The threads that do the work cost 2 to 5% more, and compilation 60% more, which is nine tenths of the difference. We did not find out which code that is; checkpoints, tables and Netty's HTTP server are new since the release.
+The threads that do the work cost 2 to 5% more, and compilation 60% more, which is nine tenths of the difference.
+We guessed that new code was the cause, but the workers' compilation logs of one further run each show the same total: 2,700 optimized methods of 4.37 MB in each worker, against 2,675 of 4.31 MB at the release.
+Only the time differs. From 40 to 100 s of age a worker now compiles 1.71 MB instead of 1.27, and before that 2.17 instead of 2.40. The two benchmark programs warm up differently, which may explain it. The gateways' and brokers' logs were not taken.
+No package has more than a tenth of that code.
 The optimizing compiler has no hot phase: register allocation is 28% of it, loops 20%, and parsing 15%. [Its options](compiler-options.md) only trade that cost, which decays, against the steady state.
 Even with no compilation, 600 ns are 1.7M readings for each CPU-second at this rate, so 3M needs fewer messages and wake-ups: there are 4,000 a second.
 
