@@ -213,3 +213,9 @@ and nothing larger than 1,000 workers ran on real processes. The last two column
 
 The voters are likely to fail first, because their traffic grows with the fleet. During the loss at 1,000 workers, the store
 and network threads of both remaining voters were each up to about 80% busy.
+
+## After the redesign of backups and takeovers
+
+The question: do 600 workers with 96 MB of heap still ride through a rack's loss, and within 1.5 s? Self-contained backups, early closes, hedged takeovers and checkpoints all came after the last such run,
+and each adds messages or memory for each partition. One machine cannot answer it: the workers alone need 150 GB, and their closes 200 cores for a moment.
+The cluster is the one of the earlier runs, so that the figures compare.
