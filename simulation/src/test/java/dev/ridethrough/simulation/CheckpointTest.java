@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -224,6 +225,34 @@ final class CheckpointTest {
     fixture.scheduler.runFor(600_000);
 
     assertThat(fixture.getCheckpointTopic()).isNull();
+  }
+
+  /** A batch takes 160 kB, so 5 minutes fit in 64 MiB with 60 batches each, and not with 110. */
+  @ParameterizedTest
+  @CsvSource({"60, false", "110, true"})
+  void writesCheckpointOfFiveMinuteWindowOnlyIfItsInputExceedsTheLog(
+      int batchesPerMinute, boolean expectsCheckpoint) {
+    CheckpointFixture fixture =
+        new CheckpointFixture(
+            CheckpointPolicy.DEFAULT,
+            formatWindow("TUMBLE", 5),
+            ONE_PARTITION,
+            "max_log_size: 64MiB");
+    fixture.runUntilMinute(5, ITEM_COUNT);
+
+    // Each minute is read before the previous one closes.
+    for (int minute = 5; minute < 8; minute++) {
+      for (int count = 0; count < batchesPerMinute; count++) {
+        fixture.postRows(minute, 0, 20_000);
+      }
+      fixture.closeUntilMinute(minute);
+    }
+    fixture.killWorkers();
+    fixture.startWorkers();
+    fixture.closeUntilMinute(8);
+    fixture.scheduler.runFor(30_000);
+
+    assertThat(fixture.getCheckpointTopic() != null).isEqualTo(expectsCheckpoint);
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.ridethrough.core.checkpoint.Checkpoint;
 import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.worker.state.partition.PartitionState;
+import dev.ridethrough.worker.state.partition.SealedInput;
 
 /** Measures the inputs of the {@link CheckpointPolicy} for one operator in one partition. */
 final class CheckpointSchedule {
@@ -18,9 +19,10 @@ final class CheckpointSchedule {
   private final CheckpointTarget target;
   private final PartitionState state;
 
-  // The sealed time, the partition's input bytes and the monotonic time at the interval's start.
+  // The sealed time, the partition's input and the monotonic time at the interval's start.
   private long startSealedMillis;
   private long startInputBytes;
+  private SealedInput startSealedInput;
   private long startMillis;
   private double staggerFactor;
 
@@ -42,6 +44,7 @@ final class CheckpointSchedule {
   void startInterval() {
     startSealedMillis = state.getLiveAssembler().getSealedTimeMillis();
     startInputBytes = state.getInputBytes();
+    startSealedInput = state.getSealedInput();
     startMillis = environment.clock().getMonotonicMillis();
     staggerFactor = 0;
   }
@@ -57,11 +60,9 @@ final class CheckpointSchedule {
     }
 
     long neededStartMillis = target.findNeededStartMillis();
-    long sealedMillis = state.getLiveAssembler().getSealedTimeMillis() - startSealedMillis;
+    double bytesPerMilli = state.getSealedInput().computeRateSince(startSealedInput);
     boolean isEnabled =
-        (sealedMillis > 0
-                && (double) countInputBytes() / sealedMillis * target.getSpanMillis()
-                    > getMaxLogBytes())
+        bytesPerMilli * target.getSpanMillis() > getMaxLogBytes()
             || target
                 .getCheckpoints()
                 .streamCheckpointsAfter(neededStartMillis)

@@ -25,6 +25,7 @@ public final class Pane {
   private final boolean omitsLightKeys;
   private final BlockDeduplicator deduplicator = new BlockDeduplicator();
   private long rowCount;
+  private long inputBytes;
   private @Nullable LateRows lateRows;
   private int referenceCount = 1;
 
@@ -103,6 +104,15 @@ public final class Pane {
 
   public boolean omitsLightKeys() {
     return omitsLightKeys;
+  }
+
+  /** Returns its share of the blocks that were applied to it on this worker. */
+  long getInputBytes() {
+    return inputBytes;
+  }
+
+  void addInputBytes(long byteCount) {
+    inputBytes += byteCount;
   }
 
   public long getRowCount() {

@@ -206,7 +206,9 @@ public final class PaneAssembler {
           owner.getRouter(),
           rows -> owner.addRows(rows, pane.getStartMillis(), pane::getSegment));
     }
-    owner.addInputBytes((long) block.getByteCount() * rowCount / block.getRowCount());
+    long byteCount = (long) block.getByteCount() * rowCount / block.getRowCount();
+    pane.addInputBytes(byteCount);
+    owner.addInputBytes(byteCount);
     rowsSinceMemoryCheck += rowCount;
     if (rowsSinceMemoryCheck >= MEMORY_CHECK_INTERVAL_ROWS) {
       rowsSinceMemoryCheck = 0;

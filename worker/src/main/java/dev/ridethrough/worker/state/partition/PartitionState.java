@@ -52,6 +52,7 @@ public final class PartitionState {
   private long previousLiveSealMillis;
   private long sealedLiveRowCount;
   private long inputBytes;
+  private SealedInput sealedInput = new SealedInput(0, 0);
   private int dictionaryVersion;
   private BiFunction<Block, Integer, Block> joiner = (block, _) -> block;
 
@@ -163,6 +164,10 @@ public final class PartitionState {
   /** Returns this partition's share of the blocks that any assembler has aggregated. */
   public long getInputBytes() {
     return inputBytes;
+  }
+
+  public SealedInput getSealedInput() {
+    return sealedInput;
   }
 
   public long countLiveRows() {
@@ -333,6 +338,7 @@ public final class PartitionState {
     emitter.recordSeal(seal);
     operators.forEach(operator -> operator.addPanes(range, panes));
     revisions.addSealedPanes(seal, range, panes);
+    sealedInput = sealedInput.addPanes(range, panes);
     if (source == live) {
       for (Pane pane : panes) {
         long paneMillis = paneLayout.getPaneMillis(pane.getStartMillis());
