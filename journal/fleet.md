@@ -219,3 +219,31 @@ and network threads of both remaining voters were each up to about 80% busy.
 The question: do 600 workers with 96 MB of heap still ride through a rack's loss, and within 1.5 s? Self-contained backups, early closes, hedged takeovers and checkpoints all came after the last such run,
 and each adds messages or memory for each partition. One machine cannot answer it: the workers alone need 150 GB, and their closes 200 cores for a moment.
 The cluster is the one of the earlier runs, so that the figures compare.
+
+dc78902d ran for 15 minutes with five losses, and then 9f0999b9 on the same machines for 9.5 minutes, with the first three. That is one run each, not three alternating ones.
+The hosts were busy: steal time was 13% on the median worker machine in both runs, and 57% and 44% on the worst. A close waits for the slowest machine.
+
+| | e8ccda5, on other hosts | 9f0999b9 | dc78902d |
+| --- | --- | --- | --- |
+| median delay without a fault, in the first 9.5 minutes, s | 0.81 | 1.05 | 1.32 |
+| p99 without a fault, s | 1.02 | 1.49 | 2.59 |
+| a rack with all roles, s | 2.28, 1.17, 1.15, 1.61, 1.52, 1.19 | 2.40, 1.87 | 2.48, 2.75, 4.40 |
+| a rack of workers, s | 0.96 to 1.04 | 1.80 | 1.85, 2.68 |
+| workers' cores after 130 s (2M readings/s), 450 s and 750 s (4M/s) | 26.7 | 26.0, 23.2 | 26.1, 29.9, 35.1 |
+| backups' CPU in the first 450 s, s | | 969 | 742 |
+| partials that a worker receives, KB/s | | 8 | 20 |
+| control records that a worker reads after 130 s, 450 s and 750 s, KB/s | | 0.1, 0.1 | 0.1, 8.5, 15 |
+| violations | 0 | 0 | 10 late results |
+
+Every value was right, no worker was evicted falsely in the samples, and none ran out of memory. **The target is missed, and the new code was the slower one.** The first guess was the hosts alone;
+the run of the old release refuted it. Two costs are new:
+
+- [Checkpoints that the job did not need](bugs/needless-checkpoints.md), from the first surge on. That is fixed, and was not run here again.
+- 2.5 times the bytes of partials, also before any fault. The [early merge](early-merge.md#evidence-and-limits) sends them three times by design, and gains nothing when one of 600 partitions is late. Its share of the delay was not measured.
+
+A profile of six workers was flat: no method had over 1% of the samples, and the early close had 3%. About 30 needless hedges started at each close.
+In the loss of 4.4 s, standbys on two machines needed 1.2 to 2.1 s to catch up, of which reading took at most 0.6 s.
+
+### With the fix
+
+The next question is whether those records were checkpoints, and whether the final code is as fast as 9f0999b9 without them. It needs the same cluster and the same five losses.
