@@ -1,5 +1,7 @@
 package dev.ridethrough.verification.serving;
 
+import java.util.function.Supplier;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
@@ -50,6 +52,42 @@ class JobStatusIT {
             .isTrue();
       }
     }
+  }
+
+  @Test
+  void reportsNoTimeInsideAnOpenDayAsExactOrFinal() {
+    ApiClient gateway = SharedCluster.getCluster().getGateway(0);
+    String name = SharedCluster.createJobName("daily");
+    gateway
+        .submitJob(
+            """
+            name: %s
+            source: {name: events, columns: {id: INT, ts: TIMESTAMP}, event_time: ts, partitions: 1}
+            queries:
+              days:
+                sql: >
+                  SELECT window_start, window_end, COUNT(*) AS row_count
+                  FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' DAY))
+                  GROUP BY window_start, window_end
+            """
+                .formatted(name))
+        .requireStatus(201);
+    Instant midnight = Instant.parse("2024-01-02T00:00:00Z");
+    gateway.postRecords(name, "text/csv", "id,ts\n1,2024-01-01T12:00:00Z\n").requireStatus(200);
+
+    gateway.postWatermark(name, midnight.plusSeconds(36_000).toEpochMilli()).requireStatus(200);
+    gateway.waitForExactResult(name, "days", midnight.minusSeconds(86_400).toEpochMilli());
+
+    for (String field : List.of("closed_until", "exact_until", "final_until")) {
+      Supplier<Instant> time =
+          () -> {
+            JsonNode value = gateway.getJobStatus(name).get(field);
+            return value.isNull() ? Instant.EPOCH : Instant.parse(value.asString());
+          };
+      Waits.waitUntil(field, Duration.ofMinutes(1), () -> !time.get().isBefore(midnight));
+      assertThat(time.get()).as(field).isEqualTo(midnight);
+    }
+    gateway.deleteJob(name).requireStatus(204);
   }
 
   @ParameterizedTest

@@ -230,6 +230,8 @@ public record JobView(
       long pendingEndMillis = WindowEnds.findFirstAbsentEnd(window, endsByQuery.apply(index));
       timeMillis = Math.min(timeMillis, job.getPlan().getPaneStart(pendingEndMillis - 1));
     }
+    // As in closed_until, a close inside a split pane ends no window.
+    timeMillis = job.getPlan().findLateLimitMillis(timeMillis);
     return timeMillis > 0 ? Instant.ofEpochMilli(timeMillis) : null;
   }
 
