@@ -57,6 +57,7 @@ final class TableTopicReader implements AutoCloseable {
   /** A fetch carries the positions that it asks for. */
   private final SourceClient<Map<Integer, SourcePosition>> kafka;
 
+  private final PartitionTimeouts timeouts = new PartitionTimeouts(FETCH_TIMEOUT);
   private long responseNanos = System.nanoTime();
   private int firstPartition;
 
@@ -122,6 +123,7 @@ final class TableTopicReader implements AutoCloseable {
               .formatted(topic.identity().formatIds(), committed.identity().formatIds()));
     }
     List<SourcePosition> positions = listPositions(committed, topic.partitionCount());
+    timeouts.addPartitions(topic.partitionCount(), System.nanoTime());
     sendFetches(topic, positions);
     List<SourceClient.Response<Map<Integer, SourcePosition>>> responses =
         kafka.pollResponses(IDLE_PAUSE);
@@ -137,6 +139,11 @@ final class TableTopicReader implements AutoCloseable {
       LockSupport.parkNanos(IDLE_PAUSE.toNanos());
     }
     return true;
+  }
+
+  /** Returns why one partition cannot be read while the others continue, or null. */
+  @Nullable String findPartitionError() {
+    return timeouts.findError(responseNanos);
   }
 
   @Override
@@ -195,6 +202,7 @@ final class TableTopicReader implements AutoCloseable {
             return true;
           }
           if (hasRecords(data)) {
+            timeouts.recordFetch(partition, responseNanos);
             nextPositions.set(
                 partition,
                 messages.addMessages(partition, CommittedRecords.fromResponse(data, position)));

@@ -88,7 +88,7 @@ final class TableTopicSupervisor {
                             callback,
                             tables -> callback.handleSuccess(tables.getTopic(table.tableIndex))));
             if (reader.runCycle(committed)) {
-              reportError(table, null);
+              reportError(table, reader.findPartitionError());
             }
           }
         } catch (ProblemException cause) {

@@ -1,7 +1,5 @@
 package dev.ridethrough.verification.serving;
 
-import java.util.function.Supplier;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
@@ -13,7 +11,9 @@ import dev.ridethrough.verification.http.ApiClient;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
