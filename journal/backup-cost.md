@@ -96,6 +96,8 @@ Three clusters printed no report for an unknown reason, and the third round time
 | 2 | `exact` | 1,193; 1,036; 890 | 9,776 | 6.0 | 0.72 |
 | 2 | `full_60s`, with 3 violations | 17,672; 1,750; 6,761 | 17,672 | 1.5 | 0.17 |
 
+[A second pass](backups-after-a-return.md) has later figures.
+
 ## Checks
 
 Two of 11 simulation seeds force omission, and make backups self-contained while a standby lacks a few keys. In 36 such seeds, a third sent sparse or self-contained backups, and standbys restored 33 and 3 of them.

@@ -71,7 +71,10 @@ The planted bugs `input-trimmed-early` and `checkpoint-counted-twice` show that 
 - Earlier, a tenth of the meters with `max_log_size: 4GiB` took 3.6% and 10.5%. With all meters, 1.3 billion readings and 3 workers on 8 shared cores, it was 2.2% and 6.1%.
 - A profile of such a run had 3.8 s in the checkpoint task: 1.6 s to load after the two faults, 0.9 s to write, 0.7 s to verify, and the rest to plan. A fifth of it was XXH3, which ran too rarely to be compiled.
   CRCs replaced it, two copies went, and the input ratio rose from 64 to 80. Their gains were not measured singly.
-- I expected 1.1% of the bytes from that ratio. The log's peak is also lower than two intervals, because another rule came first: a sixteenth of the default log is 39 times the state. A twelfth (`MIN_INTERVALS_PER_LOG`) should give 1.7% and 10 minutes, and has not been measured.
+- I expected 1.1% of the bytes from that ratio. The log's peak is also lower than two intervals, because another rule came first: a sixteenth of the default log is 39 times the state.
+- The rule is now a twelfth (`MIN_INTERVALS_PER_LOG`), which by calculation gives 1.7%, a peak of 10.7 minutes, 7.3 s to exact, and three quarters of the writing and verifying. That still misses the target for CPU.
+  Two staggered intervals take 21% of `max_log_size`, below the 25% from which a checkpoint is urgent, and twice that for partitions with little input. Gateways refuse input only above 75%.
+  One interval is at most 4.3 minutes at 2M readings/s, so the limit of 5 minutes still bounds replay. With a tenth, two intervals would reach those 25%.
 - An earlier full-size run was killed, which I took for a leak in the checker. Its live heap stays near 1.7 GB; the heap was uncapped on a full machine. Set `RUN_JAVA_OPTIONS=-Xmx5g`.
 
 ## Not built

@@ -50,7 +50,7 @@ The later runs shared a machine whose load average was 80 to 130, and had the lo
 | `second-rack --rounds 2 --long-window 20s` | 16 | yes | 784 silent, 661 killed | 1,200 |
 | `second-rack --gap 2500ms --workers 6 --rate 4000000 --set replay.max_records_per_second=100000`, stopped before its final check | 8 | no | 673 silent, 761 killed | a bounded result |
 
-The losses with string IDs were not traced. At 8M readings/s that run was stopped, because its windows closed up to 2.9 s late on 8 cores.
+The losses with string IDs were [traced later](backups-after-a-return.md). At 8M readings/s that run was stopped, because its windows closed up to 2.9 s late on 8 cores.
 Not run: `surge` with 5-minute windows, and 100M meters.
 
 The generator's chargers switch every 131 s, so heavy consumers change within windows in every run.

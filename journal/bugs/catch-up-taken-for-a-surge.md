@@ -10,7 +10,7 @@ The cap falls to its base if the input exceeds the usual by 22%. A worker measur
 The two samples after a new partition were ignored, but only by a worker that already had a sample. A new worker therefore measured twice the real rate or more, and that peak decays by a tenth in 5 s.
 By that decay, it stayed in a surge for 25 to 40 s after each return. In that time its due backups waited for the cap, and so did the keys for its standbys.
 
-This does not depend on the keys' type. String keys only make a dictionary 2.5 times as large, and a pane without a backup twice as slow to read.
+This does not depend on the keys' type. String keys only make a dictionary larger, and a pane without a backup slower to read.
 
 ## Fix
 
