@@ -83,6 +83,7 @@ Results that came more than 3 s after the measured period are missing from the m
 | voter: requests, fetches and sockets | 250 | One message for the ticks, barriers and fetches of all jobs. That is a change of the protocol. |
 
 Of the delay, about 0.5 s is the clients' interval of one second between watermarks.
+With 100 jobs on 8 cores, one run of the unchanged script had a median of 0.85 s, and 1.01 s with a maximum of 1.7 s after the loss of a rack.
 
 ### An idle worker
 
