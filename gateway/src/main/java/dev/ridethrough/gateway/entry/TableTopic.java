@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param invalidCount the messages that were skipped
  * @param keyEncodingBits the encodings that the keys of the upserts have had; 0 before the first
  * @param lossMessage set once the topic has lost messages, after which it is never read again
+ * @param caughtUpMillis a time at which the table had read all messages, or had no rows
  */
 public record TableTopic(
     long commitCount,
@@ -26,11 +27,13 @@ public record TableTopic(
     long invalidCount,
     @Nullable String lastInvalidMessage,
     int keyEncodingBits,
-    @Nullable String lossMessage) {
+    @Nullable String lossMessage,
+    long caughtUpMillis) {
   public static final long NO_EPOCH = -1;
 
   public static final TableTopic UNREAD =
-      new TableTopic(0, TopicIdentity.MISSING, List.of(), List.of(), List.of(), 0, null, 0, null);
+      new TableTopic(
+          0, TopicIdentity.MISSING, List.of(), List.of(), List.of(), 0, null, 0, null, 0);
 
   /** Returns the next commit, which ends the reading. */
   public TableTopic recordLoss(String message) {
@@ -43,7 +46,8 @@ public record TableTopic(
         invalidCount,
         lastInvalidMessage,
         keyEncodingBits,
-        message);
+        message,
+        caughtUpMillis);
   }
 
   /** Returns whether the table has all that its topic had when it was first found. */
@@ -68,7 +72,8 @@ public record TableTopic(
         reader.readVarLong(),
         reader.readOptional(reader::readString),
         reader.readByte(),
-        reader.readOptional(reader::readString));
+        reader.readOptional(reader::readString),
+        reader.readVarLong());
   }
 
   public void writeTo(ByteWriter writer) {
@@ -80,6 +85,7 @@ public record TableTopic(
         .writeVarLong(invalidCount)
         .writeOptional(lastInvalidMessage, writer::writeString)
         .writeByte(keyEncodingBits)
-        .writeOptional(lossMessage, writer::writeString);
+        .writeOptional(lossMessage, writer::writeString)
+        .writeVarLong(caughtUpMillis);
   }
 }

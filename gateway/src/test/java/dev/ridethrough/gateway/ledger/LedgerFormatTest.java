@@ -99,14 +99,23 @@ class LedgerFormatTest {
   void readsTheKafkaTableSampleOfVersion6() {
     var topic =
         new TableTopic(
-            2, new TopicIdentity("c", "t"), List.of(4L), List.of(7L), List.of(5L), 6, "m", 4, "l");
+            2,
+            new TopicIdentity("c", "t"),
+            List.of(4L),
+            List.of(7L),
+            List.of(5L),
+            6,
+            "m",
+            4,
+            "l",
+            8);
     var commit = new TableCommit(9, null, 1, List.of(List.of(3L), List.of()), topic);
     List<LedgerCommand> commands =
         List.of(new LedgerCommand.CommitTable(commit), new LedgerCommand.SetTableError(1, "e"));
     var expected = new LedgerRecord.Entry(6, -5, 3, TIME_MILLIS, true, LatePosition.ZERO, commands);
     String sample =
         "0601fbffffffffffffff0380a0abfef962010002300900000000000000000102010300"
-            + "010201016301740104010e01050601016d0401016c3201010165";
+            + "010201016301740104010e01050601016d0401016c083201010165";
 
     assertThat(LedgerCodec.decodeRecord(HexFormat.of().parseHex(sample))).isEqualTo(expected);
   }

@@ -24,7 +24,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -127,19 +129,23 @@ final class SourceTopic implements AutoCloseable {
 
   /** Returns false if Kafka refuses to show the topic's {@code cleanup.policy}. */
   boolean hasCompactPolicy() {
+    return fetchConfig(TopicConfig.CLEANUP_POLICY_CONFIG)
+        .filter(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT))
+        .isPresent();
+  }
+
+  /** Returns nothing if Kafka refuses to show the topic's {@code key}. */
+  Optional<String> fetchConfig(String key) {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
     try {
       return waitForResult(admin.describeConfigs(List.of(resource)).all()).values().stream()
-          .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
-          .anyMatch(
-              entry ->
-                  entry != null
-                      && String.valueOf(entry.value())
-                          .contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+          .flatMap(config -> Stream.ofNullable(config.get(key)))
+          .findFirst()
+          .map(ConfigEntry::value);
     } catch (CompletionException e) {
       if (e.getCause() instanceof AuthorizationException
           || e.getCause() instanceof UnsupportedVersionException) {
-        return false;
+        return Optional.empty();
       }
       throw e;
     }

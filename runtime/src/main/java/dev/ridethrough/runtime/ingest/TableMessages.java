@@ -133,7 +133,7 @@ final class TableMessages {
   }
 
   /** Returns the topic after this batch. {@link #encodeChange} must have run. */
-  TableTopic advanceTopic(List<SourcePosition> positions) {
+  TableTopic advanceTopic(List<SourcePosition> positions, long caughtUpMillis) {
     return new TableTopic(
         previous.commitCount() + 1,
         previous.identity(),
@@ -149,7 +149,8 @@ final class TableMessages {
         previous.invalidCount() + invalidCount,
         invalidCount > 0 ? lastInvalidMessage : previous.lastInvalidMessage(),
         keyEncodings.getObservedBits(),
-        null);
+        null,
+        caughtUpMillis);
   }
 
   private boolean reserveMessage(MessageCursor cursor) {

@@ -27,6 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
@@ -45,6 +46,8 @@ final class TableTopicReader implements AutoCloseable {
   private static final String LOSS_REMEDY =
       "add a table with another name, which reads the topic anew, and then remove this one";
 
+  private record Fetch(Map<Integer, SourcePosition> positions, long sentMillis) {}
+
   private final IngestClient client;
   private final JobState job;
   private final int tableIndex;
@@ -54,8 +57,8 @@ final class TableTopicReader implements AutoCloseable {
   private final @Nullable SchemaResolver valueRegistry;
   private final @Nullable SchemaResolver keyRegistry;
 
-  /** A fetch carries the positions that it asks for. */
-  private final SourceClient<Map<Integer, SourcePosition>> kafka;
+  private final SourceClient<Fetch> kafka;
+  private final CompactionCheck compaction = new CompactionCheck(this::fetchDeleteRetention);
 
   private final PartitionTimeouts timeouts = new PartitionTimeouts(FETCH_TIMEOUT);
   private long responseNanos = System.nanoTime();
@@ -125,8 +128,7 @@ final class TableTopicReader implements AutoCloseable {
     List<SourcePosition> positions = listPositions(committed, topic.partitionCount());
     timeouts.addPartitions(topic.partitionCount(), System.nanoTime());
     sendFetches(topic, positions);
-    List<SourceClient.Response<Map<Integer, SourcePosition>>> responses =
-        kafka.pollResponses(IDLE_PAUSE);
+    List<SourceClient.Response<Fetch>> responses = kafka.pollResponses(IDLE_PAUSE);
     if (responses.stream().allMatch(response -> response.partitions().isEmpty())) {
       if (System.nanoTime() - responseNanos > FETCH_TIMEOUT.toNanos()) {
         throw new KafkaException(
@@ -158,7 +160,17 @@ final class TableTopicReader implements AutoCloseable {
       List<Long> endOffsets = source.fetchStopOffsets(topic.partitionCount(), KafkaEnd.LATEST);
       List<Long> epochs = Collections.nCopies(startOffsets.size(), TableTopic.NO_EPOCH);
       commitWithoutRows(
-          new TableTopic(1, topic.identity(), startOffsets, epochs, endOffsets, 0, null, 0, null));
+          new TableTopic(
+              1, topic.identity(), startOffsets, epochs, endOffsets, 0, null, 0, null, 0));
+    }
+  }
+
+  private @Nullable Duration fetchDeleteRetention() {
+    try (SourceTopic source = new SourceTopic(settings, kafka.getTopicName())) {
+      return source
+          .fetchConfig(TopicConfig.DELETE_RETENTION_MS_CONFIG)
+          .map(text -> Duration.ofMillis(Long.parseLong(text)))
+          .orElse(null);
     }
   }
 
@@ -178,14 +190,16 @@ final class TableTopicReader implements AutoCloseable {
         new SourceClient.FetchOptions(
             FETCH_BYTES / topic.leaderCount(), FETCH_TIMEOUT, true, Integer.MAX_VALUE, false);
     positionsByBroker.forEach(
-        (broker, fetched) -> kafka.sendFetch(broker, topic, fetched, options, fetched));
+        (broker, fetched) ->
+            kafka.sendFetch(
+                broker, topic, fetched, options, new Fetch(fetched, System.currentTimeMillis())));
   }
 
   /** Returns false if the responses have nothing new. */
   private boolean commitResponses(
       TableTopic committed,
       List<SourcePosition> positions,
-      List<SourceClient.Response<Map<Integer, SourcePosition>>> responses) {
+      List<SourceClient.Response<Fetch>> responses) {
     List<SourcePosition> nextPositions = new ArrayList<>(positions);
     try (MemoryPool.Reservation memory = reservations.get()) {
       TableMessages messages =
@@ -194,7 +208,7 @@ final class TableTopicReader implements AutoCloseable {
         for (PartitionData data : response.partitions()) {
           int partition = data.partitionIndex();
           SourcePosition position = nextPositions.get(partition);
-          if (!position.equals(response.context().get(partition))) {
+          if (!position.equals(response.context().positions.get(partition))) {
             continue;
           }
           if (findLoss(data, position.offset()) instanceof String message) {
@@ -203,17 +217,30 @@ final class TableTopicReader implements AutoCloseable {
           }
           if (hasRecords(data)) {
             timeouts.recordFetch(partition, responseNanos);
+            if (compaction.checkResponse(
+                    committed,
+                    data,
+                    position.offset(),
+                    response.context().sentMillis,
+                    System.currentTimeMillis())
+                instanceof String message) {
+              commitWithoutRows(committed.recordLoss(message + "; " + LOSS_REMEDY));
+              return true;
+            }
             nextPositions.set(
                 partition,
                 messages.addMessages(partition, CommittedRecords.fromResponse(data, position)));
           }
         }
       }
-      if (nextPositions.equals(positions)) {
+      long caughtUpMillis = compaction.computeCaughtUpMillis(committed, positions.size());
+      if (nextPositions.equals(positions)
+          && caughtUpMillis - committed.caughtUpMillis()
+              < CompactionCheck.COMMIT_INTERVAL.toMillis()) {
         return false;
       }
       TableChange change = messages.encodeChange(job.getPlan(), tableIndex);
-      commitBatch(change, messages.advanceTopic(nextPositions));
+      commitBatch(change, messages.advanceTopic(nextPositions, caughtUpMillis));
       return true;
     }
   }

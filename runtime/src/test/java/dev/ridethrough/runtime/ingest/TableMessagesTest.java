@@ -204,7 +204,7 @@ class TableMessagesTest {
                 new PartitionData().setRecords(records), new SourcePosition(0, null)));
     TableChange change = messages.encodeChange(plan, 0);
     ByteWriter writer = new ByteWriter();
-    messages.advanceTopic(List.of(end)).writeTo(writer);
+    messages.advanceTopic(List.of(end), 0).writeTo(writer);
     topic = TableTopic.readFrom(new ByteReader(writer.toByteArray()));
     return change;
   }
