@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows whose estimated build exceeds the root's heap. */
 class OversizedWindowTest extends WorkerFixture {
@@ -117,6 +118,39 @@ class OversizedWindowTest extends WorkerFixture {
 
     assertThat(getResult(job, 0).groups()).hasSize(10_000);
     assertThat(getResult(job, 60_000).groups()).hasSize(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6_000, 9_000})
+  void servesOtherQueryBesideAWindowThatFitsOrIsOversized(int groupCount) {
+    assertOtherQueryIsServed(groupCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a build that fits the heap alone waits for memory, which suspends its job",
+      withExceptions = AssertionError.class)
+  void servesOtherQueryBesideAWindowThatFitsOnlyWithoutThePartitions() {
+    assertOtherQueryIsServed(7_650);
+  }
+
+  private void assertOtherQueryIsServed(int groupCount) {
+    addWorkers(1, 8 << 20);
+    JobState job =
+        submitJob(
+            formatJob(
+                "job",
+                4,
+                "",
+                formatQuery(", id", "COUNT(*) AS n", "'1' MINUTE"),
+                formatQuery("", "COUNT(DISTINCT id) AS n", "'1' HOUR")));
+    ingestRows(job, groupCount, id -> List.of(id * 0x9E3779B97F4A7C15L, 1L, 0L));
+    closeWindows(job, 60_000);
+    scheduler.runFor(10_000);
+    closeWindows(job, 3_600_000);
+    scheduler.runFor(300_000);
+
+    assertThat(listResults(job, 1)).map(WindowResult::status).containsExactly(ResultStatus.EXACT);
   }
 
   private WindowResult computeResultWithHaving(int maxDroppedCount) {
