@@ -59,3 +59,25 @@ Most of the earlier delays were on slower cores, so these runs do not show that 
 
 The command of a run that took 15.5 s on a nearly full disk is not known. In its place, a slow producer held the windows until a broker's 600 MB tmpfs reached its reserve and ingest answered 429.
 In three runs, every held window was `unavailable` within 13.1 s, and exact after the producer had caught up. That does not test a disk that slows down as it fills.
+
+## The figures behind the known issues
+
+[Known issues](../../docs/known-issues.md#under-load) groups these cases by cause.
+
+| trigger | effect | to avoid it |
+| --- | --- | --- |
+| A rack fails [with 600 workers](../../docs/sizing.md#results) before the first long window ends. | A result took 2.3 s, against a target of 2 s. | Leave spare CPU. |
+| Two racks fail together, and hold a partition's primary and its standby. | It is recomputed from the log, which [took 15 s](../../docs/sizing.md#a-national-fleet) at 32M readings/s, against a target of 2 s. | Leave spare CPU for replay. |
+| A rack fails at 32M readings/s on shared hosts. | Results [took up to 4.7 s](../../docs/sizing.md#a-national-fleet). | Use dedicated machines. |
+| A rack fails in a job with 100M keys, or with string IDs on shared cores. | The survivors' close is slower, so results [took 0.6 to 1.3 s](../backups-after-a-return.md), against the `delay_target` of 0.8 s. | Add workers and cores. |
+| The rack of the log's leader falls silent just after a close. | One result [took 0.82 s](../takeover-before-the-close.md#results), against the `delay_target` of 0.8 s. | Shorten `watermark_delay`. |
+| The log saturates its disk, as three brokers on one disk do at 24M readings/s, and five may at 8M. | Windows close 30 s late and more, and are `unavailable` until then. The job has the problem `log_slow`. | Give each broker a disk. |
+| Two of five racks fail and restart at 4M readings/s, with all nodes on 8 busy cores. | Results [took up to 2.8 s](../two-racks.md#at-8m-readingss), and 19 s during the restarts. On 16 cores, three losses at 8M readings/s took at most 1.5 s. | Leave spare CPU. |
+| One machine with few idle cores, or with a nearly full disk, runs a cluster at 5M readings/s or more. | 7 to 27 s, such as 7 s without a fault and 12 s in a surge; the cause is not isolated. In three reruns on faster cores, it repeated only with `backup.mode: duplicate`. | [Size](../../docs/sizing.md) for the peak. |
+| A new gateway takes 12M readings/s on shared cores. | [Once](../new-job.md#a-gateway-can-do-the-same), it grew from 0.9 to 5.3 GB in 15 s and was evicted, and a window closed 16 s late. That was neither traced nor rerun. | Give gateways their own cores. |
+| A long window ends just after all workers return from an outage. | It waits for replay: [12.9 s](../../docs/results.md#replay-of-10-minutes) after 10 minutes, against a target of 2 s. | Leave spare CPU for replay. |
+| A percentile, or a window over a window, has thousands of groups without the partition key. | In one backfill of 4,000 feeders, its close took [1.2 to 1.8 s](../composite-queries.md), against 0.25 s at most for the other queries. | Round the values further, or use fewer partitions. |
+| A ranking over millions of keys lacks the partition key. | The job's first window [took 5 s](../sharded-merge.md) on cold workers; later ones take under 1 s. | Partition by the ranked column. |
+| A cluster has no [warm-up](../../docs/deployment.md#warm-up), or a [new job](../new-job.md) has millions of keys for each core. | Up to 7.9 s without a fault. Three reruns of each, without TLS, took under 2 s. | Keep the warm-up; give each worker a core. |
+| 600 paused workers return at once. | Live results were late for 45 s. [A fix](recovery-stalls.md) is tested only in the simulation. | Return one rack at a time. |
+| A rack restarts on cores that running nodes need, [4,000 subscribers](../subscribers.md#what-remains) connect at once, or a machine is slow. | Up to 7, 3.8 and 3 s; in three reruns, up to 1.7, 2.6 and 1.6 s. | Share no cores; stagger subscribers. |
