@@ -238,7 +238,7 @@ The hosts were busy: steal time was 13% on the median worker machine in both run
 Every value was right, no worker was evicted falsely in the samples, and none ran out of memory. **The target is missed, and the new code was the slower one.** The first guess was the hosts alone;
 the run of the old release refuted it. Two costs are new:
 
-- [Checkpoints that the job did not need](bugs/needless-checkpoints.md), from the first surge on. That is fixed, and was not run here again.
+- [Checkpoints that the job did not need](bugs/needless-checkpoints.md), from the first surge on. That is fixed; see below.
 - 2.5 times the bytes of partials, also before any fault. The [early merge](early-merge.md#evidence-and-limits) sends them three times by design, and gains nothing when one of 600 partitions is late. Its share of the delay was not measured.
 
 A profile of six workers was flat: no method had over 1% of the samples, and the early close had 3%. About 30 needless hedges started at each close.
@@ -247,3 +247,22 @@ In the loss of 4.4 s, standbys on two machines needed 1.2 to 2.1 s to catch up, 
 ### With the fix
 
 The next question is whether those records were checkpoints, and whether the final code is as fast as 9f0999b9 without them. It needs the same cluster and the same five losses.
+
+4fb98140 ran once, on other hosts, with a steal time of 9% on the median worker machine and 38% on the worst. The job's status listed no checkpoint at the end.
+
+| | dc78902d | 4fb98140 |
+| --- | --- | --- |
+| control records that a worker reads after 130 s, 450 s and 750 s, KB/s | 0.1, 8.5, 15 | 0.1, 0.1, 0.1 |
+| workers' cores at those times | 26.1, 29.9, 35.1 | 24.4, 21.0, 22.4 |
+| median delay without a fault, in the first 9.5 minutes, s | 1.32 | 1.07 |
+| p99 without a fault, s | 2.59 | 2.10 |
+| a rack with all roles, s | 2.48, 2.75, 4.40 | 3.58, 1.41, 3.41 |
+| a rack of workers, s | 1.85, 2.68 | 1.54, 1.84 |
+| violations | 10 late results | 2 late results |
+
+The control traffic is gone, and the CPU time and the median are those of 9f0999b9. **The worst loss is not: 3.6 s, against 2.4 s in that release's three losses, and a target of 1.5 s.** With one run each on shared hosts, a regression is neither shown nor excluded.
+
+- The loss of 3.6 s included the Raft leader, and the window closed only after 2.3 s. That was not traced.
+- In the loss of 3.4 s, the close took 0.9 s. Two standbys on one machine needed 2.0 and 2.5 s to catch up, of which reading took 0.2 s.
+
+So the gains of the redesign on one machine do not show here, where the slowest of 30 shared machines decides every close.

@@ -18,6 +18,6 @@ One partition's checkpoint enables those of all others, since the log is trimmed
 ## Fix
 
 `SealedInput` counts the bytes and the event time of the same panes, live or replayed. `CheckpointTest` has a window at 72% of the limit, which got a checkpoint before, and one at 131%, which still gets it.
-The fix has not run with 600 workers.
+With 600 workers, [the control traffic was then gone](../fleet.md#with-the-fix).
 
 A first version counted only the time of panes with rows. Readings that all arrive at the start of a minute then looked 60 times too dense.
