@@ -89,6 +89,9 @@ Shares of the backups' elapsed time, with the new code. The first two columns ar
 **`trade` shows no gain beyond its noise, and no target for the backups' CPU is met.** With `--modes adaptive --rate 12000000 --long-window 30s --warm-up 10s --losses 0`, the old code took 8.7 and 8.0% of the busy time, and the new 7.8 and 8.2%.
 With 40 s windows the new code took 5.7%. The old took 7.9% there, but with the profiler on.
 
+On a quiet 32-core machine at 13745ea, one run of each mode with 30 s windows gave 4.8% and a worst delay of 743 ms for `adaptive`, and 3.9% and 636 ms for `exact`.
+**So an error budget still saves only bytes**, a factor of 7.
+
 ## Not built
 
 | option | why not |
