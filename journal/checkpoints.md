@@ -50,6 +50,7 @@ Only exact rows are stored: the capture selects panes that are exact, and `Segme
   A partition counted only the blocks that it aggregated, while gateways refuse by the stored bytes, which include failed attempts. Workers now poll that size (`LogPressure`). A small log is also released without the gradual lag.
   `FullLogAfterOutageTest` later reproduced such a stall with a live job. After 300 s without workers, anonymous requests were refused for another 85 s without the two changes, and for under 10 s with them.
   The log then shrank at the pace of the gradual release, so the lag was the cause there. After 40 s without a ledger, in which retries filled the log, it was about 30 s against under 15 s.
+  The fault test then failed once more, for [another cause](bugs/short-windows-defer-checkpoints.md), which probably explains the first two failures as well.
 
 [Split panes](split-panes.md) and [multiplied partitions](multiplying-partitions.md) have their own entries.
 

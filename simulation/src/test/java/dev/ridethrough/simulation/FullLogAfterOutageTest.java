@@ -8,6 +8,7 @@ import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
@@ -15,9 +16,11 @@ import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedProcess;
+import dev.ridethrough.sql.UpdatePlanner;
 import dev.ridethrough.worker.WorkerNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +51,14 @@ final class FullLogAfterOutageTest {
             SELECT window_end, COUNT(DISTINCT item) AS item_count, MAX(a) AS a, MAX(b) AS b, MAX(c) AS c
             FROM TABLE(CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '2' SECOND, INTERVAL '1' DAY))
             GROUP BY window_start, window_end
+      """;
+  private static final String SHORT_QUERY =
+      """
+        seconds:
+          sql: >
+            SELECT window_end, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+            GROUP BY window_end
       """;
 
   private final SimulatedCluster cluster = new SimulatedCluster(1);
@@ -85,6 +96,18 @@ final class FullLogAfterOutageTest {
     outageEnd.run();
 
     assertRefusalEndsWithin(20_000);
+  }
+
+  /** With windows of 1 s, a worker is always near a close, for which checkpoints wait. */
+  @Test
+  void acceptsAnonymousRequestsSoonAfterAnOutageWithShortWindowsAndManyPartitions() {
+    String jobFile = JOB_FILE.replace("partitions: 6", "partitions: 48") + SHORT_QUERY;
+    JobUpdate update = UpdatePlanner.planUpdate(JOB_FILE, job.getPlan(), jobFile, Set.of());
+    CountingJob.<JobState>waitForResult(
+        scheduler, callback -> gateway.updateJob(job.getId(), update, callback));
+    scheduler.runFor(5_000);
+
+    acceptsAnonymousRequestsSoonAfterAnOutageOfTheLedger();
   }
 
   private void assertRefusalEndsWithin(long timeoutMillis) {

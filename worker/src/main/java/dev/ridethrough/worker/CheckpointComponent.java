@@ -112,18 +112,22 @@ final class CheckpointComponent implements JobComponent {
 
   private boolean startWrite(long nowMillis) {
     JobState job = applied.getJob();
+    boolean isNearClose = job.isLive() && applied.isNearClose();
     if (applied.isUpdatePending(job)
-        || (job.isLive()
-            && applied.isNearClose()
-            && nowMillis - writePlannedAtMillis < MAX_DEFERRAL_MILLIS)) {
+        || (isNearClose && nowMillis - writePlannedAtMillis < MAX_DEFERRAL_MILLIS)) {
       return false;
     }
 
-    writePlannedAtMillis = nowMillis;
     NodeIdentity identity = context.environment().identity();
-    return service.startWrite(
-        host.listAssignedPartitions().stream()
-            .filter(state -> identity.equals(job.getAssignment(state.getPartition()).primary()))
-            .toList());
+    boolean hasWritten =
+        service.startWrite(
+            host.listAssignedPartitions().stream()
+                .filter(state -> identity.equals(job.getAssignment(state.getPartition()).primary()))
+                .toList());
+    // With short windows a close is always near, so all due checkpoints share one deferral.
+    if (!isNearClose || !(hasWritten || service.isAtWriteLimit())) {
+      writePlannedAtMillis = nowMillis;
+    }
+    return hasWritten;
   }
 }

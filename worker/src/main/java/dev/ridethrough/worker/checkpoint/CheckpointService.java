@@ -165,7 +165,7 @@ public final class CheckpointService {
     if (isInUse() && !primaries.isEmpty()) {
       pressure.pollIfDue();
     }
-    if (countEntries(entry -> entry.writer().isAppending()) >= MAX_WRITE_COUNT) {
+    if (isAtWriteLimit()) {
       return false;
     }
 
@@ -182,6 +182,11 @@ public final class CheckpointService {
       }
     }
     return false;
+  }
+
+  /** Returns whether {@link #startWrite} waits for the appends in progress. */
+  public boolean isAtWriteLimit() {
+    return countEntries(entry -> entry.writer().isAppending()) >= MAX_WRITE_COUNT;
   }
 
   public void close() {
