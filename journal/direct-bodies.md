@@ -68,6 +68,9 @@ No package has more than a tenth of that code.
 The optimizing compiler has no hot phase: register allocation is 28% of it, loops 20%, and parsing 15%. [Its options](compiler-options.md) only trade that cost, which decays, against the steady state.
 Even with no compilation, 600 ns are 1.7M readings for each CPU-second at this rate, so 3M needs fewer messages and wake-ups: there are 4,000 a second.
 
+With each build's own options, one pair of `gridwell --long-window 60s --warm-up 20s` runs on those cores gave 1.23M readings per CPU-second at 4fb9814, and 1.29M at the release. Neither had a violation.
+The gateways took 0.54 cores against 0.48, the brokers 0.48 against 0.46, and the workers 0.61 against 0.60. One pair cannot tell that from noise, but earlier runs also had more CPU in the gateways.
+
 ## Tried, and not kept
 
 | change | outcome |

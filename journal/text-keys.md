@@ -45,3 +45,6 @@ Receiving, checking and queueing the longer rows alone takes 40 ns, hashing 20, 
 The target thus needs keys to be replaced by numbers before the log, with a dictionary that gateways and workers share. That was not built.
 
 Under contention, looking up and comparing each batch in one pass took 122 ns against 127, which is within the noise, and was not kept.
+
+At 4fb9814, one run without the profiler, on 8 cores of a busy Intel VM, gave 164 ns a row for integers and 329 for text: **2.0 times, so the target is still missed**. The code for text had not changed, so the difference from 2.25 is noise.
+The target allows 49 ns more than an integer, and text takes 165 more. Receiving the longer rows alone uses up most of that allowance, whatever the hash table does.
