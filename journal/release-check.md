@@ -355,3 +355,51 @@ Memory limits, Kafka endpoints and the rejected list were not checked.
 | `SecureClusterIT` | Stricter: it asserts why the connection was refused, and that brokers require a token. |
 | `CorruptLogIT` | The same faults, assertions and timeouts, on an unmodified Kafka. It no longer covers the default log. |
 | `TrimmedReplicaIT` | Removed with the embedded Kafka that it tested. |
+
+## Upgrades, first steps and old reproductions, for 0.3.0
+
+A model that wrote none of the code ran these on real processes, at dc78902d and again at 4fb98140. The machine was overloaded, so no delay was judged.
+The scripts compute their own expected values, and are not in the repository. Later product commits were not checked.
+
+### Upgrades
+
+Each earlier release ran jobs with `TUMBLE`, `HOP`, a ranking, distinct counts, text keys and decimals: a backfill, a live job, a file load and a Kafka source, with Kafka sinks.
+From 37541fa on, one also had revisions and an added query. Then the steps of [the manual](../docs/upgrade.md) followed, more input, a killed worker and a restart.
+
+| check | 312b88b | 37541fa | 9f0999b9 | import from 9f0999b9 on Kafka |
+| --- | --- | --- | --- | --- |
+| Results, their versions, and rejected records are unchanged, and an event ID resumes its stream | yes | yes | yes | yes |
+| Repeated batches get their answers, and they and a repeated `ingest` count once | yes | yes | yes | yes |
+| Every final value is right, also of windows that were open (2,169 windows in all) | yes | yes | yes | yes |
+| A sink has each version once, in order, and every last one | yes | yes | yes | yes |
+| Daily windows stay right through checkpoints, more partitions, more lateness, an added query, a raise to tolerance 2 and the loss of two racks | yes | at dc78902d | yes | not run |
+
+An upgraded job whose only window is a day gets no checkpoints, since it keeps its panes. TLS and several machines were not part of these upgrades.
+
+The Java client of 9f0999b9 produces, subscribes, reads and manages jobs, with right values. Its CLI's `job`, `results` and `brokers list` work.
+**Its `ingest` does not**, so that target is missed. It cannot read the new plans, and the changelog says to upgrade it. At dc78902d it printed a stack trace, and now it gets a 400 that names the remedy.
+
+### First steps
+
+In a fresh clone, `./ridethrough demo` served results and the dashboard, also with `--kill-rack-every`, and Ctrl-C left no port open. The README's commands and its SQL job gave the expected values.
+The unpacked archive ran `examples/gridwell.yaml` without the checkout, and all six queries were right for 200,000 readings.
+
+### Reproduction scripts
+
+The two lists have 129 scripts. Five are outdated on purpose, and each passes with the smallest change that follows the manual:
+
+| script | outdated because | passes with |
+| --- | --- | --- |
+| `durability/first-broker-leads-alone` | [Growth needs the options first](bugs/first-broker-leads-alone.md#growth-needs-the-options-first). | the first broker restarted with all addresses |
+| `kafka/recreated-topic-closes-windows`, `kafka/retention-gap-not-reported`, `kafka-log/truncation-counts-twice` | [The source pauses](source-pauses.md#costs-and-limits). | a reset of the source |
+| `kafka/own-kafka-backlog-deadlock` | [Kafka is no longer a log](log-import.md#limits). | the product's own brokers |
+
+`scale/two-racks-lost-permanently` is in neither list, and passes with `--accept-data-loss`. The other nine listed scripts in `kafka-log/` had been taken for outdated, but use Kafka only as a source.
+The scripts that simulate a power loss need a `sync_trace.c` that also traces `writev`. Without it, their tracer empties the disks.
+
+| commit | run | passed | not run |
+| --- | --- | --- | --- |
+| dc78902d | 126 | 125 | the three that need their own cores |
+| 4fb98140 | 103 | 103 | the last 26 of the second list, for lack of time; they passed at dc78902d |
+
+The failure was `clients/ingest-invalid-is-counted`, and a real regression. With [split panes](split-panes.md), `exact_until` and `final_until` ran ahead of `closed_until`, into a window that still took records. cf1fea85 fixed it.

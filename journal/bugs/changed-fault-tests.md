@@ -112,3 +112,5 @@ An independent check by a model that wrote none of the changes. It read the diff
 A script also compared the bodies of all 1,561 test methods of 9f0999b9 that it could parse. Of those, 1,142 are unchanged, 207 changed, 70 renamed, and 142 removed or rewritten.
 It flagged 40 that lost a number or an assertion. Each is in this file, or follows a refactoring or a change of behaviour.
 The 142 were checked only by class: most tested Kafka as the log, or guesses of the Kafka source that pauses have replaced.
+
+Up to 4fb98140, the same checker read the removed lines of later changes. Two cases of `BackupCapTest` now model a catch-up by the share of current partitions, and keep their assertions. No limit changed.
