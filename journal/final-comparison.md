@@ -50,7 +50,7 @@ Each has one run unless a range is given. The runs have fewer losses, and mostly
 
 | scenario | commit | met | missed |
 | --- | --- | --- | --- |
-| rack of all roles | 4fb9814 | 640 to 691 (800), in 6 losses instead of 20 a run | backups 9.1 to 10.6% (4) |
+| rack of all roles | 4fb9814 | 640 to 691 (800), with 2 losses a run instead of 20 | backups 9.1 to 10.6% (4) |
 | surge, 90 s | 4fb9814 | 615 to 771 (900) | peak backups 3.6 to 3.7% (3) |
 | surge, 5 minutes | 689f0f4 | | 1372 (900); 7.9% (3); a normal window took 1779 |
 | `second-rack` | dc78902 | | 1606 (1200); unprotected for 3.6 s (3); 3 late results |
