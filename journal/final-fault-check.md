@@ -1,6 +1,6 @@
 # The final fault check
 
-**No run on the release's code lost a record, gave a wrong result or broke the order of versions.** The search before it found [five bugs](#finds), which are fixed.
+**No run on the release's code was seen to lose a record, give a wrong result or break the order of versions.** The search before it found [five bugs](#finds), which are fixed.
 The check was written from the brief and the manual, by a model that wrote none of the product. Its Python harness shares no code with the engine or with `verification`, and is not in the repository.
 
 ## Method
@@ -49,7 +49,17 @@ Runs 1 to 6 are on 4fb98140, on 16 cores with a load of 50 to 160. Each ran once
 Two tables from compacted topics, with tombstones and aborted transactions, went through seven more faults and an update.
 
 Two fixes followed 4fb98140: 93677954 in the reader of Kafka tables, and f0891fe4 in the timing of checkpoints.
-On d0ad2207, which has the first, the compacted tables passed again, without a false `table_error`.
+d0ad2207 has the first. The last row ran on that build with the worker's jar of f0891fe4, the only module that differs.
+
+| commit | run | faults | exact versions | approximate versions | outcome |
+| --- | --- | --- | --- | --- | --- |
+| d0ad2207 | the compacted tables | 6 | | | No violation, and no false `table_error`. |
+| d0ad2207 | 1 | 8 | 2,991 | 536 | The oracle found nothing, but the run failed on a wrong check. |
+| d0ad2207 | 2 | 7 | 3,811 | 681 | No violation. |
+| f0891fe4 | checkpoints beside a 1 s query; two racks lost with their disks (twice), two paused, and all workers killed | 4 | 252 | 0 | No violation. 174 checkpoints, 217 restored parts, and 34 exact windows with trimmed input. |
+
+The wrong check expected no row from `SUBSCRIBE` for a version without groups, where the manual promises one row of NULL values. Such windows followed the end of the input.
+Only the first three reports of each job were printed, and all six were of that kind. The check now demands exactly that row, and 54 such versions passed it in the last run. Run 1 was not repeated.
 
 ### Did it happen?
 
@@ -82,7 +92,7 @@ A fault's windows are those until 15 s after its nodes are ready again. **No win
 | two racks paused; cut off | 35; 39 | 0.56; 0.58 | 3.9; 6.2 | 15 |
 
 The maxima were not traced. These producers hold their windows while they wait 4 s or more for a silent gateway, which probably explains those of pauses and cuts.
-In runs 1 to 6, on overloaded cores, delays were not judged, and reached 64 s, outages beyond the tolerance included.
+In runs 1 to 6, on overloaded cores, delays were not judged, and reached 64 s (81 s in the repeat of run 1), outages beyond the tolerance included.
 
 ## Finds
 
