@@ -24,6 +24,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Multiplying a running job's partitions](multiplying-partitions.md)
 - [Split panes](split-panes.md)
 - [Finishing a takeover before the close](takeover-before-the-close.md)
+- [Slow losses with string IDs, and a second pass over the backups' cost](backups-after-a-return.md)
 
 ## Merging and results
 
@@ -155,6 +156,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [An audit of the interface from outside](interface-audit.md)
 - [The release check](release-check.md)
 - [Generating the results page](results-page.md)
+- [The release candidate against 9f0999b9 and the baseline](final-comparison.md)
+- [The final fault check](final-fault-check.md)
 
 ## Speed
 

@@ -44,6 +44,8 @@ Its worst delay was 659 against 715, and its normal p99 632 against 736. `gridwe
 
 The columns differ in machine, warm-up and the log's device, so their ratio is not a measured gain. [The baseline](baseline.md) has alternating runs of earlier commits.
 
+With 600 workers, the candidate is [no faster than 9f0999b9](fleet.md#with-the-fix).
+
 ## Targets
 
 Each has one run unless a range is given. The runs have fewer losses, and mostly shorter windows, than the targets name.
