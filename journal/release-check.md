@@ -400,6 +400,6 @@ The scripts that simulate a power loss need a `sync_trace.c` that also traces `w
 | commit | run | passed | not run |
 | --- | --- | --- | --- |
 | dc78902d | 126 | 125 | the three that need their own cores |
-| 4fb98140 | 103 | 103 | the last 26 of the second list, for lack of time; they passed at dc78902d |
+| 4fb98140 | 123 | 123 | the last 6 of the second list, for lack of time; they passed at dc78902d |
 
 The failure was `clients/ingest-invalid-is-counted`, and a real regression. With [split panes](split-panes.md), `exact_until` and `final_until` ran ahead of `closed_until`, into a window that still took records. cf1fea85 fixed it.
