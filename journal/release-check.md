@@ -394,12 +394,12 @@ The two lists have 129 scripts. Five are outdated on purpose, and each passes wi
 | `kafka/recreated-topic-closes-windows`, `kafka/retention-gap-not-reported`, `kafka-log/truncation-counts-twice` | [The source pauses](source-pauses.md#costs-and-limits). | a reset of the source |
 | `kafka/own-kafka-backlog-deadlock` | [Kafka is no longer a log](log-import.md#limits). | the product's own brokers |
 
-`scale/two-racks-lost-permanently` is in neither list, and passes with `--accept-data-loss`. The other nine listed scripts in `kafka-log/` had been taken for outdated, but use Kafka only as a source.
+`scale/two-racks-lost-permanently` is in neither list, and passed at dc78902d with `--accept-data-loss`. The other nine listed scripts in `kafka-log/` had been taken for outdated, but use Kafka only as a source.
 The scripts that simulate a power loss need a `sync_trace.c` that also traces `writev`. Without it, their tracer empties the disks.
 
 | commit | run | passed | not run |
 | --- | --- | --- | --- |
 | dc78902d | 126 | 125 | the three that need their own cores |
-| 4fb98140 | 123 | 123 | the last 6 of the second list, for lack of time; they passed at dc78902d |
+| 4fb98140 | 124 | 124 | 5 of the second list, for lack of time; they passed at dc78902d |
 
 The failure was `clients/ingest-invalid-is-counted`, and a real regression. With [split panes](split-panes.md), `exact_until` and `final_until` ran ahead of `closed_until`, into a window that still took records. cf1fea85 fixed it.
