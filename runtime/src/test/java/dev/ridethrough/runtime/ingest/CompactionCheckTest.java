@@ -13,7 +13,9 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table has rows, has committed offset 10, and had caught up at hour 0. */
 class CompactionCheckTest {
@@ -75,6 +77,25 @@ class CompactionCheckTest {
 
     committed = createTopic(10, 1);
     assertThatThrownBy(() -> checkFetch(1, 10, 13, 12)).hasMessageContaining("DescribeConfigs");
+  }
+
+  /** The batch of offset 10 claims offset 42, so the table would continue at 43, and not at 12. */
+  @Test
+  @ExpectedToFail(
+      value = "a table takes a corrupt base offset for a gap of compaction",
+      withExceptions = AssertionError.class)
+  void refusesBatchesThatOverlap() {
+    ByteBuffer buffer = ByteBuffer.allocate(1_024);
+    for (long baseOffset : new long[] {42, 11}) {
+      SimpleRecord message = new SimpleRecord(new byte[1]);
+      buffer.put(MemoryRecords.withRecords(baseOffset, Compression.NONE, message).buffer());
+    }
+    PartitionData data =
+        new PartitionData()
+            .setLastStableOffset(100)
+            .setRecords(MemoryRecords.readableRecords(buffer.flip()));
+
+    assertThat(check.checkResponse(committed, data, 10, HOUR_MILLIS, HOUR_MILLIS)).isNotNull();
   }
 
   /** The response has one batch with {@code messageOffsets}, or none. */
