@@ -61,6 +61,9 @@ The planted bugs `input-trimmed-early` and `checkpoint-counted-twice` show that 
 
 ## Measurements
 
+With the interval at a twelfth of the log, 76e6f0a ran `daily-total` once on an idle 32-core Intel machine, with the log in memory and no violation. Checkpoints took 1.72% of the bytes and 2.8% of the busy time, and the log peaked at 10.8 minutes.
+The worst delay was 807 ms, and results were exact after at most 24 s. The runs below had a sixteenth, on other machines.
+
 `daily-total` at its full size, once, on a quiet 32-core machine with the log in memory: 9M meters, 5.7 billion readings backfilled at 19.6M/s, 6 workers and 3 brokers. No violation in 1,519 versions.
 
 | field | measured | target |

@@ -1,6 +1,6 @@
 # The release candidate against 9f0999b9 and the baseline
 
-The candidate is `4fb9814`. Later fixes to Kafka tables and to the deferral of checkpoints are in no run here.
+The candidate is `4fb9814`. Later fixes to Kafka tables and to the deferral of checkpoints are only in the runs of `f0891fe`, the last change of product code, and of `76e6f0a`.
 Unless stated, a run had an idle 32-core AMD EPYC virtual machine, with the log on its one disk. Delays are in ms. No report had a wrong value or bound.
 Most lines added to `benchmarks/results` for these runs hold only the main fields of their reports.
 
@@ -29,7 +29,20 @@ The delays and the backups' share fell. The ranges of the total CPU time overlap
 | peak backups, % of the log's traffic | 9.75, 9.34, 8.96 | 3.61, 3.61, 3.75 |
 
 `gridwell --long-window 60s --warm-up 20s --data-dir /dev/shm` has one pair, on 8 cores of a loaded Intel machine. The candidate was **5% worse** in readings per CPU-second: 1.23M against 1.29M.
-Its worst delay was 659 against 715, and its normal p99 632 against 736. `gridwell` at 8M/s was not run on the candidate.
+Its worst delay was 659 against 715, and its normal p99 632 against 736.
+
+`f0891fe` then ran alternately with the release on the idle machine, at 2M/s with the log on disk and at 8M/s in memory. Its third run at 8M/s was left out for lack of time. No violation.
+
+| | 2M/s, 9f0999b9 | 2M/s, f0891fe | 8M/s, 9f0999b9 | 8M/s, f0891fe |
+| --- | --- | --- | --- | --- |
+| readings per CPU-second | 1.80M, 1.82M, 1.53M | 1.77M, 1.78M, 1.37M | 2.29M, 3.04M, 3.14M | 3.24M, 3.25M |
+| normal delay p99 | 680, 743, 738 | 579, 698, 602 | 725, 708, 717 | 614, 591 |
+| worst delay | 655, 694, 703 | 575, 581, 597 | 660, 680, 707 | 607, 608 |
+| time to exact | 1796, 2073, 1913 | 579, 698, 602 | 3958, 3924, 3894 | 2107, 1907 |
+| backup bytes a reading | 0.20, 0.15, 0.79 | 0.05, 0.07, 0.78 | 0.31, 0.33, 0.32 | 0.14, 0.17 |
+
+The delays fell. The CPU time is no gain: at 2M/s, the new code had **1 to 10% fewer readings per CPU-second** in each pair, and the release's runs waited more for their host.
+Both third runs at 2M/s were 60 s shorter. They probably measured the job's first window, with its transfer of keys.
 
 ## Against 5b456c6
 
@@ -63,8 +76,8 @@ Each has one run unless a range is given. The runs have fewer losses, and mostly
 | `--topology` | dc78902 | | 609 to 917 at losses and 1754 at a return (800); 4.7 cores, about 1.6 times the plain runs above (1.2) |
 | Flink | dc78902 | recovery 4.3 times faster (3.5) | worker CPU 1.44 (2) |
 | 32M readings/s, in memory | dc78902 | | no report |
-| readings per CPU-second | 7086709 | | 1.3 to 1.5M at 2M/s (3M); 3.0 to 3.4M at 8M/s (6M) |
-| [`daily-total`](checkpoints.md#measurements), in memory | earlier | log peak, delay, time to exact | 2.2% of bytes (2); 3.8% of CPU (1) |
+| readings per CPU-second | f0891fe | | 1.4 to 1.8M at 2M/s (3M); 3.2M at 8M/s (6M) |
+| [`daily-total`](checkpoints.md#measurements), in memory | 76e6f0a | log peak, delay, time to exact, bytes | 2.8% of CPU (1) |
 | [`growth`](multiplying-partitions.md), in memory | earlier | 645 (1200) | |
 
 - Every late result was a `NORMAL_DELAY` violation.

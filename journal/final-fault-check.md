@@ -118,3 +118,9 @@ Four runs ended early through faults of the harness, and were repeated after the
 - 472 intermediate revisions of the Kafka job, whose offsets no client can know. Its final versions were all checked.
 - Two thirds of those steps of an hourly `CUMULATE` that had no approximate version. An error in a running total persists into the checked ones.
 - Leaks with TLS, and in the PostgreSQL query process.
+
+## Repeated on 76e6f0a
+
+Runs 1 to 4 were repeated after the last change of product code: 33 faults, 17.1M records and 1,613 approximate versions, with no violation.
+The upgrades from all three releases, the import from Kafka and the README's commands passed again too.
+The fault test's loss of all nodes passed four times with outages long enough to fill the log while its 1 s query ran.
