@@ -19,10 +19,10 @@ public record ClusterDescriptor(
     int basePort,
     LaunchSettings settings) {
   /**
-   * In version 1, the brokers are Kafka. Versions 3 to 5 have the fields of 2, and mark nodes that
+   * In version 1, the brokers are Kafka. Versions 3 to 6 have the fields of 2, and mark nodes that
    * cannot run beside those of an earlier version.
    */
-  static final int FORMAT_VERSION = 5;
+  static final int FORMAT_VERSION = 6;
 
   public List<NodeEntry> listNodes(NodeRole role) {
     return nodes.stream().filter(node -> node.role() == role).toList();

@@ -103,11 +103,11 @@ class NodeProcessesTest {
     assertThat(directory.updateDescriptor(Optional::orElseThrow).nodes())
         .map(NodeEntry::id)
         .containsExactly("broker-0", "gateway-0", "worker-0");
-    assertThat(file).content().contains("\"format_version\" : 5");
+    assertThat(file).content().contains("\"format_version\" : 6");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"v3", "v4"})
+  @ValueSource(strings = {"v3", "v4", "v5"})
   void refusesARollingRestartOfTheNodesOfAnEarlierVersion(String version) throws IOException {
     String sample =
         Files.readString(Path.of("src/test/resources/stored-formats", version, "cluster.json"));
@@ -132,7 +132,7 @@ class NodeProcessesTest {
   void refusesARollingRestartOnlyForTheDeadNodeIfAProcessIdWasNotStored() throws IOException {
     Files.writeString(
         original.resolve("cluster.json"),
-        Files.readString(Path.of("src/test/resources/stored-formats/v5/cluster.json")));
+        Files.readString(Path.of("src/test/resources/stored-formats/v6/cluster.json")));
     ClusterDirectory.openDirectory(original)
         .updateDescriptor(
             stored -> stored.orElseThrow().withNodes(stored.orElseThrow().nodes().reversed()));

@@ -30,7 +30,7 @@ record ClusterSnapshot(
     RebalanceSchedule.Snapshot schedule,
     @Nullable DepartureExpiry departureExpiry,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TokenTable tokens) {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   /** The first byte of a zlib stream. Version 1 is not compressed. */
   private static final byte ZLIB_HEADER = 0x78;

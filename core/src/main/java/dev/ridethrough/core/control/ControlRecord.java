@@ -52,7 +52,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlRecord.SnapshotChunk.class, name = "snapshot_chunk")
 })
 public sealed interface ControlRecord {
-  int FORMAT_VERSION = 4;
+  int FORMAT_VERSION = 5;
 
   default byte[] encodeRecord() {
     return JsonCodec.encodeValue(FORMAT_VERSION, this);

@@ -22,7 +22,7 @@ public record JobUpdate(
     List<Integer> discardedQueryIndexes,
     List<JobChange> changes,
     Integer parserVersion) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int MAX_LISTED_UPDATE_COUNT = 10;
 
   /**

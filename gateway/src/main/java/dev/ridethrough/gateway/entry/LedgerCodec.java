@@ -28,7 +28,7 @@ import java.util.UUID;
 
 /** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
 public final class LedgerCodec {
-  public static final int VERSION = 6;
+  public static final int VERSION = 7;
 
   /** The first version whose entries carry their watermarks. */
   private static final int FIRST_DECISION_VERSION = 6;

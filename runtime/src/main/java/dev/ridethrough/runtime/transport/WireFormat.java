@@ -14,7 +14,7 @@ import java.time.Duration;
  */
 final class WireFormat {
   /** The ASCII letters "RTT" and the protocol's version. */
-  static final int MAGIC = 0x52_54_54_03;
+  static final int MAGIC = 0x52_54_54_04;
 
   static final int END_OF_STREAM = Integer.MIN_VALUE;
   static final int MAX_HANDSHAKE_BYTES = 1024;

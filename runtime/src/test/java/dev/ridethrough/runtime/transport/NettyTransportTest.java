@@ -121,7 +121,7 @@ class NettyTransportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0x52_54_54_01, 0x52_54_54_02, WireFormat.MAGIC + 1})
+  @ValueSource(ints = {0x52_54_54_01, 0x52_54_54_02, 0x52_54_54_03, WireFormat.MAGIC + 1})
   void closesAConnectionOfAnotherProtocolVersion(int magic) throws Exception {
     int port = Endpoint.parseEndpoint(new Peer().transport.getAddress()).port();
     try (Socket socket = new Socket(HOST, port)) {
