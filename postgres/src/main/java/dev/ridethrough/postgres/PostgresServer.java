@@ -30,7 +30,7 @@ public final class PostgresServer implements AutoCloseable {
   /**
    * Port 0 in {@code listen} is any free port. With credentials, a client needs TLS and a token.
    *
-   * @param sourceOpener returns what a token may read, or throws; it must not block
+   * @param sourceOpener returns what a token may read, or throws; it may block
    */
   public PostgresServer(
       Endpoint listen,

@@ -29,7 +29,7 @@ public final class QueryProcessMain {
     Path directory = Path.of(System.getProperty("java.io.tmpdir"));
     QueryLimits limits =
         new QueryLimits(Long.parseLong(arguments[0]), Integer.parseInt(arguments[1]));
-    Engine engine = Engine.openEngine(limits.memoryBytes(), limits.runningQueryCount());
+    Engine engine = Engine.openEngine(directory, limits.memoryBytes(), limits.runningQueryCount());
     Listener.startListener(
         NioServerDomainSocketChannel.class,
         UnixDomainSocketAddress.of(directory.resolve(SESSION_SOCKET)),

@@ -2,6 +2,7 @@ package dev.ridethrough.postgres;
 
 import dev.ridethrough.postgres.transport.ClientChannel;
 import dev.ridethrough.postgres.transport.Messages;
+import dev.ridethrough.postgres.type.PostgresException;
 import dev.ridethrough.postgres.type.SqlState;
 import dev.ridethrough.runtime.api.ResultSource;
 import io.netty.buffer.ByteBuf;
@@ -47,7 +48,37 @@ final class SessionRelay implements SessionHost {
   @Override
   public ClientChannel startSession(
       Channel channel, Map<String, String> clientParameters, @Nullable String token) {
+    ClientChannel client = new ClientChannel(channel);
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            ByteBuf startup = admitClient(channel, clientParameters, token);
+            try (SocketChannel socket = connectToProcess()) {
+              channel.closeFuture().addListener(_ -> socket.close());
+              Thread.startVirtualThread(() -> copyRequests(startup, client, socket));
+              copyResponses(socket, client);
+            }
+          } catch (IOException | ClientChannel.ClosedException _) {
+            // One side has ended the session.
+          } catch (RuntimeException e) {
+            ByteBuf output = Unpooled.buffer();
+            Messages.writeReport(output, "FATAL", PostgresException.fromCause(e));
+            var _ = channel.writeAndFlush(output).awaitUninterruptibly();
+          } finally {
+            client.close();
+          }
+        });
+    return client;
+  }
+
+  /**
+   * Returns the startup message for the query process. It blocks, and throws to refuse the login.
+   */
+  private ByteBuf admitClient(
+      Channel channel, Map<String, String> clientParameters, @Nullable String token) {
     ResultSource source = sourceOpener.apply(token);
+    // This passes a barrier. If that fails, the client gets 57P03 and tries its next host.
+    source.listQueries();
     if (!permits.tryAcquire()) {
       throw SqlState.TOO_MANY_CONNECTIONS.createError(
           "the gateway has its limit of %d PostgreSQL sessions; use another gateway",
@@ -59,24 +90,10 @@ final class SessionRelay implements SessionHost {
     channel.closeFuture().addListener(_ -> sourcesByKey.remove(sourceKey));
     Map<String, String> parameters = new LinkedHashMap<>(clientParameters);
     parameters.put(SOURCE_KEY_PARAMETER, sourceKey.toString());
-    ClientChannel client = new ClientChannel(channel);
     ByteBuf startup = Unpooled.buffer().writeInt(0).writeInt(LoginHandler.PROTOCOL_VERSION);
     parameters.forEach(
         (name, value) -> Messages.writeString(Messages.writeString(startup, name), value));
-    startup.writeByte(0).setInt(0, startup.readableBytes());
-    Thread.startVirtualThread(
-        () -> {
-          try (SocketChannel socket = connectOrReport(client)) {
-            channel.closeFuture().addListener(_ -> socket.close());
-            Thread.startVirtualThread(() -> copyRequests(startup, client, socket));
-            copyResponses(socket, client);
-          } catch (IOException | ClientChannel.ClosedException _) {
-            // One side has ended the session.
-          } finally {
-            client.close();
-          }
-        });
-    return client;
+    return startup.writeByte(0).setInt(0, startup.readableBytes());
   }
 
   @Override
@@ -98,20 +115,14 @@ final class SessionRelay implements SessionHost {
     }
   }
 
-  private SocketChannel connectOrReport(ClientChannel client) throws IOException {
+  private SocketChannel connectToProcess() {
     try {
       return process.openConnection();
     } catch (IOException e) {
-      ByteBuf output = Unpooled.buffer();
-      Messages.writeReport(
-          output,
-          "FATAL",
-          SqlState.UNAVAILABLE.createError(
-              "the gateway cannot start its query process, which needs a java.io.tmpdir that"
-                  + " permits writing and execution: %s",
-              e));
-      client.writeBytes(output);
-      throw e;
+      throw SqlState.UNAVAILABLE.createError(
+          "the gateway cannot start its query process, which needs a java.io.tmpdir that"
+              + " permits writing and execution: %s",
+          e);
     }
   }
 

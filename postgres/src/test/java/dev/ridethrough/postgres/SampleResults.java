@@ -39,6 +39,11 @@ final class SampleResults {
                     SELECT window_start, window_end, feeder_id, district, SUM(energy_wh) AS energy_wh
                     FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
                     GROUP BY window_start, window_end, feeder_id, district
+                total_load:
+                  sql: >
+                    SELECT window_start, window_end, SUM(energy_wh) AS energy_wh
+                    FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+                    GROUP BY window_start, window_end
               """,
               new ClusterSize(1, 1)),
           0);

@@ -1,6 +1,7 @@
 package dev.ridethrough.postgres;
 
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.gateway.serving.ServingException;
@@ -24,6 +25,10 @@ final class SampleSource implements ResultSource {
 
   final AtomicInteger readVersionCount = new AtomicInteger();
 
+  volatile boolean isRevoked;
+  volatile ServingException barrierFailure;
+  volatile List<QueryHandle> queries = List.of(SampleResults.QUERY);
+
   /** Fails every page but the first. */
   volatile ServingException pageFailure;
 
@@ -42,8 +47,18 @@ final class SampleSource implements ResultSource {
   }
 
   @Override
+  public void checkToken() {
+    if (isRevoked) {
+      throw new ServingException(ErrorCode.UNAUTHENTICATED, "token=north is revoked");
+    }
+  }
+
+  @Override
   public List<QueryHandle> listQueries() {
-    return List.of(SampleResults.QUERY);
+    if (barrierFailure != null) {
+      throw barrierFailure;
+    }
+    return queries;
   }
 
   @Override

@@ -104,6 +104,25 @@ class SelectTest {
         .hasFieldOrPropertyWithValue("SQLState", "22012");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT \"typeof(1) --\".*",
+        "SELECT \"typeof(1) --\".sum(1) OVER ()",
+        "SELECT \"1; CREATE MACRO m() AS 1; SELECT 1 --\".*"
+      })
+  void neverRunsQuotedNameAsSql(String sql) {
+    assertThatThrownBy(() -> queryRows(connection, sql))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isIn("42P01", "42883", "42000"));
+  }
+
+  @Test
+  void expandsStarOfQuotedAlias() throws SQLException {
+    assertThat(queryRows(connection, "SELECT \"north-x\".* FROM (SELECT 1) \"north-x\""))
+        .containsExactly("1");
+  }
+
   @Test
   void keepsTheOrderAndValuesOfColumnsThatNeedACast() throws SQLException {
     assertThat(

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.gateway.serving.ErrorCode;
+import dev.ridethrough.gateway.serving.QueryHandle;
+import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.security.Credentials;
 import dev.ridethrough.runtime.security.CredentialsGenerator;
 import java.io.IOException;
@@ -42,6 +45,43 @@ class SessionLifetimeTest {
               SampleServer.runProgram(
                   "psql", "-XAtc", "SELECT 1", server.getUrl() + "?" + tls + readToken))
           .isEqualTo("1\n");
+    }
+  }
+
+  @Test
+  void refersLoginToNextHostWhileBarrierFails() throws IOException {
+    try (SampleServer server = SampleServer.startServer(null)) {
+      server.source().barrierFailure = new ServingException(ErrorCode.UNAVAILABLE, "no log");
+
+      checkRefusal(server, "", "57P03");
+    }
+  }
+
+  @Test
+  void endsSessionsOfRevokedToken() throws IOException, SQLException {
+    try (SampleServer server = SampleServer.startServer(null);
+        Connection active = server.openConnection("");
+        Connection idle = server.openConnection("")) {
+      server.source().isRevoked = true;
+
+      assertThatThrownBy(() -> queryRows(active, "SELECT 1")).isInstanceOf(SQLException.class);
+      assertThat(active.isValid(60)).isFalse();
+      assertThatThrownBy(() -> idle.unwrap(PGConnection.class).getNotifications(60_000))
+          .hasMessageContaining("token=north is revoked");
+    }
+  }
+
+  @Test
+  void keepsCursorWhenUpdateChangesIndexOfQuery() throws IOException, SQLException {
+    try (SampleServer server = SampleServer.startServer(null);
+        Connection connection = server.openConnection("")) {
+      connection.createStatement().execute("DECLARE c CURSOR FOR SUBSCRIBE grid.feeder_load");
+      server.source().queries =
+          List.of(new QueryHandle(SampleResults.QUERY.jobId(), SampleResults.QUERY.plan(), 1));
+      server.source().addVersion(SampleResults.createExactVersion(13, 3));
+      queryRows(connection, "SELECT count(*) FROM pg_class");
+
+      assertThat(queryRows(connection, "FETCH ALL c")).hasSize(3);
     }
   }
 

@@ -42,7 +42,7 @@ public final class GatewayCommand implements Callable<Integer> {
         new PostgresServer(
             config.listen().withPort(postgresPort),
             config.credentials(),
-            token -> api.results().openSource(api.authenticator().findPrincipal(token)),
+            token -> api.results().openSource(api.authenticator().resolvePrincipal(token)),
             QueryLimits.fromRuntime());
     LoggerFactory.getLogger(GatewayCommand.class)
         .info(

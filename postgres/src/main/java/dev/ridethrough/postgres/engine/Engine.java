@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
@@ -28,7 +30,6 @@ import org.duckdb.DuckDBDriver;
  */
 public record Engine(
     DuckDBConnection root,
-    ScanFunction scans,
     Semaphore permits,
     Set<EngineConnection> connections,
     Set<String> builtInFunctionNames,
@@ -41,8 +42,11 @@ public record Engine(
   private static final String FUNCTION_NAME = "#.*|(\\S+)";
   private static final long INTERRUPT_INTERVAL_MILLIS = 25;
 
-  /** All queries share {@code memoryLimitBytes}, which is outside the heap. */
-  public static Engine openEngine(long memoryLimitBytes, int maxRunningQueryCount)
+  /**
+   * All queries share {@code memoryLimitBytes}, which is outside the heap. The engine's catalog is
+   * a new file in {@code directory}, because a database in memory cannot be read-only.
+   */
+  public static Engine openEngine(Path directory, long memoryLimitBytes, int maxRunningQueryCount)
       throws SQLException, IOException {
     Properties properties = new Properties();
     properties.putAll(
@@ -65,15 +69,21 @@ public record Engine(
             "postgres",
             DuckDBDriver.JDBC_STREAM_RESULTS,
             "true"));
-    DuckDBConnection root =
-        (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", properties);
-    ScanFunction scans = new ScanFunction();
-    scans.registerFunction(root);
+    String url = "jdbc:duckdb:" + directory.resolve("catalog.duckdb");
     String functions = readResource("functions.txt");
     String macros = readResource("catalog.sql");
-    try (Statement statement = root.createStatement()) {
-      statement.execute("SET GLOBAL TimeZone = 'UTC'");
+    try (Connection writable = new DuckDBDriver().connect(url, properties);
+        Statement statement = writable.createStatement()) {
+      new ScanFunction().registerFunction(writable);
       statement.execute(macros.replace("@types@", SystemTypes.formatRows()));
+    }
+    properties.setProperty(DuckDBDriver.DUCKDB_READONLY_PROPERTY, "true");
+    DuckDBConnection root = (DuckDBConnection) new DuckDBDriver().connect(url, properties);
+    new ScanFunction().registerFunction(root);
+    try (Statement statement = root.createStatement()) {
+      statement.execute(
+          "SET GLOBAL TimeZone = 'UTC'; SET allowed_configs = ['TimeZone']; SET lock_configuration"
+              + " = true");
     }
     Set<EngineConnection> connections = ConcurrentHashMap.newKeySet();
     ScheduledExecutorService interrupter =
@@ -87,7 +97,6 @@ public record Engine(
             TimeUnit.MILLISECONDS);
     return new Engine(
         root,
-        scans,
         new Semaphore(maxRunningQueryCount, true),
         connections,
         findNames(functions, FUNCTION_NAME),

@@ -34,6 +34,9 @@ final class EngineConnection implements AutoCloseable {
     T runCall() throws SQLException;
   }
 
+  private static final ScopedValue<EngineConnection> CURRENT = ScopedValue.newInstance();
+
+  private final List<ScanFunction.Scan> scans = new ArrayList<>();
   private final Engine engine;
   private final Cancellation cancellation;
   private final Connection connection;
@@ -54,6 +57,11 @@ final class EngineConnection implements AutoCloseable {
       throw EngineErrors.convertError(e);
     }
     engine.connections().add(this);
+  }
+
+  /** Returns the connection whose call of the engine has called back on this thread. */
+  static EngineConnection getCurrent() {
+    return CURRENT.get();
   }
 
   Engine getEngine() {
@@ -113,7 +121,12 @@ final class EngineConnection implements AutoCloseable {
 
   /** Returns the argument with which the engine reads the rows of {@code opener}. */
   long addScan(List<Column> columns, Supplier<RowCursor> opener) {
-    return engine.scans().addScan(new ScanFunction.Scan(this, columns, opener));
+    scans.add(new ScanFunction.Scan(this, columns, opener));
+    return scans.size();
+  }
+
+  ScanFunction.Scan getScan(long number) {
+    return scans.get(Math.toIntExact(number - 1));
   }
 
   /** The engine passes on only the text of an exception in a scan. */
@@ -124,7 +137,7 @@ final class EngineConnection implements AutoCloseable {
   <T> T callEngine(Call<T> call) {
     acquirePermit();
     try {
-      T result = call.runCall();
+      T result = ScopedValue.where(CURRENT, this).call(call::runCall);
       // An interrupted or failed stream may look like a complete one.
       checkFailure();
       return result;
@@ -158,7 +171,7 @@ final class EngineConnection implements AutoCloseable {
   @Override
   public synchronized void close() {
     engine.connections().remove(this);
-    engine.scans().removeScans(this);
+
     try {
       connection.close();
     } catch (SQLException e) {

@@ -8,6 +8,7 @@ import static dev.ridethrough.postgres.engine.SyntaxNodes.listChildren;
 
 import dev.ridethrough.postgres.type.ParameterLiterals;
 import dev.ridethrough.postgres.type.SqlState;
+import dev.ridethrough.postgres.type.TextValues;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +75,7 @@ final class QueryRewriter {
       // A scan is known only by its table's name, without the schema.
       names.remove(0);
     }
+    quoteNames(object);
     convertAnyToIn(object);
     convertArrayLiteral(object);
     List<ResultScan> selectScans = new ArrayList<>();
@@ -90,6 +92,21 @@ final class QueryRewriter {
     }
     if (object.path("where_clause") instanceof ObjectNode condition) {
       ResultScan.applyCondition(selectScans, condition, connection);
+    }
+  }
+
+  /** The engine writes these names into the text of a query without quotes. */
+  private static void quoteNames(ObjectNode node) {
+    if (!getText(node, "relation_name").isEmpty()) {
+      node.put("relation_name", TextValues.quoteIdentifier(getText(node, "relation_name")));
+    }
+    if (node.has("function_name")) {
+      if (!Set.of("", "main", "information_schema")
+          .contains(getText(node, "catalog") + getText(node, "schema"))) {
+        throw SqlState.FUNCTION_NOT_FOUND.createError(
+            "function %s.%s does not exist",
+            getText(node, "schema"), getText(node, "function_name"));
+      }
     }
   }
 

@@ -11,10 +11,6 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.duckdb.DuckDBColumnType;
@@ -28,7 +24,10 @@ import org.duckdb.DuckDBTableFunctionInitInfo;
 import org.duckdb.DuckDBWritableVector;
 import org.jspecify.annotations.Nullable;
 
-/** The table function through which the engine reads every row. Its argument is a scan's ID. */
+/**
+ * The table function through which the engine reads every row. Its argument is the number of a scan
+ * of the calling query, so no text can name the scan of another session.
+ */
 final class ScanFunction
     implements DuckDBTableFunction<ScanFunction.Scan, ScanFunction.State, Object> {
   static final String NAME = Engine.NAME_PREFIX + "scan";
@@ -47,9 +46,6 @@ final class ScanFunction
     }
   }
 
-  private final Map<Long, Scan> scansById = new ConcurrentHashMap<>();
-  private final AtomicLong nextId = new AtomicLong();
-
   void registerFunction(Connection connection) throws SQLException {
     try (var builder = DuckDBFunctions.tableFunction()) {
       builder
@@ -61,19 +57,9 @@ final class ScanFunction
     }
   }
 
-  long addScan(Scan scan) {
-    long id = nextId.incrementAndGet();
-    scansById.put(id, scan);
-    return id;
-  }
-
-  void removeScans(EngineConnection connection) {
-    scansById.values().removeIf(scan -> scan.connection == connection);
-  }
-
   @Override
   public Scan bind(DuckDBTableFunctionBindInfo info) throws SQLException {
-    Scan scan = Objects.requireNonNull(scansById.get(info.getParameter(0).getLong()));
+    Scan scan = EngineConnection.getCurrent().getScan(info.getParameter(0).getLong());
     for (Column column : scan.columns) {
       try (DuckDBLogicalType type = createType(column.type())) {
         info.addResultColumn(column.name(), type);

@@ -50,6 +50,11 @@ public final class RemoteResultSource implements ResultSource, AutoCloseable {
   }
 
   @Override
+  public void checkToken() {
+    sendRequest(new ByteWriter().writeByte(Operation.CHECK_TOKEN.ordinal()));
+  }
+
+  @Override
   public List<QueryHandle> listQueries() {
     ByteReader response = sendRequest(new ByteWriter().writeByte(Operation.LIST_QUERIES.ordinal()));
     return response.readList(

@@ -23,8 +23,11 @@ import java.util.List;
 final class SourceProtocol {
   static final int PLAN_FORMAT_VERSION = 1;
 
-  /** The first byte of a request. All but the first are followed by a job ID and a query index. */
+  /**
+   * The first byte of a request. All but the first two are followed by a job ID and a query index.
+   */
   enum Operation {
+    CHECK_TOKEN,
     LIST_QUERIES,
     READ_PLAN,
     READ_PAGE,

@@ -12,16 +12,24 @@ import dev.ridethrough.runtime.api.ResultSource;
 import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** The gateway's end of one {@link RemoteResultSource}. */
 public final class SourceServer {
+  private record QueryKey(UUID jobId, int queryIndex) {}
+
   private final ResultSource source;
 
-  /** As of the connection's last statement, which is the only way in which it learns of a job. */
-  private List<QueryHandle> queries = List.of();
+  /**
+   * The queries that the connection has listed, of jobs that still exist. A cursor keeps its
+   * query's index after an update has given the query another.
+   */
+  private final Map<QueryKey, QueryHandle> queriesByKey = new HashMap<>();
 
   private SourceServer(ResultSource source) {
     this.source = source;
@@ -65,8 +73,13 @@ public final class SourceServer {
 
   private void handleRequest(ByteReader request, ByteWriter response) {
     switch (Operation.values()[request.readByte()]) {
+      case CHECK_TOKEN -> source.checkToken();
       case LIST_QUERIES -> {
-        queries = source.listQueries();
+        List<QueryHandle> queries = source.listQueries();
+        Set<UUID> jobIds = queries.stream().map(QueryHandle::jobId).collect(Collectors.toSet());
+        queriesByKey.keySet().removeIf(key -> !jobIds.contains(key.jobId));
+        queries.forEach(
+            query -> queriesByKey.put(new QueryKey(query.jobId(), query.queryIndex()), query));
         response.writeList(
             queries,
             query ->
@@ -99,11 +112,11 @@ public final class SourceServer {
 
   private QueryHandle readQuery(ByteReader request) {
     UUID jobId = request.readUuid();
-    int queryIndex = request.readVarInt();
-    return queries.stream()
-        .filter(query -> query.jobId().equals(jobId) && query.queryIndex() == queryIndex)
-        .findFirst()
-        .orElseThrow(() -> ServingException.ofUnknownJob(jobId.toString()));
+    QueryHandle query = queriesByKey.get(new QueryKey(jobId, request.readVarInt()));
+    if (query == null) {
+      throw ServingException.ofUnknownJob(jobId.toString());
+    }
+    return query;
   }
 
   private static void writePage(ByteWriter response, ResultSource.Page page) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.postgres.session;
 
+import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.postgres.engine.Engine;
 import dev.ridethrough.postgres.engine.Settings;
 import dev.ridethrough.postgres.statement.Statement;
@@ -22,6 +23,8 @@ import java.util.Map;
 public final class Session {
   /** An open cursor holds memory that all sessions share. */
   private static final Duration IDLE_CURSOR_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final Duration TOKEN_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final ClientChannel channel;
   private final Login login;
@@ -60,11 +63,21 @@ public final class Session {
   }
 
   private Message takeMessage() throws InterruptedException {
+    long startNanos = System.nanoTime();
     while (true) {
-      if (channel.takeMessage(IDLE_CURSOR_TIMEOUT) instanceof Message message) {
+      Message message = channel.takeMessage(TOKEN_CHECK_INTERVAL);
+      try {
+        if (message == null || message.type() == 'Q' || message.type() == 'E') {
+          runner.source().checkToken();
+        }
+      } catch (ServingException e) {
+        writer.writeReport("FATAL", PostgresException.fromCause(e));
+        return ClientChannel.TERMINATE;
+      }
+      if (message != null) {
         return message;
       }
-      if (state.holdsRows()) {
+      if (state.holdsRows() && System.nanoTime() - startNanos > IDLE_CURSOR_TIMEOUT.toNanos()) {
         writer.writeReport(
             "FATAL",
             SqlState.IDLE_TIMEOUT.createError(

@@ -29,6 +29,11 @@ record LocalResultSource(
   }
 
   @Override
+  public void checkToken() {
+    principal.checkRight(AccessRight.READ);
+  }
+
+  @Override
   public List<QueryHandle> listQueries() {
     principal.checkRight(AccessRight.READ);
     principal.confirmToken();

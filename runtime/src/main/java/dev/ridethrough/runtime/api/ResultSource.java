@@ -14,6 +14,9 @@ public interface ResultSource {
   /** Current versions, oldest window first. */
   record Page(List<ServedResult> results, boolean isLast) {}
 
+  /** Throws if the principal's token is known to be revoked. It passes no barrier. */
+  void checkToken();
+
   /** Returns the queries of all jobs, including removed queries that still have results. */
   List<QueryHandle> listQueries();
 
