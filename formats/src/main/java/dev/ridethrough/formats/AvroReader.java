@@ -59,7 +59,7 @@ final class AvroReader {
     return switch (schema.getType()) {
       case UNION -> {
         List<FieldReader> branches =
-            schema.getTypes().stream().map(branch -> compileValue(branch, path)).toList();
+            schema.getTypes().stream().map(branch -> compileBranch(branch, path)).toList();
         yield input -> selectElement(branches, input).readValue(input);
       }
       case RECORD, ARRAY, MAP ->
@@ -72,8 +72,22 @@ final class AvroReader {
     };
   }
 
+  private FieldReader compileBranch(Schema branch, String path) {
+    return branch.getType() != Schema.Type.NULL && target.isParent(path)
+        ? target.compileBranch(path, () -> compileValue(branch, path))
+        : compileValue(branch, path);
+  }
+
+  private static boolean isCompound(Schema schema) {
+    return switch (schema.getType()) {
+      case RECORD, ARRAY, MAP -> true;
+      case UNION -> schema.getTypes().stream().anyMatch(AvroReader::isCompound);
+      default -> false;
+    };
+  }
+
   private FieldReader compileCompoundValue(Schema schema, String path) {
-    if (!schema.getFullName().equals("io.debezium.data.VariableScaleDecimal")
+    if (!schema.getFullName().equals(ConnectTypes.VARIABLE_DECIMAL_NAME)
         || !schema.getFields().stream()
             .map(field -> field.schema().getType())
             .toList()
@@ -110,9 +124,11 @@ final class AvroReader {
         }
       };
     }
-    target.bindNestedColumns(path);
     boolean isMap = schema.getType() == Schema.Type.MAP;
     Schema itemSchema = isMap ? schema.getValueType() : schema.getElementType();
+    target
+        .listItemPaths(path, isMap, isCompound(itemSchema))
+        .forEach(itemPath -> compileValue(itemSchema, itemPath));
     Map<String, FieldReader> readers = new HashMap<>();
     return input ->
         readItems(

@@ -134,6 +134,23 @@ final class ColumnNames {
     return columns == null ? IntStream.empty() : columns.stream();
   }
 
+  /** Returns the paths below {@code path} that are or contain a column, in its spelling. */
+  List<String> listNestedPaths(String path) {
+    int depth = splitPath(path).size();
+    return listNestedColumns(path)
+        .mapToObj(column -> splitPath(names.get(column)))
+        .flatMap(
+            segments ->
+                IntStream.rangeClosed(depth + 1, segments.size())
+                    .mapToObj(length -> String.join(".", segments.subList(0, length))))
+        .distinct()
+        .toList();
+  }
+
+  static List<String> splitPath(String path) {
+    return path.isEmpty() ? List.of() : List.of(path.split("\\.", -1));
+  }
+
   static String formatKeys(Collection<String> keys) {
     return keys.stream()
         .limit(MAX_LISTED_KEYS)

@@ -17,6 +17,7 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -270,15 +271,15 @@ final class JsonRecordParser {
     if (builder.hasValue(column)) {
       throw new InvalidRecordException("the record has the key " + getName(column) + " twice");
     }
-    if (parser.currentToken().isStructStart()) {
-      throw new InvalidRecordException(getName(column) + " is an object or array, not a value");
-    }
     if (parser.currentToken() == JsonToken.VALUE_NULL) {
       builder.getVector(column).appendNull();
       return;
     }
     if (!types.isEmpty() && tryAppendTyped(parser, column)) {
       return;
+    }
+    if (parser.currentToken().isStructStart()) {
+      throw new InvalidRecordException(getName(column) + " is an object or array, not a value");
     }
     String text = parser.getString();
     if (hasUnpairedSurrogate(text)) {
@@ -290,28 +291,40 @@ final class JsonRecordParser {
 
   /** Returns false if the value means what its text says. */
   private boolean tryAppendTyped(JsonParser parser, int column) throws InvalidRecordException {
-    String path = ColumnNames.normalizeName(getName(column));
-    TimeEncoding encoding = types.timeEncodings().get(path);
+    ConnectTypes.FieldType type = types.findType(getName(column));
+    TimeEncoding encoding = type.timeEncoding();
     if (encoding != null
         && parser.currentToken() == JsonToken.VALUE_NUMBER_INT
         && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
       new Cell(builder, column).setEncodedTime(parser.getLongValue(), encoding);
       return true;
     }
-    Integer scale = types.decimalScales().get(path);
-    if (scale == null || parser.currentToken() != JsonToken.VALUE_STRING) {
+    if (type.name().equals(ConnectTypes.VARIABLE_DECIMAL_NAME)
+        && parser.currentToken() == JsonToken.START_OBJECT) {
+      JsonNode decimal = SCHEMA_READER.readTree(parser);
+      if (!decimal.path("scale").isInt() || !decimal.path("value").isString()) {
+        throw new InvalidRecordException(
+            getName(column) + " is a VariableScaleDecimal without its scale or its value");
+      }
+      appendDecimal(column, decimal.path("value").asString(), decimal.path("scale").asInt());
+      return true;
+    }
+    if (!type.name().equals(ConnectTypes.DECIMAL_NAME)
+        || parser.currentToken() != JsonToken.VALUE_STRING) {
       return false;
     }
+    appendDecimal(column, parser.getString(), type.scale());
+    return true;
+  }
+
+  private void appendDecimal(int column, String base64, int scale) throws InvalidRecordException {
     byte[] unscaled;
     try {
-      unscaled = Base64.getDecoder().decode(parser.getString());
+      unscaled = Base64.getDecoder().decode(base64);
     } catch (IllegalArgumentException _) {
-      throw builder
-          .getParser(column)
-          .describeError(parser.getString(), "is not a decimal in Base64");
+      throw builder.getParser(column).describeError(base64, "is not a decimal in Base64");
     }
     new Cell(builder, column).readDecimal(new ByteReader(unscaled), unscaled.length, scale);
-    return true;
   }
 
   /** Encoding would replace such a character with '?', and so merge distinct keys. */

@@ -273,7 +273,12 @@ final class ProtobufReader implements FieldReader {
     if (!target.isParent(path)) {
       element = target.refuseCompound(path, field.isMapField() ? "map" : "repeated");
     } else {
-      target.bindNestedColumns(path);
+      FieldDescriptor item =
+          field.isMapField() ? field.getMessageType().findFieldByNumber(2) : field;
+      target
+          .listItemPaths(
+              path, field.isMapField(), item.getJavaType() == FieldDescriptor.JavaType.MESSAGE)
+          .forEach(itemPath -> compileValue(item, itemPath));
       element = field.isMapField() ? compileEntry(field, path) : compileElement(field, path);
     }
     readersByTag.put(computeTag(field), element);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ final class RecordTarget {
 
   /** The declared map entries of the current record, by their normalized paths. */
   private final Map<String, String> mapEntryPaths = new HashMap<>();
+
+  /** Those of the union branches that the current record has. */
+  private final List<Runnable> branchKeyChecks = new ArrayList<>();
 
   /** Why no record of the schema can be read. */
   private @Nullable String schemaError;
@@ -95,7 +99,51 @@ final class RecordTarget {
     schemaError = cause;
   }
 
-  /** Counts every column below a map or an array as one that the schema has. */
+  /**
+   * Returns the declared paths that an item of the array or map at {@code path} can have. A key may
+   * contain dots. The caller compiles the item's type for each, which binds its columns.
+   */
+  List<String> listItemPaths(String path, boolean isMap, boolean isItemCompound) {
+    int depth = ColumnNames.splitPath(path).size();
+    List<String> itemPaths = new ArrayList<>();
+    for (String itemPath : names.listNestedPaths(path)) {
+      List<String> segments = ColumnNames.splitPath(itemPath);
+      boolean isChild = segments.size() == depth + 1;
+      if (isMap
+          ? isChild || isItemCompound == isParent(itemPath)
+          : isChild && segments.getLast().matches("\\d+")) {
+        itemPaths.add(itemPath);
+      }
+    }
+    if (itemPaths.isEmpty()) {
+      undeclaredPaths.add(path);
+    }
+    return itemPaths;
+  }
+
+  /**
+   * Compiles one branch of the union at {@code path}. In a record with that branch, the columns
+   * below the union that the branch lacks are absent.
+   */
+  FieldReader compileBranch(String path, Supplier<FieldReader> compiler) {
+    BitSet earlierColumns = (BitSet) schemaColumns.clone();
+    int earlierPathCount = undeclaredPaths.size();
+    schemaColumns.clear();
+    FieldReader reader = compiler.get();
+    BitSet absentColumns = new BitSet();
+    names.listNestedColumns(path).forEach(absentColumns::set);
+    absentColumns.andNot(schemaColumns);
+    schemaColumns.or(earlierColumns);
+    List<String> branchPaths =
+        List.copyOf(undeclaredPaths.subList(earlierPathCount, undeclaredPaths.size()));
+    Runnable keyCheck = compileKeyCheck(new RecordKeys(absentColumns, branchPaths, Map.of()));
+    return input -> {
+      reader.readValue(input);
+      branchKeyChecks.add(keyCheck);
+    };
+  }
+
+  /** Counts every column below {@code path} as one that the schema has. */
   void bindNestedColumns(String path) {
     names.listNestedColumns(path).forEach(schemaColumns::set);
   }
@@ -113,16 +161,12 @@ final class RecordTarget {
     BitSet absentColumns = new BitSet();
     absentColumns.set(0, builder.getColumnCount());
     absentColumns.andNot(schemaColumns);
-    RecordKeys keys = new RecordKeys(absentColumns, List.copyOf(undeclaredPaths), Map.of());
-    String version1Error = builder.getVersion1Rules().checkWriterSchema(keys);
-    IdentityHashMap<EpochRules, @Nullable String> errorsByEpoch = new IdentityHashMap<>();
-    builder
-        .getSchema()
-        .epochs()
-        .forEach(rules -> errorsByEpoch.put(rules, keys.findError(builder.getSource(), rules)));
+    Runnable keyCheck =
+        compileKeyCheck(new RecordKeys(absentColumns, List.copyOf(undeclaredPaths), Map.of()));
     int[] columns = schemaColumns.stream().toArray();
     return input -> {
       mapEntryPaths.clear();
+      branchKeyChecks.clear();
       fields.readValue(input);
       if (schemaError != null) {
         throw new InvalidRecordException(schemaError);
@@ -132,10 +176,23 @@ final class RecordTarget {
           builder.getVector(column).appendNull();
         }
       }
-      if (!absentColumns.isEmpty()) {
-        builder.checkKeys(() -> version1Error, errorsByEpoch::get);
-      }
+      keyCheck.run();
+      branchKeyChecks.forEach(Runnable::run);
     };
+  }
+
+  /** Returns an action that rejects the current row if {@code keys} are ambiguous. */
+  private Runnable compileKeyCheck(RecordKeys keys) {
+    if (keys.absentColumns().isEmpty()) {
+      return () -> {};
+    }
+    String version1Error = builder.getVersion1Rules().checkWriterSchema(keys);
+    IdentityHashMap<EpochRules, @Nullable String> errorsByEpoch = new IdentityHashMap<>();
+    builder
+        .getSchema()
+        .epochs()
+        .forEach(rules -> errorsByEpoch.put(rules, keys.findError(builder.getSource(), rules)));
+    return () -> builder.checkKeys(() -> version1Error, errorsByEpoch::get);
   }
 
   /** Removes the values of the columns at and below {@code path}. */

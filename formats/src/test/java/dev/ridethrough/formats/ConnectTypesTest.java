@@ -24,6 +24,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reads the temporal and decimal types of Debezium and Kafka Connect from each converter. */
 class ConnectTypesTest {
+  private static final String DEBEZIUM_TIMESTAMP = "io.debezium.time.Timestamp";
+
+  private String columnName = "v";
   private String timeZone = "+02:00";
   private String columnType = "TIMESTAMP";
   private int parserVersion = 2;
@@ -103,6 +106,38 @@ class ConnectTypesTest {
     parseJson(ConnectTypes.DECIMAL_NAME, "'?'").forEach(batch -> assertRejection(batch, "Base64"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          v.0     | [%d]       | 'type':'array','items':%s                           | {'items':%s}
+          v.a.b   | {'a.b':%d} | 'type':'map','keys':{'type':'string'},'values':%s   | {'additionalProperties':%s}
+          v.0.1   | [[5,%d]]   | 'type':'map','keys':{'type':'int32'},'values':%s    | {'items':{'items':[{},%s]}}
+          v.0.at  | [{'at':%d}]| 'type':'array','items':{'fields':[%s]}              | {'items':{'$ref':'#/properties/v/d'},'d':{'anyOf':[{'$ref':'#/properties/v/d'},{'properties':{'at':%s}}]}}
+          """)
+  void convertsATimeInsideAnArrayOrAMap(
+      String path, String value, String envelopeType, String jsonSchemaType) {
+    columnName = path;
+    String type = "{'field':'at','name':'%1$s','title':'%1$s'}".formatted(DEBEZIUM_TIMESTAMP);
+
+    parseJson(
+            envelopeType.formatted(type),
+            jsonSchemaType.formatted(type),
+            value.formatted(TIME_MILLIS))
+        .forEach(batch -> assertValue(batch, TIME_MILLIS - 7_200_000));
+  }
+
+  @Test
+  void convertsAVariableScaleDecimalInJson() {
+    columnType = "DECIMAL";
+    String typeName = "io.debezium.data.VariableScaleDecimal";
+
+    parseJson(typeName, "{'scale':1,'value':'BNI='}").forEach(batch -> assertValue(batch, 12_340));
+    parseJson(typeName, "{'value':'BNI='}").forEach(batch -> assertRejection(batch, "scale"));
+  }
+
   private List<RowBatch> parseInEveryFormat(String typeName, long value) {
     List<RowBatch> json = parseJson(typeName, Long.toString(value));
     return List.of(
@@ -125,15 +160,20 @@ class ConnectTypesTest {
         payload.toByteArray());
   }
 
-  /** Returns the record with a JSON Schema, and the same in an envelope. */
   private List<RowBatch> parseJson(String typeName, String value) {
+    return parseJson(
+        "'name':'%s','parameters':{'scale':'2'}".formatted(typeName),
+        "{'oneOf':[{'type':'null'},{'title':'%s','connect.parameters':{'scale':'2'}}]}"
+            .formatted(typeName),
+        value);
+  }
+
+  /** Returns the record with a JSON Schema, and the same in an envelope. */
+  private List<RowBatch> parseJson(String envelopeType, String jsonSchemaType, String value) {
     String record = formatJson("{'id':1,'ts':%d,'v':%s}".formatted(TIME_MILLIS, value));
-    String schema =
-        "{'properties':{'v':{'oneOf':[{'type':'null'},{'title':'%s','connect.parameters':{'scale':'2'}}]}}}"
-            .formatted(typeName);
+    String schema = "{'properties':{'v':%s}}".formatted(jsonSchemaType);
     String envelope =
-        "{'schema':{'fields':[{'field':'v','name':'%s','parameters':{'scale':'2'}}]},'payload':%s}"
-            .formatted(typeName, record);
+        "{'schema':{'fields':[{'field':'v',%s}]},'payload':%s}".formatted(envelopeType, record);
     return List.of(
         TestMessages.parsePayloads(
             createSchema(""),
@@ -179,7 +219,7 @@ class ConnectTypesTest {
             new TextFormat(',', null, timeZone),
             prefix + "id BIGINT",
             prefix + "ts TIMESTAMP",
-            prefix + "v " + columnType),
+            prefix + columnName + " " + columnType),
         parserVersion,
         10_000,
         List.of());

@@ -43,7 +43,8 @@ public record SourceReport(
    * @param reachedMillis a time on which two messages agree
    * @param maxInlierTimeMillis the latest read's leading time, which may come from a wrong clock
    * @param delayedMillis the largest time of a message that was read well after it
-   * @param uncommittedMillis the smallest uncommitted time in an open window, or Long.MAX_VALUE
+   * @param uncommittedMillis the highest watermark that the uncommitted rows allow, or
+   *     Long.MAX_VALUE
    */
   public record EventTimes(
       long reachedMillis, long maxInlierTimeMillis, long delayedMillis, long uncommittedMillis) {}

@@ -32,6 +32,7 @@ final class SourcePartition {
 
   private final int index;
   private final SourcePlan source;
+  private final long latenessMillis;
   private final long busyTimeoutMillis;
   private final EventTimeTracker tracker = new EventTimeTracker();
 
@@ -64,13 +65,14 @@ final class SourcePartition {
   private HoldReason holdReason = HoldReason.SILENT;
   private long holdSinceMillis;
 
-  // The smallest times in open windows, of the rows that await a commit and of those in one.
+  // The highest watermarks that keep the rows that await a commit, and those in one, acceptable.
   private long pendingMillis = Long.MAX_VALUE;
   private long committingMillis = Long.MAX_VALUE;
 
   SourcePartition(int index, SourceProgress progress, long busyTimeoutMillis) {
     this.index = index;
     this.source = progress.plan().source();
+    latenessMillis = source.lateness() instanceof LatenessPlan plan ? plan.allowedMillis() : 0;
     this.busyTimeoutMillis = busyTimeoutMillis;
     readClockMillis = progress.clockMillis();
     holdSinceMillis = progress.clockMillis();
@@ -206,9 +208,7 @@ final class SourcePartition {
    * lateness covers both only for a short outage.
    */
   private void awaitRetries(long unreadMillis) {
-    LatenessPlan lateness = source.lateness();
-    long coveredMillis = lateness == null ? 0 : lateness.allowedMillis() / 2;
-    if (unreadMillis > Math.max(MIN_INTERRUPTION_MILLIS, coveredMillis)) {
+    if (unreadMillis > Math.max(MIN_INTERRUPTION_MILLIS, latenessMillis / 2)) {
       retryWaitMillis =
           Math.max(retryWaitMillis, Math.min(unreadMillis, source.producerTimeoutMillis()));
     }
@@ -250,8 +250,11 @@ final class SourcePartition {
       if (!rows.isRejected(row) && timeMillis <= untilMillis) {
         eventTimeRate.addMessages(timeMillis, 1);
         validRowCount++;
-        if (timeMillis < pendingMillis && timeMillis >= closingMillis) {
-          pendingMillis = timeMillis;
+        if (timeMillis >= closingMillis) {
+          pendingMillis = Math.min(pendingMillis, timeMillis);
+        } else if (timeMillis >= observation.floorMillis()) {
+          // The row's window stays open to revisions below this watermark.
+          pendingMillis = Math.min(pendingMillis, timeMillis + latenessMillis);
         }
         if (timeMillis < delayedEndMillis && timeMillis > delayedMillis) {
           delayedMillis = timeMillis;

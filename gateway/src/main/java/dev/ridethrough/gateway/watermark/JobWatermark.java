@@ -226,7 +226,7 @@ public final class JobWatermark {
   private long findSourceEndMillis() {
     if (source.hasEnded() && source.getRowsEndMillis() > 0) {
       LatenessPlan lateness = planSupplier.get().source().lateness();
-      return findLastWindowEnd(source.getRowsEndMillis() - 1)
+      return planSupplier.get().findLastActiveEnd(source.getRowsEndMillis() - 1)
           + (lateness == null ? 0 : lateness.allowedMillis());
     }
     return hasExplicitIdleTimeout() ? findLastSourceWindowEnd() : 0;
@@ -234,15 +234,7 @@ public final class JobWatermark {
 
   private long findLastSourceWindowEnd() {
     long timeMillis = source.getFinalEventTimeMillis();
-    return timeMillis == 0 ? 0 : findLastWindowEnd(timeMillis);
-  }
-
-  private long findLastWindowEnd(long timeMillis) {
-    JobPlan plan = planSupplier.get();
-    return plan.listCurrentQueryIndexes().stream()
-        .mapToLong(index -> plan.queries().get(index).window().getLastEnd(timeMillis))
-        .max()
-        .orElse(0);
+    return timeMillis == 0 ? 0 : planSupplier.get().findLastActiveEnd(timeMillis);
   }
 
   private boolean hasExplicitIdleTimeout() {

@@ -120,12 +120,14 @@ final class IngestFixture {
   }
 
   static JobPlan planJob(String sourceSetting, int... windowSeconds) {
-    String queries =
-        IntStream.of(windowSeconds)
+    return JobPlanner.planJob(formatJobFile(sourceSetting, windowSeconds), new ClusterSize(3, 3));
+  }
+
+  static String formatJobFile(String sourceSetting, int... windowSeconds) {
+    return JOB_TEMPLATE.formatted(sourceSetting)
+        + IntStream.of(windowSeconds)
             .mapToObj(QUERY_TEMPLATE::formatted)
             .collect(Collectors.joining());
-    return JobPlanner.planJob(
-        JOB_TEMPLATE.formatted(sourceSetting) + queries, new ClusterSize(3, 3));
   }
 
   static ProducerHeaders createHeaders(String id, long sequence) {

@@ -16,6 +16,22 @@ class SourceBacklogTest {
 
   private SourceTopicModel topic = new SourceTopicModel(1, 1, "");
 
+  @Test
+  void countsADelayedMessageThatSharesAFetchWithMuchLaterOnes() {
+    SourceTopicModel topic = new SourceTopicModel(1, 1, "", "allowed_lateness: 10s");
+    topic.runProducers(20_000, 100);
+    long delayedMillis = topic.getClockMillis() - 3_000;
+    topic.runProducers(15_000);
+    topic.closeWindows();
+
+    topic.writeMessages(0, delayedMillis, delayedMillis + 1, 1);
+    topic.writeMessages(0, topic.getClockMillis() - 4, topic.getClockMillis(), 1);
+    topic.readTopic();
+
+    assertThat(topic.getRejectedCount()).isZero();
+    assertThat(topic.getLagMillis()).isLessThan(1_000);
+  }
+
   @ParameterizedTest
   @CsvSource({"20000, 1", "20000, 4", "10000, 1"})
   void countsABacklogThatStartsWithAFastClock(long errorMillis, int messageCount) {

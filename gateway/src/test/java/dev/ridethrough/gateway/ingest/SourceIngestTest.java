@@ -8,6 +8,7 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.IngestReply;
@@ -21,7 +22,9 @@ import dev.ridethrough.gateway.entry.TopicIdentity;
 import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.rejection.RejectedPage;
 import dev.ridethrough.gateway.source.SourceProgress;
+import dev.ridethrough.sql.UpdatePlanner;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The effect of a reader's reports on a job. */
@@ -37,6 +40,31 @@ class SourceIngestTest {
             new TopicRanges(new TopicIdentity(null, "input"), List.of(range, range)),
             Callback.ignoreOutcome());
     fixture.scheduler.runFor(200);
+  }
+
+  @Test
+  void finalizesTheLastWindowOfARemovedQueryAtTheEnd() {
+    String settings = "kafka: {topic: input, end: latest}";
+    openTopic(settings);
+    commitMessage(0, 1);
+    commitMessage(1, 2);
+    JobUpdate update =
+        UpdatePlanner.planUpdate(
+            IngestFixture.formatJobFile(settings, 10, 30),
+            fixture.plan,
+            IngestFixture.formatJobFile(settings, 10),
+            Set.of());
+    fixture.<UpdateOutcome>awaitResult(
+        fixture.callGateway(
+            0,
+            (gateway, callback) -> gateway.service().updatePlan(JOB_ID, update, 0, 0, callback)));
+    fixture.scheduler.runFor(1_000);
+
+    commitMessage(0, 3);
+    commitMessage(1, 4);
+    fixture.scheduler.runFor(2_000);
+
+    assertThat(fixture.getStatus(0).lateUntil().toEpochMilli()).isEqualTo(HISTORY_MILLIS + 30_000);
   }
 
   @Test
@@ -180,7 +208,9 @@ class SourceIngestTest {
     var steps = List.of(new SourceAdvance.Step(partitionIndex, previous.version(), next));
     var request = new BatchRequest(null, seconds, null, new SourceAdvance("input", null, steps));
     RowBatch rows =
-        RowBatch.fromRows(fixture.plan, List.of(List.of(0L, HISTORY_MILLIS + seconds * 1_000)));
+        RowBatch.fromRows(
+            getSource().startCycle(null).plan(),
+            List.of(List.of(0L, HISTORY_MILLIS + seconds * 1_000)));
     fixture.<IngestReply>awaitResult(
         fixture.callGateway(
             0,

@@ -48,6 +48,7 @@ final class SourceTopicModel {
   private long watermarkMillis;
   private long maxWatermarkMillis;
 
+  private long closingMillis;
   private long floorMillis;
   private long scannedCount;
   private long lateCount;
@@ -207,6 +208,11 @@ final class SourceTopicModel {
     floorMillis = timeMillis;
   }
 
+  /** Tells the readers that the windows up to the watermark are closing. */
+  void closeWindows() {
+    closingMillis = maxWatermarkMillis;
+  }
+
   long getScannedCount() {
     return scannedCount;
   }
@@ -239,7 +245,7 @@ final class SourceTopicModel {
         false,
         false,
         false,
-        0,
+        closingMillis,
         floorMillis,
         clockMillis);
   }
