@@ -19,7 +19,7 @@ A: an agent retries its buffer, which has grown. `r` must count once.
 B: a producer that follows the manual has a second event with the values of `r`, and another invalid one. `r` must count twice.
 
 Records have no identity, so no rule serves both. Only a 2xx for the first body prevents A, and the released interface promises 422.
-If the second body equals the first, the two histories also look the same. The gateway [assumes A](bugs/retried-422.md), because generic agents retry, and says so in a warning. In B it then counts `r` once.
+If the second body equals the first, the two histories also look the same. The gateway [assumes A](bugs/retried-422.md), because generic agents retry, and refuses it with 409, so that [B loses nothing that was acknowledged](bugs/equal-bodies-acknowledged-twice.md).
 
 ## A repeat whose response has been removed
 

@@ -152,6 +152,7 @@ paths:
           in: header
           description: Apart from this request, the producer has no earlier record to send.
           schema: {type: string}
+        - {$ref: "#/components/parameters/ProducerInstance"}
         - name: rejection_status
           in: query
           description: The status of a response that lists rejected records. Use 200 for an agent that retries every error.
@@ -277,7 +278,7 @@ paths:
     delete:
       operationId: deleteProducer
       summary: Stop a producer from holding windows open
-      parameters: [{$ref: "#/components/parameters/JobId"}]
+      parameters: [{$ref: "#/components/parameters/JobId"}, {$ref: "#/components/parameters/ProducerInstance"}]
       responses:
         "204": {description: The producer holds no window.}
         default: {$ref: "#/components/responses/Problem"}
@@ -557,6 +558,7 @@ components:
     Broker: {name: broker, in: path, required: true, schema: {type: string}}
     Job: {name: job, in: path, required: true, schema: {type: string}}
     JobId: {name: Job-Id, in: header, description: Answer 404 unless the job has this `id`., schema: {type: string, format: uuid}}
+    ProducerInstance: {name: Producer-Instance, in: header, description: Separates the holds of processes that use one producer ID in turn., schema: {type: string}}
     Query: {name: query, in: path, required: true, schema: {type: string}}
     Cursor: {name: cursor, in: query, description: The `next` of the previous page., schema: {type: string}}
     KeyFilter:

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP request that may be sent to any gateway.
@@ -34,10 +35,18 @@ record ApiRequest(
 
   /** Returns a request that no later job of the same name accepts. */
   ApiRequest withJobId(UUID jobId) {
+    return withHeader("Job-Id", jobId.toString());
+  }
+
+  /** Adds nothing if {@code value} is null. */
+  ApiRequest withHeader(String name, @Nullable String value) {
+    if (value == null) {
+      return this;
+    }
     Supplier<Map<String, String>> allHeaders =
         () -> {
           Map<String, String> values = new HashMap<>(headers.get());
-          values.put("Job-Id", jobId.toString());
+          values.put(name, value);
           return values;
         };
     return new ApiRequest(method, path, allHeaders, body, hedged);

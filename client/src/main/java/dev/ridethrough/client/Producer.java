@@ -76,9 +76,9 @@ public final class Producer implements AutoCloseable {
   private @Nullable Throwable failure;
 
   Producer(RidethroughClient client, ProducerOptions options) {
-    this.client = client;
     job = options.job;
     UUID instanceId = UUID.randomUUID();
+    this.client = options.producerId == null ? client : client.withProducerInstance(instanceId);
     producerId = options.producerId == null ? "java-" + instanceId : options.producerId;
     instanceMarker = options.producerId == null ? new byte[0] : encodeMarker(instanceId);
     batchBytes = options.batchBytes;

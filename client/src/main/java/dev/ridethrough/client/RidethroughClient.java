@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 public final class RidethroughClient {
   private static final int PAGE_SIZE = 50;
   private static final String REJECTION_RANGES = "rejection-ranges";
+  private static final String PRODUCER_INSTANCE = "Producer-Instance";
   private static final int MAX_CACHED_JOB_IDS = 10_000;
 
   private final GatewayPool gateways;
@@ -32,12 +33,14 @@ public final class RidethroughClient {
   private final Map<String, UUID> cachedJobIds;
 
   private final @Nullable UUID fixedJobId;
+  private final @Nullable String producerInstance;
 
   public RidethroughClient(ClientOptions options) {
     this(
         new GatewayPool(options),
         ThreadLocalRandom.current().nextInt(),
         new ConcurrentHashMap<>(),
+        null,
         null);
   }
 
@@ -45,11 +48,13 @@ public final class RidethroughClient {
       GatewayPool gateways,
       int preferredIndex,
       Map<String, UUID> cachedJobIds,
-      @Nullable UUID fixedJobId) {
+      @Nullable UUID fixedJobId,
+      @Nullable String producerInstance) {
     this.gateways = gateways;
     this.preferredIndex = preferredIndex;
     this.cachedJobIds = cachedJobIds;
     this.fixedJobId = fixedJobId;
+    this.producerInstance = producerInstance;
   }
 
   /**
@@ -57,7 +62,7 @@ public final class RidethroughClient {
    * count, instead of a random one. Consecutive indexes spread load evenly, also after a failover.
    */
   public RidethroughClient withPreferredGateway(int index) {
-    return new RidethroughClient(gateways, index, cachedJobIds, fixedJobId);
+    return new RidethroughClient(gateways, index, cachedJobIds, fixedJobId, producerInstance);
   }
 
   /**
@@ -65,7 +70,13 @@ public final class RidethroughClient {
    * is deleted, its writes fail with 404, also if another job has taken the name.
    */
   public RidethroughClient withJobId(UUID jobId) {
-    return new RidethroughClient(gateways, preferredIndex, cachedJobIds, jobId);
+    return new RidethroughClient(gateways, preferredIndex, cachedJobIds, jobId, producerInstance);
+  }
+
+  /** Returns a client whose requests affect the hold of no other instance of their producer. */
+  RidethroughClient withProducerInstance(UUID instanceId) {
+    return new RidethroughClient(
+        gateways, preferredIndex, cachedJobIds, fixedJobId, instanceId.toString());
   }
 
   public Producer createProducer(ProducerOptions options) {
@@ -247,7 +258,7 @@ public final class RidethroughClient {
     ApiRequest request =
         new ApiRequest(
             "POST",
-            formatRecordsPath(job),
+            formatRecordsPath(job) + "?rejection_status=200",
             Map.of("Content-Type", contentType, "Prefer", REJECTION_RANGES),
             body);
     return sendToJob(job, request, GatewayCall::sendAtMostOnce).map(BatchReply::fromResponse);
@@ -313,7 +324,10 @@ public final class RidethroughClient {
     String path =
         ApiRequest.formatJobPath(job) + "/producers/" + ApiRequest.encodeComponent(producerId);
     try {
-      sendRequest(ApiRequest.withoutBody("DELETE", path).withJobId(resolveJobId(job)))
+      sendRequest(
+              ApiRequest.withoutBody("DELETE", path)
+                  .withHeader(PRODUCER_INSTANCE, producerInstance)
+                  .withJobId(resolveJobId(job)))
           .requireSuccess();
     } catch (ClientException cause) {
       if (cause.getStatusCode().orElse(0) != 404) {
@@ -368,7 +382,9 @@ public final class RidethroughClient {
 
   private Response sendProducerRequest(
       String job, Supplier<Map<String, String>> headers, byte[] body) {
-    ApiRequest request = new ApiRequest("POST", formatRecordsPath(job), headers, body, true);
+    ApiRequest request =
+        new ApiRequest("POST", formatRecordsPath(job), headers, body, true)
+            .withHeader(PRODUCER_INSTANCE, producerInstance);
     return sendToJob(job, request, call -> Optional.of(call.sendUntilDefinite())).orElseThrow();
   }
 

@@ -83,6 +83,24 @@ class JobIdentityTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void sendsOwnInstanceWithEveryRequestOfANamedProducer() {
+    for (int index = 0; index < 2; index++) {
+      try (Producer producer = client.createProducer(options.setProducerId("p"))) {
+        producer.sendRecord(Map.of("id", 1));
+      }
+    }
+
+    List<String> instances =
+        gateway.requests.stream()
+            .filter(request -> !request.method().equals("GET"))
+            .map(request -> request.getHeader("Producer-Instance"))
+            .toList();
+    assertThat(instances).hasSize(4).doesNotContainNull();
+    assertThat(instances.get(1)).isEqualTo(instances.get(0)).isNotEqualTo(instances.get(2));
+    assertThat(instances.get(3)).isEqualTo(instances.get(2));
+  }
+
   private void checkJobId(FakeGateway.Request request, HttpExchange exchange) throws IOException {
     String jobId = request.getHeader("Job-Id");
     if (jobId == null || jobId.equals(gateway.jobId.toString())) {

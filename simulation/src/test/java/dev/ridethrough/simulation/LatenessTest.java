@@ -12,6 +12,7 @@ import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.Revision;
 import dev.ridethrough.gateway.serving.ServedResult;
@@ -127,7 +128,7 @@ class LatenessTest {
       gateway
           .getAgent()
           .getIngestService()
-          .deleteProducer(job.getId(), "absent", Callback.ignoreOutcome());
+          .deleteProducer(job.getId(), new ProducerKey("absent"), Callback.ignoreOutcome());
       scheduler.runFor(500);
     }
     gateway.killProcess();

@@ -50,6 +50,11 @@ public record BatchRequest(
     return new BatchRequest(producer, contentHash, partialBatchId, null, partialBatchId);
   }
 
+  /** Returns whether a retry of this batch cannot be told from another batch with an equal body. */
+  public boolean isIdentifiedByBody() {
+    return partialBatchId != null && partialBatchId.equals(batchId);
+  }
+
   private static @Nullable Long computeBatchId(
       @Nullable ProducerHeaders producer, long contentHash) {
     return producer == null || producer.sequence() == null

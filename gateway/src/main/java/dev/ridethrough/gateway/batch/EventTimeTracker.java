@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The event time that a stream of batches has reached. A time counts once two records agree on it,
- * within a batch or across consecutive batches, or once the clock agrees with a real-time stream.
+ * within a batch or across consecutive batches, or once the clock agrees with the only record of a
+ * real-time stream's batch.
  */
 public final class EventTimeTracker {
   /** A stream is real-time while its records arrive within this distance of the clock. */
@@ -39,12 +40,17 @@ public final class EventTimeTracker {
       return;
     }
     reachedMillis = Math.max(reachedMillis, summary.computeReachedMillis(maxInlierTimeMillis));
-    if (arrivedWithin(REAL_TIME_LAG_MILLIS)) {
-      reachedMillis = Math.max(reachedMillis, Math.min(clockMillis, summary.maxInlierTimeMillis()));
-    }
+    boolean wasRealTime = arrivedWithin(REAL_TIME_LAG_MILLIS);
+    long expectedMillis = clockMillis - Math.max(0, leadingArrivalMillis - maxInlierTimeMillis);
     maxInlierTimeMillis = summary.maxInlierTimeMillis();
     leadingArrivalMillis = clockMillis;
     fingerprint = summary.fingerprint();
+    // After a stall, or at a constant lag, the stream's further records are behind the clock.
+    if (summary.secondLargestTimeMillis() == 0
+        && wasRealTime
+        && arrivedWithin(REAL_TIME_LAG_MILLIS)) {
+      reachedMillis = Math.max(reachedMillis, Math.min(expectedMillis, maxInlierTimeMillis));
+    }
   }
 
   /** Returns the corroborated time, which is 0 at first and decreases only by a reset. */

@@ -9,10 +9,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence null for a heartbeat, or for a batch that is not deduplicated
  * @param watermarkMillis null derives the watermark from the producer's records
+ * @param instanceHash see {@link ProducerKey}. It is no part of a batch's identity, and only a
+ *     commit stores it.
  */
-public record ProducerHeaders(String id, @Nullable Long sequence, @Nullable Long watermarkMillis) {
+public record ProducerHeaders(
+    String id,
+    @Nullable Long sequence,
+    @Nullable Long watermarkMillis,
+    @Nullable Long instanceHash) {
   /** The longest ID in UTF-8 bytes. With the producer limit it bounds a ledger snapshot. */
   public static final int MAX_ID_BYTES = 128;
+
+  public ProducerHeaders(String id, @Nullable Long sequence, @Nullable Long watermarkMillis) {
+    this(id, sequence, watermarkMillis, null);
+  }
+
+  public ProducerKey getKey() {
+    return new ProducerKey(id, instanceHash);
+  }
+
+  public ProducerHeaders withInstanceHash(@Nullable Long newInstanceHash) {
+    return new ProducerHeaders(id, sequence, watermarkMillis, newInstanceHash);
+  }
 
   public static ProducerHeaders readFrom(ByteReader reader) {
     return new ProducerHeaders(

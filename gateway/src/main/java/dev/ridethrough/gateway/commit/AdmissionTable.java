@@ -161,7 +161,7 @@ public final class AdmissionTable {
       }
       ProducerHeaders producer = attempt.request.producer();
       if (producer != null) {
-        writer.renewProducer(producer.id());
+        writer.renewProducer(producer.getKey());
       }
       if (ageMillis >= ATTEMPT_TIMEOUT_MILLIS) {
         oldestFirst.remove();
@@ -205,6 +205,11 @@ public final class AdmissionTable {
                 || responses.findResponse(request.partialBatchId()) != null);
     Admission admission =
         createAdmission(plan, isPartial ? request.usePartialBatchId() : request, extent, range);
+    // Otherwise this attempt lists and counts the first one's rejections, and is refused then.
+    if (admission.request().isIdentifiedByBody() && responses.isCounted(admission.batchId())) {
+      callback.handleFailure(BatchResponseBuilder.createEqualBodyException());
+      return;
+    }
     if (!admission.isRepeat()
         && responses.mayConflictWithEvictedBatch(request, extent, plan, admission.late() != null)) {
       callback.handleFailure(

@@ -16,6 +16,7 @@ import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.batch.SourceRejections;
 import dev.ridethrough.gateway.deduplication.LegacyBatchBounds;
 import dev.ridethrough.gateway.deduplication.ResponseTable;
+import dev.ridethrough.gateway.entry.CommandOutcome;
 import dev.ridethrough.gateway.entry.ConditionQueue;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
@@ -39,6 +40,9 @@ public final class BatchCommitter {
 
   /** How often a batch is stored, if trims keep passing its blocks before their commit. */
   private static final int MAX_STORE_COUNT = 4;
+
+  /** The acknowledged rows of a batch, and whether this attempt was the first to commit it. */
+  private record Decision(AcceptedRange range, boolean isFirstCommit) {}
 
   private final NodeEnvironment environment;
   private final LedgerReader reader;
@@ -104,9 +108,10 @@ public final class BatchCommitter {
   }
 
   private void awaitStorable(PreparedBatch batch, Callback<Supplier<IngestReply>> requestCallback) {
-    Callback<AcceptedRange> callback =
+    Callback<Decision> callback =
         Callback.of(
-            range -> reportResponse(batch, range, requestCallback), requestCallback::handleFailure);
+            decision -> reportResponse(batch, decision, requestCallback),
+            requestCallback::handleFailure);
     conditions.awaitCondition(
         "the appends of earlier batches, or the close of the late records' windows",
         () -> isStorable(batch),
@@ -116,8 +121,9 @@ public final class BatchCommitter {
 
   /** Lists and counts the rejections first, unless the ledger shows that another attempt has. */
   private void reportResponse(
-      PreparedBatch batch, AcceptedRange range, Callback<Supplier<IngestReply>> callback) {
+      PreparedBatch batch, Decision decision, Callback<Supplier<IngestReply>> callback) {
     Admission admission = batch.admission();
+    AcceptedRange range = decision.range;
     if (admission.request().sourceAdvance() != null) {
       // The commit has listed and counted them.
       callback.handleSuccess(() -> batch.buildReply(range));
@@ -126,7 +132,14 @@ public final class BatchCommitter {
     boolean isListed = reader.getState().getResponses().isCounted(admission.request().batchId());
     Callback<AcceptedRange> countCallback =
         Callback.of(
-            _ -> callback.handleSuccess(() -> batch.buildReply(range)), callback::handleFailure);
+            _ -> {
+              if (admission.request().isIdentifiedByBody() && !decision.isFirstCommit) {
+                callback.handleFailure(BatchResponseBuilder.createEqualBodyException());
+              } else {
+                callback.handleSuccess(() -> batch.buildReply(range));
+              }
+            },
+            callback::handleFailure);
     new BatchAppender(
             environment.log(),
             admission.jobId(),
@@ -164,7 +177,7 @@ public final class BatchCommitter {
         || batch.omitStoredRecords(admissions.findResponse(admission.request())).blocks().isEmpty();
   }
 
-  private void storeMissingRecords(PreparedBatch batch, Callback<AcceptedRange> callback) {
+  private void storeMissingRecords(PreparedBatch batch, Callback<Decision> callback) {
     Admission admission = batch.admission();
     BatchResponse response = admissions.findResponse(admission.request());
     // Its commit would add the rows of the omitted late blocks to the response.
@@ -176,7 +189,7 @@ public final class BatchCommitter {
     }
   }
 
-  private void storeBatch(PreparedBatch batch, int storeCount, Callback<AcceptedRange> callback) {
+  private void storeBatch(PreparedBatch batch, int storeCount, Callback<Decision> callback) {
     Admission admission = batch.admission();
     SourceAdvance advance = admission.request().sourceAdvance();
     // Rows that another reader has committed may be late by now, and must not be listed as such.
@@ -223,8 +236,7 @@ public final class BatchCommitter {
 
                 } else if (!submission.isTrimmed()) {
                   notices.addCommit(blocks);
-                  responseBuilder.completeCommit(
-                      batch, commit, submission.getClosedMillis(), callback);
+                  completeCommit(batch, commit, submission, callback);
                 } else if (storeCount < MAX_STORE_COUNT) {
                   storeBatch(batch.copyBlocks(), storeCount + 1, callback);
                 } else {
@@ -247,6 +259,21 @@ public final class BatchCommitter {
     } else {
       appendGroup.addAppend(byteCount, append);
     }
+  }
+
+  private void completeCommit(
+      PreparedBatch batch,
+      Commit commit,
+      LedgerWriter.Submission submission,
+      Callback<Decision> callback) {
+    boolean isFirstCommit = submission.getOutcome() == CommandOutcome.APPLIED;
+    responseBuilder.completeCommit(
+        batch,
+        commit,
+        submission.getClosedMillis(),
+        Callback.of(
+            range -> callback.handleSuccess(new Decision(range, isFirstCommit)),
+            callback::handleFailure));
   }
 
   /**

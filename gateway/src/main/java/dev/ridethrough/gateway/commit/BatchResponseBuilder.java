@@ -7,6 +7,7 @@ import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.BatchResponse;
 import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.batch.ResponseClaim;
@@ -88,7 +89,7 @@ final class BatchResponseBuilder {
     if (headers == null || headers.sequence() == null || request.batchId() == null) {
       return false;
     }
-    ProducerState producer = reader.getPolicy().getProducers().findProducer(headers.id());
+    ProducerState producer = reader.getPolicy().getProducers().findProducer(headers.getKey());
     return producer != null
         && headers.sequence() < producer.getRun().getNextSequence()
         && findResponse(request.batchId()) == null;
@@ -134,6 +135,15 @@ final class BatchResponseBuilder {
                 .areLateRowsBefore(response.get().range(), reader.getState().getFinalMillis()),
         () -> reportRange(batch, commit, response.get(), callback),
         callback::handleFailure);
+  }
+
+  static IngestRefusedException createEqualBodyException() {
+    return new IngestRefusedException(
+        IngestRefusedException.Reason.RESPONSE_UNAVAILABLE,
+        "a request with an equal body and no Producer-Sequence was already accepted in part, so"
+            + " nothing of this one was stored. If this is a retry, the first response stands. If"
+            + " equal bodies are separate batches, add ?rejection_status=200 to the URL, or send"
+            + " Producer-Id and Producer-Sequence");
   }
 
   static TimeoutException createMissedCloseException() {

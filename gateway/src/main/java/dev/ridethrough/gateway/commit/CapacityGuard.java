@@ -6,6 +6,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.ledger.ManifestTable;
@@ -210,38 +211,40 @@ public final class CapacityGuard {
 
   /** Returns why a request with records must be refused, or null if it may proceed. */
   public @Nullable String findRefusal(
-      LedgerState state, @Nullable String producerId, long clockMillis) {
+      LedgerState state, @Nullable ProducerKey producerKey, long clockMillis) {
     usage.pollSizeAndDisksIfDue();
-    String diskRefusal = findDiskRefusal(state, producerId, clockMillis);
+    String diskRefusal = findDiskRefusal(state, producerKey, clockMillis);
     if (diskRefusal != null) {
       return diskRefusal;
     }
     long logBytes = usage.getLogBytes();
     long maxLogBytes = getMaxLogBytes(state);
     if ((logBytes >= maxLogBytes
-            || (isNearSizeLimit(state) && !isHolder(state, producerId, clockMillis)))
-        && !(producerId != null && mayLiveJobExceedLimit(state))
-        && !mayHolderExceedLimit(state, producerId, clockMillis)) {
+            || (isNearSizeLimit(state) && !isHolder(state, producerKey, clockMillis)))
+        && !(producerKey != null && mayLiveJobExceedLimit(state))
+        && !mayHolderExceedLimit(state, producerKey, clockMillis)) {
       return ("the input log holds %d bytes of at most %d; it shrinks once its oldest windows"
               + " have closed and have exact results")
           .formatted(logBytes, maxLogBytes);
     }
     if (state.getManifests().getEntryCount()
         >= ManifestTable.MAX_ENTRY_COUNT
-            * (isHolder(state, producerId, clockMillis) ? 1 : SOFT_LIMIT_SHARE)) {
+            * (isHolder(state, producerKey, clockMillis) ? 1 : SOFT_LIMIT_SHARE)) {
       return ("the manifests hold %d entries of at most %d; they shrink once the oldest windows"
               + " have closed and have exact results")
           .formatted(state.getManifests().getEntryCount(), ManifestTable.MAX_ENTRY_COUNT);
     }
-    if (producerId != null && state.getResponses().isFull()) {
+    if (producerKey != null && state.getResponses().isFull()) {
       return "the job has reached %d deduplicated batches in 10 minutes; send larger batches"
           .formatted(ResponseTable.MAX_BATCH_COUNT);
     }
-    return resultRefusal != null ? resultRefusal : findIndexRefusal(state, producerId, clockMillis);
+    return resultRefusal != null
+        ? resultRefusal
+        : findIndexRefusal(state, producerKey, clockMillis);
   }
 
   private @Nullable String findIndexRefusal(
-      LedgerState state, @Nullable String producerId, long clockMillis) {
+      LedgerState state, @Nullable ProducerKey producerKey, long clockMillis) {
     TimeRanges panes = state.getClosedInput().populatedTimes();
     if (!panes.equals(checkedPanes) || state.getClosingMillis() != checkedClosingMillis) {
       checkedPanes = panes;
@@ -249,7 +252,7 @@ public final class CapacityGuard {
       indexRefusal = indexLimit.findRefusal(UnreleasedInput.fromState(state));
     }
     return indexRefusal == null
-            || (indexRefusal.exemptsHolder() && holdsOldestWindow(state, producerId, clockMillis))
+            || (indexRefusal.exemptsHolder() && holdsOldestWindow(state, producerKey, clockMillis))
         ? null
         : indexRefusal.message();
   }
@@ -259,10 +262,10 @@ public final class CapacityGuard {
    * may add up to the limit again, which is the most that a window may need.
    */
   private boolean mayHolderExceedLimit(
-      LedgerState state, @Nullable String producerId, long clockMillis) {
-    if (producerId == null
-        || !holdsOldestWindow(state, producerId, clockMillis)
-        || !mayTrailOtherInput(state, producerId)) {
+      LedgerState state, @Nullable ProducerKey producerKey, long clockMillis) {
+    if (producerKey == null
+        || !holdsOldestWindow(state, producerKey, clockMillis)
+        || !mayTrailOtherInput(state, producerKey)) {
       return false;
     }
     long fromMillis = state.getManifests().getReleasedMillis();
@@ -277,13 +280,13 @@ public final class CapacityGuard {
   }
 
   /** Returns whether the log may hold later windows of other producers or Kafka partitions. */
-  private boolean mayTrailOtherInput(LedgerState state, String producerId) {
+  private boolean mayTrailOtherInput(LedgerState state, ProducerKey producerKey) {
     SourcePlan source = state.getPlan().source();
-    if (source.kafka() != null && source.kafka().formatProducerId().equals(producerId)) {
+    if (source.kafka() != null && source.kafka().formatProducerId().equals(producerKey.id())) {
       return true;
     }
 
-    ProducerState producer = policySupplier.get().getProducers().findProducer(producerId);
+    ProducerState producer = policySupplier.get().getProducers().findProducer(producerKey);
     if (producer == null
         || (producer.getDeclaredWatermarkMillis() > 0
             && policySupplier.get().getProducers().listProducers().size() == 1)) {
@@ -302,7 +305,7 @@ public final class CapacityGuard {
   }
 
   private @Nullable String findDiskRefusal(
-      LedgerState state, @Nullable String producerId, long clockMillis) {
+      LedgerState state, @Nullable ProducerKey producerKey, long clockMillis) {
     long usableBytes = usage.getUsableBytes();
     long reserveBytes = DISK_RESERVE_BYTES + usage.estimateInFlightBytes();
     if (usableBytes >= reserveBytes) {
@@ -311,7 +314,7 @@ public final class CapacityGuard {
     String refusal =
         "a broker has %d bytes of free disk space, below the reserve of %d bytes"
             .formatted(usableBytes, reserveBytes);
-    if (!holdsOldestWindow(state, producerId, clockMillis)) {
+    if (!holdsOldestWindow(state, producerKey, clockMillis)) {
       return refusal;
     }
     return hasDiskSpaceForHolder()
@@ -324,22 +327,22 @@ public final class CapacityGuard {
 
   /** Returns whether the job's next close waits for records of this producer. */
   private boolean holdsOldestWindow(
-      LedgerState state, @Nullable String producerId, long clockMillis) {
+      LedgerState state, @Nullable ProducerKey producerKey, long clockMillis) {
     ProducerState producer =
-        producerId == null ? null : policySupplier.get().getProducers().findProducer(producerId);
+        producerKey == null ? null : policySupplier.get().getProducers().findProducer(producerKey);
     String holderName = policySupplier.get().getWatermark().findHolderName(clockMillis);
     if (holderName == null) {
       // The clock closes a live job's windows, and any producer's records those of a backfill.
       return !policySupplier.get().getWatermark().isLive();
     }
-    return holderName.equals(producerId)
+    return (producerKey != null && holderName.equals(producerKey.id()))
         || (producer != null
             && state.getPlan().getLastWindowEnd(producer.getWatermarkMillis())
                 <= state.getClosingMillis());
   }
 
-  private boolean isHolder(LedgerState state, @Nullable String producerId, long clockMillis) {
-    return producerId != null
-        && producerId.equals(policySupplier.get().getWatermark().findHolderName(clockMillis));
+  private boolean isHolder(LedgerState state, @Nullable ProducerKey producerKey, long clockMillis) {
+    return producerKey != null
+        && producerKey.id().equals(policySupplier.get().getWatermark().findHolderName(clockMillis));
   }
 }

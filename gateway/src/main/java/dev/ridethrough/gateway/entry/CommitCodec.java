@@ -8,6 +8,7 @@ import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.BlockRanges;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.batch.ResponseClaim;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
 
@@ -36,7 +37,12 @@ final class CommitCodec {
     commit.range().writeTo(writer);
     commit.storedPanes().writeTo(writer);
     writer.writeOptional(commit.summary(), summary -> summary.writeTo(writer));
-    writer.writeOptional(commit.producer(), producer -> producer.writeTo(writer));
+    writer.writeOptional(
+        commit.producer(),
+        producer -> {
+          producer.writeTo(writer);
+          writer.writeOptional(producer.instanceHash(), writer::writeLong);
+        });
     commit.blocks().writeTo(writer.writeBoolean(commit.reusesSequence()));
     if (lateArrival != null) {
       lateArrival.writeTo(writer);
@@ -53,7 +59,10 @@ final class CommitCodec {
         AcceptedRange.readFrom(reader),
         TimeRanges.readFrom(reader),
         reader.readOptional(() -> EventTimeSummary.readFrom(reader)),
-        reader.readOptional(() -> ProducerHeaders.readFrom(reader)),
+        reader.readOptional(
+            () ->
+                ProducerHeaders.readFrom(reader)
+                    .withInstanceHash(ProducerKey.readInstanceHash(reader, version))),
         reader.readBoolean(),
         version == 1 ? new BlockRanges() : BlockRanges.readFrom(reader),
         planVersion,

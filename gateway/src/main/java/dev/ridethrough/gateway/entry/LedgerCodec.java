@@ -8,6 +8,7 @@ import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.gateway.batch.BatchRejections;
 import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.batch.SourceRejections;
 import dev.ridethrough.gateway.entry.LedgerCommand.AdvanceWatermark;
@@ -176,9 +177,9 @@ public final class LedgerCodec {
       case LedgerCommand.RenewAllProducers() -> writer.writeByte(RENEW_ALL_PRODUCERS_TAG);
       case LedgerCommand.ExpireProducers(long activeMillis) ->
           writer.writeByte(EXPIRE_PRODUCERS_TAG).writeVarLong(activeMillis);
-      case RenewProducer(String id) -> writer.writeByte(RENEW_PRODUCER_TAG).writeString(id);
-      case AnnounceSequence(String id, long sequence) ->
-          writer.writeByte(ANNOUNCE_SEQUENCE_TAG).writeString(id).writeVarLong(sequence);
+      case RenewProducer(ProducerKey key) -> key.writeTo(writer.writeByte(RENEW_PRODUCER_TAG));
+      case AnnounceSequence(ProducerKey key, long sequence) ->
+          key.writeTo(writer.writeByte(ANNOUNCE_SEQUENCE_TAG)).writeVarLong(sequence);
       case CountRejections count ->
           count
               .rejections()
@@ -188,7 +189,7 @@ public final class LedgerCodec {
                       .writeOptional(count.batchId(), writer::writeLong));
       case ReportRefusal(String message) ->
           writer.writeByte(REPORT_REFUSAL_TAG).writeString(message);
-      case DeleteProducer(String id) -> writer.writeByte(DELETE_PRODUCER_TAG).writeString(id);
+      case DeleteProducer(ProducerKey key) -> key.writeTo(writer.writeByte(DELETE_PRODUCER_TAG));
       case LedgerCommand.RegisterLoad load ->
           load.summary()
               .writeTo(
@@ -253,13 +254,14 @@ public final class LedgerCodec {
       case DEFER_EXPIRY_TAG -> new LedgerCommand.DeferExpiry();
       case RENEW_ALL_PRODUCERS_TAG -> new LedgerCommand.RenewAllProducers();
       case EXPIRE_PRODUCERS_TAG -> new LedgerCommand.ExpireProducers(reader.readVarLong());
-      case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
-      case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());
+      case RENEW_PRODUCER_TAG -> new RenewProducer(ProducerKey.readFrom(reader, version));
+      case ANNOUNCE_SEQUENCE_TAG ->
+          new AnnounceSequence(ProducerKey.readFrom(reader, version), reader.readVarLong());
       case COUNT_REJECTIONS_TAG ->
           new CountRejections(
               reader.readOptional(reader::readLong), BatchRejections.readFrom(reader));
       case REPORT_REFUSAL_TAG -> new ReportRefusal(reader.readString());
-      case DELETE_PRODUCER_TAG -> new DeleteProducer(reader.readString());
+      case DELETE_PRODUCER_TAG -> new DeleteProducer(ProducerKey.readFrom(reader, version));
       case REGISTER_LOAD_TAG ->
           new LedgerCommand.RegisterLoad(reader.readVarLong(), LoadSummary.readFrom(reader));
       case FORCE_CLOSE_TAG -> new ForceClose(reader.readSignedVarLong());

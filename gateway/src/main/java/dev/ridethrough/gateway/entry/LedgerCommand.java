@@ -9,6 +9,7 @@ import dev.ridethrough.gateway.batch.BatchRejections;
 import dev.ridethrough.gateway.batch.BlockRanges;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.batch.ResponseClaim;
 import dev.ridethrough.gateway.batch.SourceAdvance;
 import dev.ridethrough.gateway.batch.SourceRejections;
@@ -106,7 +107,7 @@ public sealed interface LedgerCommand {
   record AdoptBlocks(BlockRanges blocks) implements LedgerCommand {}
 
   /** Restarts the timeout of a producer whose request ingest refused, failed or delayed. */
-  record RenewProducer(String producerId) implements ProducerEvent {}
+  record RenewProducer(ProducerKey producer) implements ProducerEvent {}
 
   /**
    * Restarts every running timeout, because a gateway cannot read the requests that wait for it.
@@ -120,9 +121,10 @@ public sealed interface LedgerCommand {
   record ExpireProducers(long activeMillis) implements ProducerEvent {}
 
   /** Reports a request in flight whose sequence may be the lowest of a producer's first run. */
-  record AnnounceSequence(String producerId, long sequence) implements ProducerEvent {}
+  record AnnounceSequence(ProducerKey producer, long sequence) implements ProducerEvent {}
 
-  record DeleteProducer(String producerId) implements ProducerEvent {}
+  /** Ends the holds that {@code producer} {@linkplain ProducerKey#includesKey includes}. */
+  record DeleteProducer(ProducerKey producer) implements ProducerEvent {}
 
   /** Applies only if {@code expectedRegistrationCount} loads have been registered before. */
   record RegisterLoad(long expectedRegistrationCount, LoadSummary summary)

@@ -11,6 +11,7 @@ import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.commit.AdmissionTable;
 import dev.ridethrough.gateway.commit.AppendGroup;
 import dev.ridethrough.gateway.commit.BatchCommitter;
@@ -78,11 +79,11 @@ final class BatchPipeline {
 
   /** Returns why a request must be refused, or null; a refusal renews the producer. */
   @Nullable String registerRequest(@Nullable ProducerHeaders producer, boolean hasRecords) {
-    String producerId = producer == null ? null : producer.id();
+    ProducerKey key = producer == null ? null : producer.getKey();
     ProducerTable producers = ledger.getPolicy().getProducers();
-    if (producerId != null
+    if (key != null
         && producers.getActiveCount() >= ProducerTable.MAX_PRODUCER_COUNT
-        && producers.findProducer(producerId) == null) {
+        && producers.findProducer(key) == null) {
       return rejectionReporter.reportRefusal(
           "the job has %d active producers, which is the limit"
               .formatted(ProducerTable.MAX_PRODUCER_COUNT));
@@ -90,13 +91,13 @@ final class BatchPipeline {
     if (producer != null) {
       leases.announceSequence(producer);
     }
-    String refusal = hasRecords ? findRefusal(producerId) : null;
+    String refusal = hasRecords ? findRefusal(key) : null;
     if (refusal != null && ledger.getPolicy().getWatermark().requiresDeclaredWatermark()) {
       refusal +=
           "; with source.mode=backfill, only Producer-Watermark or POST /watermark closes windows";
     }
-    if (refusal != null && producerId != null) {
-      leases.renewProducer(producerId);
+    if (refusal != null && key != null) {
+      leases.renewProducer(key);
     }
     if (refusal == null && hasRecords) {
       appendGroup.expectBatch();
@@ -105,15 +106,15 @@ final class BatchPipeline {
   }
 
   @Nullable String findSourceRefusal(KafkaEndpoint source) {
-    return rejectionReporter.reportRefusal(findRefusal(source.formatProducerId()));
+    return rejectionReporter.reportRefusal(findRefusal(new ProducerKey(source.formatProducerId())));
   }
 
-  private @Nullable String findRefusal(@Nullable String producerId) {
+  private @Nullable String findRefusal(@Nullable ProducerKey key) {
     LedgerState state = ledger.getState();
     String tableRefusal = state.getTableTopics().findRefusal(state.getPlan());
     return tableRefusal != null
         ? tableRefusal
-        : capacity.findRefusal(state, producerId, ledger.estimateClockMillis());
+        : capacity.findRefusal(state, key, ledger.estimateClockMillis());
   }
 
   void admitBatch(

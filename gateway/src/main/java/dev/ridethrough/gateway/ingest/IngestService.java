@@ -22,6 +22,7 @@ import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
 import dev.ridethrough.gateway.deduplication.RegisteredLoads;
@@ -169,8 +170,8 @@ public final class IngestService implements Agent {
   }
 
   /** Restarts the timeout of a producer whose request the caller refused for lack of capacity. */
-  public void renewProducer(UUID jobId, String producerId) {
-    findJob(jobId).ifPresent(job -> job.getLeases().renewProducer(producerId));
+  public void renewProducer(UUID jobId, ProducerKey producer) {
+    findJob(jobId).ifPresent(job -> job.getLeases().renewProducer(producer));
   }
 
   /** Restarts the running timeouts in all jobs, because requests may be waiting unread. */
@@ -179,8 +180,9 @@ public final class IngestService implements Agent {
   }
 
   /** Counts a sequence as completed, because its body was malformed. Best effort. */
-  public void skipSequence(UUID jobId, String producerId, long sequence) {
-    ProducerHeaders headers = new ProducerHeaders(producerId, sequence, null);
+  public void skipSequence(UUID jobId, ProducerKey producer, long sequence) {
+    ProducerHeaders headers =
+        new ProducerHeaders(producer.id(), sequence, null, producer.instanceHash());
     LedgerCommand command =
         new LedgerCommand.Commit(
             null,
@@ -306,8 +308,8 @@ public final class IngestService implements Agent {
   }
 
   /** Ends a producer's hold. An unknown ID is not an error. */
-  public void deleteProducer(UUID jobId, String producerId, Callback<IngestStatus> callback) {
-    LedgerCommand command = new LedgerCommand.DeleteProducer(producerId);
+  public void deleteProducer(UUID jobId, ProducerKey producer, Callback<IngestStatus> callback) {
+    LedgerCommand command = new LedgerCommand.DeleteProducer(producer);
     callJob(jobId, callback, job -> job.applyCommand(command, callback));
   }
 

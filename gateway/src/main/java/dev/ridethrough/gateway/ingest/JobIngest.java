@@ -143,7 +143,7 @@ final class JobIngest implements LedgerReader.Listener {
       long previousClosedMillis,
       LatePosition previousSealedPosition) {
     writer.handleEntry(
-        entry, appendTimeMillis, previousClosedMillis, previousSealedPosition, ledger.getState());
+        entry, appendTimeMillis, previousClosedMillis, previousSealedPosition, reader.getReplica());
     source.handleEntry(entry);
     schedule.handleEntry(entry);
     leases.handleEntry(entry);

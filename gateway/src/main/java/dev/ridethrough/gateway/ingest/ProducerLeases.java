@@ -3,7 +3,9 @@ package dev.ridethrough.gateway.ingest;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.ledger.LedgerClient;
@@ -60,8 +62,8 @@ final class ProducerLeases {
             writer.getWriterId(), ledger.getState().getTime().getActiveMillis());
   }
 
-  void renewProducer(String producerId) {
-    writer.renewProducer(producerId);
+  void renewProducer(ProducerKey producer) {
+    writer.renewProducer(producer);
   }
 
   void renewAllProducers() {
@@ -76,10 +78,10 @@ final class ProducerLeases {
     if (sequence == null || headers.watermarkMillis() != null) {
       return;
     }
-    ProducerState producer = ledger.getPolicy().getProducers().findProducer(headers.id());
+    ProducerState producer = ledger.getPolicy().getProducers().findProducer(headers.getKey());
     if (producer == null || producer.getRun().isBeforeStart(sequence)) {
       ledger.submitCommand(
-          new LedgerCommand.AnnounceSequence(headers.id(), sequence), _ -> {}, _ -> {});
+          new LedgerCommand.AnnounceSequence(headers.getKey(), sequence), _ -> {}, _ -> {});
     }
   }
 
@@ -87,8 +89,13 @@ final class ProducerLeases {
     return Callback.of(
         callback::handleSuccess,
         cause -> {
-          if (request.producer() != null) {
-            renewProducer(request.producer().id());
+          // A retry gets the same refusal, so it must not hold windows for as long as it is
+          // repeated.
+          boolean isDefinite =
+              cause instanceof IngestRefusedException refusal
+                  && refusal.getReason() == IngestRefusedException.Reason.RESPONSE_UNAVAILABLE;
+          if (request.producer() != null && !isDefinite) {
+            renewProducer(request.producer().getKey());
           }
           callback.handleFailure(cause);
         });

@@ -4,6 +4,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.ledger.LedgerState;
+import dev.ridethrough.gateway.watermark.ProducerState;
 import dev.ridethrough.gateway.watermark.ProducerTable;
 import java.util.HashMap;
 import java.util.List;
@@ -62,7 +63,7 @@ final class ProducerTimeoutGuard {
   @Nullable LedgerCommand checkGateways(
       LedgerState state, ProducerTable producers, List<NodeIdentity> gateways) {
     long activeMillis = state.getTime().getActiveMillis();
-    long timeoutMillis = state.getPlan().source().producerTimeoutMillis();
+    long timeoutMillis = ProducerState.getTimeoutMillis(state.getPlan().source());
     deadlineMillis =
         producers.listProducers().stream()
             .filter(producer -> !producer.isTimedOut())

@@ -3,9 +3,12 @@ package dev.ridethrough.gateway.ledger;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.gateway.entry.AppliedEntry;
+import dev.ridethrough.gateway.entry.CommandOutcome;
 import dev.ridethrough.gateway.entry.LedgerCodec;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.watermark.WatermarkPolicy;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,8 @@ public final class LedgerReplica {
 
   /** Not null while the prefix ends with an entry or snapshot of a legacy version. */
   private @Nullable LegacyConverter converter;
+
+  private List<AppliedEntry.AppliedCommand> lastCommands = List.of();
 
   /** Creates the replica of an empty ledger. */
   public LedgerReplica(JobPlan submittedPlan) {
@@ -36,7 +41,7 @@ public final class LedgerReplica {
       replica.openConverter().readSnapshot(reader, version);
     } else {
       LedgerSnapshotCodec.readState(reader, version, replica.state);
-      replica.policy.readFrom(reader);
+      replica.policy.readFrom(reader, version);
       replica.state.getResponses().readFrom(reader);
     }
     return replica;
@@ -90,8 +95,15 @@ public final class LedgerReplica {
       converter.finishConversion(policy);
       converter = null;
     }
-    policy.observeEntry(applier.applyEntry(entry, appendTimeMillis));
+    AppliedEntry applied = applier.applyEntry(entry, appendTimeMillis);
+    lastCommands = applied.commands();
+    policy.observeEntry(applied);
     return true;
+  }
+
+  /** Returns the outcome of a command of the latest entry that has no legacy version. */
+  CommandOutcome getLastOutcome(int commandIndex) {
+    return lastCommands.get(commandIndex).outcome();
   }
 
   private LegacyConverter openConverter() {

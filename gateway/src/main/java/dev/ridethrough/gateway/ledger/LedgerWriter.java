@@ -6,6 +6,8 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.gateway.batch.ProducerKey;
+import dev.ridethrough.gateway.entry.CommandOutcome;
 import dev.ridethrough.gateway.entry.LedgerCodec;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerRecord;
@@ -43,6 +45,7 @@ public final class LedgerWriter {
   public static final class Submission {
     private final LedgerCommand command;
     private boolean isApplied;
+    private CommandOutcome outcome = CommandOutcome.IGNORED;
     private long closedMillis;
     private boolean isTrimmed;
     private boolean isOutdated;
@@ -55,6 +58,10 @@ public final class LedgerWriter {
 
     public boolean isApplied() {
       return isApplied;
+    }
+
+    public CommandOutcome getOutcome() {
+      return outcome;
     }
 
     /** Returns whether the command is a commit that had no effect because of a trim. */
@@ -83,12 +90,13 @@ public final class LedgerWriter {
     }
   }
 
-  private record SentEntry(long sequence, byte[] bytes, List<Submission> submissions) {}
+  private record SentEntry(
+      long sequence, byte[] bytes, int renewalCount, List<Submission> submissions) {}
 
   private final NodeEnvironment environment;
   private final LogPartition partition;
   private final Set<Submission> queue = new LinkedHashSet<>();
-  private final SequencedSet<String> renewedProducerIds = new LinkedHashSet<>();
+  private final SequencedSet<ProducerKey> renewedProducers = new LinkedHashSet<>();
   private @Nullable SentEntry unappliedEntry;
   private long nextSequence = 1;
   private long appliedSequence;
@@ -126,7 +134,7 @@ public final class LedgerWriter {
   }
 
   public boolean hasCommands() {
-    return !queue.isEmpty() || renewedProducerIds.size() > MAX_RENEWALS_PER_ENTRY;
+    return !queue.isEmpty() || renewedProducers.size() > MAX_RENEWALS_PER_ENTRY;
   }
 
   /** Returns whether a commit of stored rows is queued or in flight. */
@@ -146,7 +154,7 @@ public final class LedgerWriter {
   }
 
   public boolean hasRenewals() {
-    return !renewedProducerIds.isEmpty();
+    return !renewedProducers.isEmpty();
   }
 
   /** Returns whether the latest entry, applied or not, stated that this gateway admits batches. */
@@ -170,9 +178,9 @@ public final class LedgerWriter {
     queue.remove(submission);
   }
 
-  public void renewProducer(String producerId) {
-    if (renewedProducerIds.size() < 2 * ProducerTable.MAX_PRODUCER_COUNT) {
-      renewedProducerIds.add(producerId);
+  public void renewProducer(ProducerKey producer) {
+    if (renewedProducers.size() < 2 * ProducerTable.MAX_PRODUCER_COUNT) {
+      renewedProducers.add(producer);
     }
   }
 
@@ -183,15 +191,16 @@ public final class LedgerWriter {
   public void sendEntry(
       boolean isAdmitting, LatePosition drainedPosition, List<LedgerCommand> proposals) {
     List<LedgerCommand> commands = new ArrayList<>();
-    while (!renewedProducerIds.isEmpty() && commands.size() < MAX_RENEWALS_PER_ENTRY) {
-      commands.add(new LedgerCommand.RenewProducer(renewedProducerIds.removeFirst()));
+    while (!renewedProducers.isEmpty() && commands.size() < MAX_RENEWALS_PER_ENTRY) {
+      commands.add(new LedgerCommand.RenewProducer(renewedProducers.removeFirst()));
     }
-    List<Submission> submissions = selectSubmissions(MAX_COMMANDS_PER_ENTRY - commands.size());
+    int renewalCount = commands.size();
+    List<Submission> submissions = selectSubmissions(MAX_COMMANDS_PER_ENTRY - renewalCount);
     for (Submission submission : submissions) {
       queue.remove(submission);
       commands.add(submission.command);
     }
-    if (!renewedProducerIds.isEmpty() || !queue.isEmpty()) {
+    if (!renewedProducers.isEmpty() || !queue.isEmpty()) {
       commands.add(new LedgerCommand.DeferExpiry());
     }
     commands.addAll(proposals);
@@ -206,7 +215,8 @@ public final class LedgerWriter {
             commands);
     sentAdmitting = isAdmitting;
     sendTimeMillis = environment.clock().getMonotonicMillis();
-    unappliedEntry = new SentEntry(entry.sequence(), LedgerCodec.encodeRecord(entry), submissions);
+    unappliedEntry =
+        new SentEntry(entry.sequence(), LedgerCodec.encodeRecord(entry), renewalCount, submissions);
     appendEntry(unappliedEntry);
   }
 
@@ -221,7 +231,7 @@ public final class LedgerWriter {
       long appendTimeMillis,
       long previousClosedMillis,
       LatePosition previousSealedPosition,
-      LedgerState state) {
+      LedgerReplica replica) {
     SentEntry sent = unappliedEntry;
     if (sent == null || entry.writerId() != getWriterId() || entry.sequence() != sent.sequence) {
       return;
@@ -230,8 +240,11 @@ public final class LedgerWriter {
     clockOffsetMillis = appendTimeMillis - sendTimeMillis - APPEND_LATENCY_MILLIS;
     appliedSequence = sent.sequence;
     unappliedEntry = null;
+    LedgerState state = replica.getState();
+    int commandIndex = sent.renewalCount;
     for (Submission submission : sent.submissions) {
       submission.isApplied = true;
+      submission.outcome = replica.getLastOutcome(commandIndex++);
       submission.closedMillis = previousClosedMillis;
       submission.isOutdated = state.getPlanState().isOutdated(submission.command);
       if (submission.command.findCommit() instanceof LedgerCommand.Commit commit) {

@@ -131,7 +131,8 @@ final class LegacyConverter {
     if (times.hasAny() && (entryVersion < 5 || state.getLoads().hasCommits())) {
       state.getLoads().addUnknownLoads(times.ranges().getLast().endMillis());
     }
-    policy.readFrom(new ByteReader(watermark.encodePolicyState(state.getClosingMillis())));
+    // The frozen rules encode their state as ledger version 6 did.
+    policy.readFrom(new ByteReader(watermark.encodePolicyState(state.getClosingMillis())), 6);
   }
 
   private CommandOutcome applyCommand(LedgerCommand command, long clockMillis) {

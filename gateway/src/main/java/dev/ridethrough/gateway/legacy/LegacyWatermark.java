@@ -7,6 +7,7 @@ import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.entry.CommandOutcome;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
@@ -86,19 +87,19 @@ public final class LegacyWatermark {
       applyCommit(commit, outcome, closingMillis);
     }
     switch (command) {
-      case LedgerCommand.RenewProducer(String id) -> {
+      case LedgerCommand.RenewProducer(ProducerKey(String id, _)) -> {
         if (producers.registerProducer(id, closingMillis) instanceof LegacyProducer producer) {
           producer.restartTimeout(time.getActiveMillis());
         }
       }
-      case LedgerCommand.AnnounceSequence(String id, long sequence) -> {
+      case LedgerCommand.AnnounceSequence(ProducerKey(String id, _), long sequence) -> {
         if (producers.registerProducer(id, closingMillis) instanceof LegacyProducer producer) {
           producer.getRun().announceSequence(sequence);
         }
       }
       case LedgerCommand.RenewAllProducers _, LedgerCommand.RemoveWriter _ -> restartTimeouts();
       case LedgerCommand.ExpireProducers(long activeMillis) -> producers.allowExpiry(activeMillis);
-      case LedgerCommand.DeleteProducer(String id) -> producers.deleteProducer(id);
+      case LedgerCommand.DeleteProducer(ProducerKey(String id, _)) -> producers.deleteProducer(id);
       case LedgerCommand.ForceClose close ->
           forcedMillis = Math.max(forcedMillis, close.clampTime(clockMillis));
       case LegacyCommand.VerifyHistory history when history.closedMillis() > closingMillis ->

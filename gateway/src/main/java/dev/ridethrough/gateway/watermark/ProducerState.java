@@ -6,6 +6,7 @@ import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.batch.EventTimeTracker;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
 import dev.ridethrough.gateway.entry.LedgerTime;
 import java.util.function.Supplier;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Any state to {@code AWAITING_SEQUENCE}: a commit skips a sequence, and none was missing.
- *   <li>{@code AWAITING_SEQUENCE} to {@code ACTIVE}: the watermark changes, or backfill rows are
- *       stored from which it is not derived.
+ *   <li>{@code AWAITING_SEQUENCE} to {@code ACTIVE}: the watermark changes, the event time of a
+ *       commit without one advances, or backfill rows are stored from which it is not derived.
  *   <li>{@code ACTIVE} or {@code AWAITING_SEQUENCE} to {@code TIMED_OUT}: an {@code
  *       ExpireProducers} command follows the end of the timeout.
  *   <li>{@code TIMED_OUT} to {@code ACTIVE}: a renewal, a stored row, a new run, or a change of the
@@ -46,6 +47,12 @@ public final class ProducerState {
     DECLARED
   }
 
+  /**
+   * Exceeds the second of a {@code Retry-After}, and that in which a gateway notices a slow
+   * request.
+   */
+  private static final long MIN_TIMEOUT_MILLIS = 2_000;
+
   /** How long a run that lacks sequence 0 waits for an earlier request to reach a gateway. */
   private static final long RUN_START_DELAY_MILLIS = 1_000;
 
@@ -57,7 +64,7 @@ public final class ProducerState {
 
   private final Supplier<SourcePlan> source;
   private final LedgerTime time;
-  private final String id;
+  private final ProducerKey key;
   private SequenceRun run = new SequenceRun();
   private State state = State.ACTIVE;
   private WatermarkOrigin origin = WatermarkOrigin.PROVISIONAL;
@@ -69,16 +76,19 @@ public final class ProducerState {
   /** Whether the watermark omits the run's latest advance, which the job has not confirmed. */
   private boolean hasPendingJump;
 
-  ProducerState(Supplier<SourcePlan> source, LedgerTime time, String id, long watermarkMillis) {
+  ProducerState(
+      Supplier<SourcePlan> source, LedgerTime time, ProducerKey key, long watermarkMillis) {
     this.source = source;
     this.time = time;
-    this.id = id;
+    this.key = key;
     this.watermarkMillis = watermarkMillis;
     renewalActiveMillis = time.getActiveMillis();
   }
 
-  static ProducerState readFrom(ByteReader reader, Supplier<SourcePlan> source, LedgerTime time) {
-    ProducerState producer = new ProducerState(source, time, reader.readString(), 0);
+  static ProducerState readFrom(
+      ByteReader reader, int ledgerVersion, Supplier<SourcePlan> source, LedgerTime time) {
+    ProducerState producer =
+        new ProducerState(source, time, ProducerKey.readFrom(reader, ledgerVersion), 0);
     producer.run = SequenceRun.readFrom(reader);
     producer.origin = WatermarkOrigin.values()[reader.readByte()];
     producer.watermarkMillis = reader.readVarLong();
@@ -91,15 +101,24 @@ public final class ProducerState {
   }
 
   void writeTo(ByteWriter writer) {
-    run.writeTo(writer.writeString(id));
+    run.writeTo(key.writeTo(writer));
     writer.writeByte(origin.ordinal()).writeVarLong(watermarkMillis);
     writer.writeVarLong(renewalActiveMillis).writeVarLong(commitActiveMillis);
     writer.writeVarLong(runStartActiveMillis).writeByte(state.ordinal());
     writer.writeBoolean(hasPendingJump);
   }
 
+  /** Returns the time for which a producer holds windows without progress. */
+  public static long getTimeoutMillis(SourcePlan source) {
+    return Math.max(MIN_TIMEOUT_MILLIS, source.producerTimeoutMillis());
+  }
+
   public String getId() {
-    return id;
+    return key.id();
+  }
+
+  ProducerKey getKey() {
+    return key;
   }
 
   public long getWatermarkMillis() {
@@ -143,6 +162,7 @@ public final class ProducerState {
     boolean hasRows = commit.storedPanes().hasAny();
     boolean hadGap = run.hasGap();
     boolean wasTimedOut = isTimedOut();
+    long previousReachedMillis = run.getTracker().getReachedMillis();
     boolean isBackfill =
         !jobWatermark.isLive()
             && summary != null
@@ -150,6 +170,9 @@ public final class ProducerState {
                 < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
     boolean ignoresEventTimes = jobWatermark.requiresDeclaredWatermark();
     updateProgress(headers, commit, ignoresEventTimes ? null : summary, jobWatermark, isBackfill);
+    if (headers.watermarkMillis() == null && hasAdvancedFrom(previousReachedMillis)) {
+      enterState(State.ACTIVE);
+    }
     if (ignoresEventTimes && hasRows && !isDeclared()) {
       // Nothing shows its progress, so it holds every open window.
       watermarkMillis = closingMillis;
@@ -188,7 +211,8 @@ public final class ProducerState {
   void checkTimeout(long expiryActiveMillis, boolean mayDeferRunStart) {
     long expiryMillis =
         (isTimedOut() ? time.getActiveMillis() : expiryActiveMillis)
-            - source.get().producerTimeoutMillis();
+            - getTimeoutMillis(source.get());
+    long previousReachedMillis = run.getTracker().getReachedMillis();
     long startMillis =
         runStartActiveMillis + (mayDeferRunStart && !isDeclared() ? RUN_START_EXTENSION_MILLIS : 0);
     // The watermark cannot move before the run starts, so the run starts before the timeout.
@@ -197,19 +221,34 @@ public final class ProducerState {
       long activityMillis = Math.max(renewalActiveMillis, commitActiveMillis);
       run.startAtFirstSequence(time.getAppendTimeMillis());
       if (!isDeclared()) {
-        deriveWatermark();
+        deriveWatermarkAfterWait(previousReachedMillis);
       }
       renewalActiveMillis = Math.min(renewalActiveMillis, activityMillis);
     }
     if (renewalActiveMillis <= expiryMillis
         && run.skipGaps(time.getAppendTimeMillis())
         && !isDeclared()) {
-      deriveWatermark();
+      deriveWatermarkAfterWait(previousReachedMillis);
       renewalActiveMillis = Math.min(renewalActiveMillis, commitActiveMillis);
     }
     if (renewalActiveMillis <= expiryMillis) {
       state = State.TIMED_OUT;
     }
+  }
+
+  private void deriveWatermarkAfterWait(long previousReachedMillis) {
+    deriveWatermark();
+    if (hasAdvancedFrom(previousReachedMillis)) {
+      enterState(State.ACTIVE);
+    }
+  }
+
+  /**
+   * An advance is progress also while the watermark does not change, because it was declared, or
+   * derived with a shorter {@code watermark_delay}.
+   */
+  private boolean hasAdvancedFrom(long previousReachedMillis) {
+    return !isTimedOut() && run.getTracker().getReachedMillis() > previousReachedMillis;
   }
 
   private boolean isDeclared() {
@@ -272,7 +311,7 @@ public final class ProducerState {
       long startDelayMillis) {
     commitActiveMillis = time.getActiveMillis();
     boolean isRecentRun =
-        commitActiveMillis - runStartActiveMillis < source.get().producerTimeoutMillis();
+        commitActiveMillis - runStartActiveMillis < getTimeoutMillis(source.get());
     if (run.getNextSequence() == 0 && !run.isStartUndecided()) {
       runStartActiveMillis = commitActiveMillis + startDelayMillis;
     } else if (headers.sequence() != null && run.precedesAllAnswers(headers.sequence())) {

@@ -3,6 +3,7 @@ package dev.ridethrough.gateway.watermark;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.entry.LedgerTime;
 import java.util.Collection;
@@ -18,10 +19,13 @@ public final class ProducerTable {
 
   private final Supplier<SourcePlan> source;
   private final LedgerTime time;
-  private final Map<String, ProducerState> producers = new LinkedHashMap<>();
+  private final Map<ProducerKey, ProducerState> producers = new LinkedHashMap<>();
 
   private @Nullable ProducerState holder;
+
+  /** Never decreases, so it includes the producers that have been removed. */
   private long maxDeclaredWatermarkMillis;
+
   private int activeCount;
   private boolean hasUndecidedRunStart;
 
@@ -33,30 +37,32 @@ public final class ProducerTable {
     this.time = time;
   }
 
-  void readFrom(ByteReader reader) {
+  void readFrom(ByteReader reader, int ledgerVersion) {
     reader
-        .readList(() -> ProducerState.readFrom(reader, source, time))
-        .forEach(producer -> producers.put(producer.getId(), producer));
+        .readList(() -> ProducerState.readFrom(reader, ledgerVersion, source, time))
+        .forEach(producer -> producers.put(producer.getKey(), producer));
+    maxDeclaredWatermarkMillis = ledgerVersion >= 7 ? reader.readVarLong() : 0;
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeList(producers.values(), producer -> producer.writeTo(writer));
+    writer.writeVarLong(maxDeclaredWatermarkMillis);
   }
 
   public Collection<ProducerState> listProducers() {
     return producers.values();
   }
 
-  public @Nullable ProducerState findProducer(String id) {
-    return producers.get(id);
+  public @Nullable ProducerState findProducer(ProducerKey key) {
+    return producers.get(key);
   }
 
   /**
    * Returns the producer, or null if the table is full. A new producer holds every window after
    * {@code closingMillis} until it has a watermark.
    */
-  @Nullable ProducerState registerProducer(String id, long closingMillis) {
-    ProducerState producer = producers.get(id);
+  @Nullable ProducerState registerProducer(ProducerKey key, long closingMillis) {
+    ProducerState producer = producers.get(key);
     if (producer != null) {
       return producer;
     }
@@ -64,13 +70,18 @@ public final class ProducerTable {
         && !producers.values().removeIf(ProducerState::isTimedOut)) {
       return null;
     }
-    producer = new ProducerState(source, time, id, closingMillis);
-    producers.put(id, producer);
+    producer = new ProducerState(source, time, key, closingMillis);
+    producers.put(key, producer);
     return producer;
   }
 
-  void deleteProducer(String id) {
-    producers.remove(id);
+  void deleteProducer(ProducerKey key) {
+    producers.keySet().removeIf(key::includesKey);
+  }
+
+  /** Must follow each commit, because the same entry may delete its producer. */
+  void addDeclaredWatermark(long watermarkMillis) {
+    maxDeclaredWatermarkMillis = Math.max(maxDeclaredWatermarkMillis, watermarkMillis);
   }
 
   /** Gives every producer that has not timed out a whole timeout again. */
@@ -78,7 +89,8 @@ public final class ProducerTable {
     for (ProducerState producer : producers.values()) {
       if (!producer.isTimedOut()) {
         producer.restartTimeout(time.getActiveMillis());
-        producer.postponeRunStart(time.getActiveMillis() + source.get().producerTimeoutMillis());
+        producer.postponeRunStart(
+            time.getActiveMillis() + ProducerState.getTimeoutMillis(source.get()));
       }
     }
   }
@@ -104,12 +116,10 @@ public final class ProducerTable {
   /** Recomputes the values that the getters return. */
   void updateHolder(long closingMillis) {
     holder = null;
-    maxDeclaredWatermarkMillis = 0;
     activeCount = 0;
     hasUndecidedRunStart = false;
     for (ProducerState producer : producers.values()) {
-      maxDeclaredWatermarkMillis =
-          Math.max(maxDeclaredWatermarkMillis, producer.getDeclaredWatermarkMillis());
+      addDeclaredWatermark(producer.getDeclaredWatermarkMillis());
       if (!producer.isTimedOut()) {
         activeCount++;
         hasUndecidedRunStart |= producer.getRun().isStartUndecided();

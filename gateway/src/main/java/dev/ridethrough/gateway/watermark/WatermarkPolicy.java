@@ -6,6 +6,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.entry.AppliedEntry;
 import dev.ridethrough.gateway.entry.CommandOutcome;
 import dev.ridethrough.gateway.entry.LedgerCommand;
@@ -58,10 +59,10 @@ public final class WatermarkPolicy {
     watermark = new JobWatermark(planSupplier, time, producers, source);
   }
 
-  public void readFrom(ByteReader reader) {
+  public void readFrom(ByteReader reader, int ledgerVersion) {
     decidedMillis = reader.readVarLong();
     closingMillis = reader.readVarLong();
-    producers.readFrom(reader);
+    producers.readFrom(reader, ledgerVersion);
     watermark.readFrom(reader);
     producers.updateHolder(closingMillis);
   }
@@ -148,13 +149,13 @@ public final class WatermarkPolicy {
     switch (command) {
       case Commit commit -> observeCommit(commit, outcome);
       case LedgerCommand.CommitSource source -> observeCommit(source.commit(), outcome);
-      case LedgerCommand.RenewProducer(String id) -> {
-        if (producers.registerProducer(id, closingMillis) instanceof ProducerState producer) {
+      case LedgerCommand.RenewProducer(ProducerKey key) -> {
+        if (producers.registerProducer(key, closingMillis) instanceof ProducerState producer) {
           producer.restartTimeout(time.getActiveMillis());
         }
       }
-      case LedgerCommand.AnnounceSequence(String id, long sequence) -> {
-        if (producers.registerProducer(id, closingMillis) instanceof ProducerState producer) {
+      case LedgerCommand.AnnounceSequence(ProducerKey key, long sequence) -> {
+        if (producers.registerProducer(key, closingMillis) instanceof ProducerState producer) {
           producer.getRun().announceSequence(sequence);
         }
       }
@@ -162,7 +163,7 @@ public final class WatermarkPolicy {
       case LedgerCommand.RenewAllProducers _, LedgerCommand.RemoveWriter _ ->
           producers.restartTimeouts();
       case LedgerCommand.ExpireProducers(long activeMillis) -> producers.allowExpiry(activeMillis);
-      case LedgerCommand.DeleteProducer(String id) -> producers.deleteProducer(id);
+      case LedgerCommand.DeleteProducer(ProducerKey key) -> producers.deleteProducer(key);
       case LedgerCommand.ForceClose close -> {
         watermark.forceWatermark(close.clampTime(clockMillis));
         decideWatermark(close.clampTime(clockMillis));
@@ -179,9 +180,10 @@ public final class WatermarkPolicy {
       watermark.addBatch(commit.summary(), newPanes, headers);
     }
     if (headers != null
-        && producers.registerProducer(headers.id(), closingMillis)
+        && producers.registerProducer(headers.getKey(), closingMillis)
             instanceof ProducerState producer) {
       producer.applyCommit(headers, commit, watermark, closingMillis);
+      producers.addDeclaredWatermark(producer.getDeclaredWatermarkMillis());
     }
   }
 

@@ -6,6 +6,8 @@ import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.entry.LedgerTime;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -19,6 +21,11 @@ public final class WriterTable {
 
   /** The longest active time that a close waits for a gateway that keeps writing entries. */
   private static final long DRAIN_TIMEOUT_MILLIS = 5_000;
+
+  /**
+   * Of the writers without an entry for 10 minutes, the latest are kept from ledger version 7 on.
+   */
+  private static final int MAX_IDLE_WRITER_COUNT = 256;
 
   private static final class Writer {
     long sequence;
@@ -110,10 +117,7 @@ public final class WriterTable {
     author.sequence = entry.sequence();
     author.isAdmitting = entry.isAdmitting();
     author.entryActiveMillis = activeMillis;
-    writers
-        .values()
-        .removeIf(
-            writer -> activeMillis - writer.entryActiveMillis > ResponseTable.RETENTION_MILLIS);
+    removeIdleWriters(entry.version() >= 7 ? MAX_IDLE_WRITER_COUNT : 0);
 
     LatePosition minDrainedPosition = position;
     hasNewSilentWriter = false;
@@ -130,6 +134,25 @@ public final class WriterTable {
       }
     }
     return minDrainedPosition;
+  }
+
+  /** A paused writer appends its last entry again, which only its sequence shows to be a copy. */
+  private void removeIdleWriters(int maxIdleCount) {
+    long idleMillis = time.getActiveMillis() - ResponseTable.RETENTION_MILLIS;
+    int idleCount = 0;
+    for (Writer writer : writers.values()) {
+      if (writer.entryActiveMillis < idleMillis) {
+        writer.isAdmitting = false;
+        idleCount++;
+      }
+    }
+    for (; idleCount > maxIdleCount; idleCount--) {
+      writers
+          .values()
+          .remove(
+              Collections.min(
+                  writers.values(), Comparator.comparingLong(writer -> writer.entryActiveMillis)));
+    }
   }
 
   private static boolean hasTimedOut(Writer writer, long activeMillis) {

@@ -20,14 +20,14 @@
  * <ul>
  *   <li>after {@code DELETE /v1/jobs/{job}/producers/{id}};
  *   <li>while its watermark is behind windows that have closed;
- *   <li>when its watermark has stood still for {@code source.producer_timeout} (10 s). Time in
- *       which ingest is unavailable does not count. The timeout starts again when one of the
- *       producer's requests is refused with 429, fails, or takes a second to upload or to be
- *       answered; when a gateway in use fails; while requests wait for a gateway's CPU, or for it
- *       to accept their connections; and after an outage of more than 5 s. A producer that has
- *       timed out holds windows again with its next acknowledged record. In a backfill, a {@code
- *       Producer-Watermark} also holds while its producer stores records that are over a minute
- *       behind the clock.
+ *   <li>when its watermark, and without {@code Producer-Watermark} also its event time, has stood
+ *       still for {@code source.producer_timeout} (10 s, and at least 2 s). Time in which ingest is
+ *       unavailable does not count. The timeout starts again when one of the producer's requests is
+ *       refused with 429, fails, or takes a second to upload or to be answered; when a gateway in
+ *       use fails; while requests wait for a gateway's CPU, or for it to accept their connections;
+ *       and after an outage of more than 5 s. A producer that has timed out holds windows again
+ *       with its next acknowledged record. In a backfill, a {@code Producer-Watermark} also holds
+ *       while its producer stores records that are over a minute behind the clock.
  * </ul>
  *
  * <h2>Wrong clocks</h2>

@@ -6,6 +6,7 @@ import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -151,7 +152,9 @@ class BackfillClosingTest {
     fixture.<IngestStatus>callGateway(
         1,
         (gateway, callback) ->
-            gateway.service().deleteProducer(IngestFixture.JOB_ID, "slow", callback));
+            gateway
+                .service()
+                .deleteProducer(IngestFixture.JOB_ID, new ProducerKey("slow"), callback));
     assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 40_000);
   }
 

@@ -6,6 +6,7 @@ import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -22,7 +23,8 @@ class OverloadedGatewayHoldTest {
   /** The other producers are behind closed windows, so that only producer {@code a} holds any. */
   @BeforeEach
   void startHold() {
-    callService(0, service -> OTHER_IDS.forEach(id -> service.renewProducer(JOB_ID, id)));
+    callService(
+        0, service -> OTHER_IDS.forEach(id -> service.renewProducer(JOB_ID, new ProducerKey(id))));
     fixture.scheduler.runFor(1_500);
     fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS));
     fixture.scheduler.runFor(15_000);
@@ -36,8 +38,8 @@ class OverloadedGatewayHoldTest {
     callService(
         1,
         service -> {
-          OTHER_IDS.forEach(id -> service.renewProducer(JOB_ID, id));
-          service.renewProducer(JOB_ID, "a");
+          OTHER_IDS.forEach(id -> service.renewProducer(JOB_ID, new ProducerKey(id)));
+          service.renewProducer(JOB_ID, new ProducerKey("a"));
         });
 
     assertRetryIsAccepted();
@@ -50,7 +52,7 @@ class OverloadedGatewayHoldTest {
         1,
         service -> {
           for (int index = 0; index < 8_000; index++) {
-            service.deleteProducer(JOB_ID, "unknown", Callback.ignoreOutcome());
+            service.deleteProducer(JOB_ID, new ProducerKey("unknown"), Callback.ignoreOutcome());
           }
           service.renewAllProducers();
         });
@@ -60,7 +62,7 @@ class OverloadedGatewayHoldTest {
 
   @Test
   void keepsHoldIfGatewayThatHasOnlyRefusedRequestsIsSilentAtDeadline() {
-    callService(1, service -> service.renewProducer(JOB_ID, "a"));
+    callService(1, service -> service.renewProducer(JOB_ID, new ProducerKey("a")));
     fixture.scheduler.runFor(9_000);
     fixture.getGateway(1).pauseProcess(20_000);
 

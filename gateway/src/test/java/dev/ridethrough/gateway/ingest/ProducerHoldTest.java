@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,8 @@ class ProducerHoldTest {
   @Test
   void keepsDeclaredWatermarkAfterMalformedRequest() {
     fixture.postHistory(new ProducerHeaders("a", 0L, HISTORY_MILLIS), 1, 41, 42);
-    fixture.callGateway(0, (gateway, _) -> gateway.service().skipSequence(JOB_ID, "a", 1));
+    fixture.callGateway(
+        0, (gateway, _) -> gateway.service().skipSequence(JOB_ID, new ProducerKey("a"), 1));
 
     assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS);
   }
@@ -130,7 +132,9 @@ class ProducerHoldTest {
   void renewsMoreProducersThanFitInOneEntry() {
     List<String> ids = IntStream.range(0, 2_500).mapToObj(index -> "p" + index).toList();
     fixture.callGateway(
-        0, (gateway, _) -> ids.forEach(id -> gateway.service().renewProducer(JOB_ID, id)));
+        0,
+        (gateway, _) ->
+            ids.forEach(id -> gateway.service().renewProducer(JOB_ID, new ProducerKey(id))));
     fixture.scheduler.runFor(1_500);
 
     assertThat(fixture.getStatus(1).producers().size()).isEqualTo(ids.size());
@@ -173,7 +177,8 @@ class ProducerHoldTest {
     deleteProducer("a");
 
     fixture.awaitResult(abandoned);
-    fixture.callGateway(1, (gateway, _) -> gateway.service().renewProducer(JOB_ID, "a"));
+    fixture.callGateway(
+        1, (gateway, _) -> gateway.service().renewProducer(JOB_ID, new ProducerKey("a")));
     fixture.scheduler.runFor(1_000);
 
     assertThat(fixture.getStatus(0).producers()).isEmpty();
@@ -239,7 +244,9 @@ class ProducerHoldTest {
   private void deleteProducer(String id) {
     fixture.<IngestStatus>awaitResult(
         fixture.callGateway(
-            0, (gateway, callback) -> gateway.service().deleteProducer(JOB_ID, id, callback)));
+            0,
+            (gateway, callback) ->
+                gateway.service().deleteProducer(JOB_ID, new ProducerKey(id), callback)));
   }
 
   @Test

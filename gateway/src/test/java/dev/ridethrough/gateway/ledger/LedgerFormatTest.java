@@ -11,6 +11,7 @@ import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.BlockRanges;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.batch.RejectedCodec;
 import dev.ridethrough.gateway.batch.RejectedRecord;
 import dev.ridethrough.gateway.entry.EndpointRole;
@@ -62,8 +63,8 @@ class LedgerFormatTest {
                   0,
                   null,
                   null),
-              new LedgerCommand.RenewProducer("a"),
-              new LedgerCommand.DeleteProducer("b"),
+              new LedgerCommand.RenewProducer(new ProducerKey("a")),
+              new LedgerCommand.DeleteProducer(new ProducerKey("b")),
               new LedgerCommand.ForceClose(TIME_MILLIS),
               new LedgerCommand.RemoveWriter(6),
               new LedgerCommand.SetEndpointError(EndpointRole.SINK, "c"),

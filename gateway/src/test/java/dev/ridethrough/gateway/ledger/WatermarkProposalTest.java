@@ -8,6 +8,7 @@ import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.BlockRanges;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.entry.LedgerCodec;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerCommand.AdvanceWatermark;
@@ -86,8 +87,8 @@ class WatermarkProposalTest {
     return Stream.of(
             createHeartbeat("a", WINDOW_END_MILLIS - 1),
             createHeartbeat("a", null),
-            new LedgerCommand.RenewProducer("a"),
-            new LedgerCommand.AnnounceSequence("a", 0))
+            new LedgerCommand.RenewProducer(new ProducerKey("a")),
+            new LedgerCommand.AnnounceSequence(new ProducerKey("a"), 0))
         .flatMap(hold -> Stream.of(Arguments.of(hold, 0), Arguments.of(hold, 100)));
   }
 
@@ -118,7 +119,7 @@ class WatermarkProposalTest {
     applyEntry(proposeCommands());
     assertThat(replica.getState().getClosingMillis()).isEqualTo(20_000);
 
-    applyEntry(List.of(new LedgerCommand.DeleteProducer("a")));
+    applyEntry(List.of(new LedgerCommand.DeleteProducer(new ProducerKey("a"))));
     applyEntry(proposeCommands());
 
     assertThat(replica.getState().getClosingMillis()).isEqualTo(90_000);

@@ -210,6 +210,19 @@ public final class ServerRequest {
     return connection.hasClientClosed();
   }
 
+  /**
+   * Refuses a change that its client has abandoned. A retry may have made it on another gateway,
+   * and this attempt would then undo the changes after that retry.
+   */
+  public void checkClientConnected() {
+    if (hasClientClosed()) {
+      throw new ProblemException(
+          HttpResponseStatus.REQUEST_TIMEOUT,
+          "the client has closed its connection, so the request may be outdated and has no effect;"
+              + " keep the connection open until the response");
+    }
+  }
+
   /** It is unknown whether a client that was not told to continue sends its body. */
   boolean allowsNextRequest() {
     return supportsChunks()

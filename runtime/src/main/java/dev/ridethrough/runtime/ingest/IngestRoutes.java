@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.batch.RejectedRecord;
 import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.gateway.ingest.IngestStatus;
@@ -113,6 +114,8 @@ public final class IngestRoutes {
   private void closeWindows(ServerRequest request, ServerResponse response) throws IOException {
     long timeMillis = parseWatermark(request.openBody().readNBytes(MAX_WATERMARK_BODY_BYTES));
     UUID jobId = resolveJobId(request);
+    // A time in the future acts as the present, which the delay of a request would move.
+    request.checkClientConnected();
     IngestStatus status =
         client.callService(
             (service, callback) -> service.closeWindows(jobId, timeMillis, callback));
@@ -121,9 +124,15 @@ public final class IngestRoutes {
 
   private void deleteProducer(ServerRequest request, ServerResponse response) {
     UUID jobId = resolveJobId(request);
-    String producerId = ProducerHeaderParser.checkId(request.getPathParameter("id"));
+    ProducerKey producer =
+        new ProducerKey(
+            ProducerHeaderParser.checkId(request.getPathParameter("id")),
+            ProducerHeaderParser.parseInstanceHash(request));
+    if (producer.instanceHash() == null) {
+      request.checkClientConnected();
+    }
     client.<IngestStatus>callService(
-        (service, callback) -> service.deleteProducer(jobId, producerId, callback));
+        (service, callback) -> service.deleteProducer(jobId, producer, callback));
     response.sendNoContent();
   }
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.ServerRequest;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the {@code Producer-*} headers. A malformed value ends the request with 400. */
 final class ProducerHeaderParser {
   private static final String ID = "Producer-Id";
+  private static final String INSTANCE = "Producer-Instance";
   private static final String SEQUENCE = "Producer-Sequence";
   private static final String WATERMARK = "Producer-Watermark";
 
@@ -25,8 +27,9 @@ final class ProducerHeaderParser {
     String sequence = request.findHeader(SEQUENCE);
     String watermark = request.findHeader(WATERMARK);
     if (id == null) {
-      if (sequence != null || watermark != null) {
-        throw createBadRequest("Producer-Sequence and Producer-Watermark require Producer-Id");
+      if (sequence != null || watermark != null || request.findHeader(INSTANCE) != null) {
+        throw createBadRequest(
+            "Producer-Instance, Producer-Sequence and Producer-Watermark require Producer-Id");
       }
       return null;
     }
@@ -37,7 +40,13 @@ final class ProducerHeaderParser {
     return new ProducerHeaders(
         checkId(id),
         sequence == null ? null : parseSequence(sequence),
-        watermark == null ? null : TimeParameters.parseTime(WATERMARK, watermark));
+        watermark == null ? null : TimeParameters.parseTime(WATERMARK, watermark),
+        parseInstanceHash(request));
+  }
+
+  static @Nullable Long parseInstanceHash(ServerRequest request) {
+    String instance = request.findHeader(INSTANCE);
+    return instance == null ? null : Hashing.xxh3_64().hashCharsToLong(instance);
   }
 
   static String checkId(String id) {

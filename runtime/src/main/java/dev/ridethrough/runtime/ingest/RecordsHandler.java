@@ -22,7 +22,6 @@ import dev.ridethrough.runtime.http.ServerRequest;
 import dev.ridethrough.runtime.http.ServerResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -41,10 +40,6 @@ final class RecordsHandler implements Handler {
 
   private static final long MAX_DIRECT_BODY_BYTES = 256 << 20;
   private static final double ROW_POOL_SHARE = 0.45;
-  private static final String REPEATED_BODY_WARNING =
-      "this body was already accepted in part, so its records are not counted again. Do not retry a"
-          + " 422; add ?rejection_status=200 to the URL if the sender retries every error, or send"
-          + " Producer-Id and Producer-Sequence if equal bodies are separate batches";
 
   private static final Set<HttpResponseStatus> MALFORMED_STATUSES =
       Set.of(
@@ -113,14 +108,10 @@ final class RecordsHandler implements Handler {
         batch = batch.deduplicatePartialAcceptance();
       }
       BatchAttempt attempt = new BatchAttempt(client, target.jobId, batch, body, rowMemory);
-      List<String> warnings =
-          new ArrayList<>(attempt.parseBody(getContentType(request), target.plan));
+      List<String> warnings = attempt.parseBody(getContentType(request), target.plan);
       JobPrecondition.fromRequest(request).checkConnection(target.isNameReused);
       BatchAttempt.Outcome outcome = attempt.storeRows(turn, wasPredictable);
       wasPredictable = PredictedBatch.isPredictable(outcome.admission());
-      if (outcome.admission().isRepeat() && batch.batchId() == null) {
-        warnings.add(REPEATED_BODY_WARNING);
-      }
       counters.countReply(outcome.admission(), outcome.reply());
       // A client that does not read its reply must not keep its hold.
       hold.close();
@@ -223,13 +214,13 @@ final class RecordsHandler implements Handler {
         || status.equals(HttpResponseStatus.REQUEST_TIMEOUT)) {
       renewProducer(target, producer);
     } else if (MALFORMED_STATUSES.contains(status) && sequence != null) {
-      client.runService(service -> service.skipSequence(target.jobId, producer.id(), sequence));
+      client.runService(service -> service.skipSequence(target.jobId, producer.getKey(), sequence));
     }
   }
 
   private void renewProducer(Target target, @Nullable ProducerHeaders producer) {
     if (producer != null) {
-      client.submitAction(service -> service.renewProducer(target.jobId, producer.id()));
+      client.submitAction(service -> service.renewProducer(target.jobId, producer.getKey()));
     }
   }
 

@@ -14,6 +14,7 @@ import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.ingest.IngestService;
 import dev.ridethrough.gateway.ingest.IngestStatus;
 import dev.ridethrough.simulation.check.CountedRows;
@@ -114,7 +115,8 @@ final class SimulatedProducer {
       context
           .openConnection()
           .<IngestStatus>sendRequest(
-              (gateway, callback) -> gateway.getIngestService().deleteProducer(jobId, id, callback),
+              (gateway, callback) ->
+                  gateway.getIngestService().deleteProducer(jobId, new ProducerKey(id), callback),
               Callback.ignoreOutcome());
     }
   }
@@ -181,6 +183,10 @@ final class SimulatedProducer {
         "P1: %s does not account for %d rows",
         reply,
         batch.rows.size());
+    checkPromise(
+        producerId != null || batch.rejectedIndexes == null,
+        "P1: an equal body of %s was acknowledged again, although it counts once",
+        batch.rows);
     checkPromise(
         batch.rejectedIndexes == null || batch.rejectedIndexes.equals(rejectedIndexes),
         "P1: the retry of %s rejected %s, and the first reply rejected %s",

@@ -18,6 +18,7 @@ import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.ingest.IngestStatus;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultPage;
@@ -161,7 +162,8 @@ final class SampleCluster {
     }
     while (findSnapshotOffset(ledger) == 0) {
       this.<IngestStatus>callGateway(
-          (node, callback) -> node.getIngestService().deleteProducer(jobId, "absent", callback));
+          (node, callback) ->
+              node.getIngestService().deleteProducer(jobId, new ProducerKey("absent"), callback));
       cluster.getScheduler().runFor(500);
     }
     long trimOffset = findSnapshotOffset(ledger) - 2;

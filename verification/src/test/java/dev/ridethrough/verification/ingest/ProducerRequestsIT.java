@@ -74,17 +74,16 @@ class ProducerRequestsIT {
   @Test
   void countsAnonymousBodyOnceWhenIts422IsRetriedOnAnotherGateway() {
     String body = formatHistory(0) + "7,yesterday,1\n";
-    JsonNode first = job.postCsv(body).requireStatus(422).parseJson();
+    job.postCsv(body).requireStatus(422);
 
     JsonNode retry =
         job.selectGateway(SharedCluster.getCluster().getGateway(1))
             .postCsv(body)
-            .requireStatus(422)
+            .requireStatus(409)
             .parseJson();
     job.closeWindows(HISTORY_MILLIS + 2_000);
 
-    assertThat(retry.get("rejected")).isEqualTo(first.get("rejected"));
-    assertThat(retry.at("/warnings/0").asString()).contains("not counted again");
+    assertThat(retry.get("detail").asString()).contains("rejection_status=200");
     assertThat(job.waitForRowCount(HISTORY_MILLIS)).isOne();
   }
 
@@ -117,6 +116,30 @@ class ProducerRequestsIT {
 
     attempt.apply(1).requireStatus(412);
     assertThat(attempt.apply(0).requireStatus(422).body()).isEqualTo(firstBody);
+  }
+
+  @Test
+  void deletesOnlyTheNamedInstanceOfAProducer() throws IOException {
+    for (int instance = 1; instance <= 2; instance++) {
+      job.postCsv(
+              CSV_HEADER,
+              "Producer-Id",
+              "p",
+              "Producer-Instance",
+              "run-" + instance,
+              "Producer-Watermark",
+              Long.toString(instance * 1_000L))
+          .requireStatus(200);
+    }
+
+    try (Socket socket = sendHead("DELETE", "/producers/p", "Producer-Instance: run-1")) {
+      assertThat(readStatusLine(socket)).contains(" 204 ");
+    }
+
+    assertThat(
+            job.gateway().getJobStatus(job.name()).get("producers").findValuesAsString("watermark"))
+        .contains("1970-01-01T00:00:02Z")
+        .doesNotContain("1970-01-01T00:00:01Z");
   }
 
   @Test
@@ -171,17 +194,24 @@ class ProducerRequestsIT {
   }
 
   private Socket startRequest(String producerId, int bodyBytes) throws IOException {
+    return sendHead(
+        "POST",
+        "/records",
+        "Content-Type: text/csv",
+        "Content-Length: " + bodyBytes,
+        "Producer-Id: " + producerId);
+  }
+
+  private Socket sendHead(String method, String path, String... headers) throws IOException {
     URI url = job.gateway().getBaseUrl();
     Socket socket = new Socket(url.getHost(), url.getPort());
     socket.setSoTimeout(30_000);
     String head =
         String.join(
             "\r\n",
-            "POST " + job.getPath("/records") + " HTTP/1.1",
+            method + " " + job.getPath(path) + " HTTP/1.1",
             "Host: " + url.getAuthority(),
-            "Content-Type: text/csv",
-            "Content-Length: " + bodyBytes,
-            "Producer-Id: " + producerId,
+            String.join("\r\n", headers),
             "\r\n");
     socket.getOutputStream().write(head.getBytes(UTF_8));
     return socket;

@@ -1,0 +1,35 @@
+package dev.ridethrough.gateway.batch;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies a hold. Processes that use one producer ID in turn have separate holds if they name
+ * their instances, so a delayed request of one does not affect the next.
+ *
+ * @param instanceHash a hash of {@code Producer-Instance}; null without that header
+ */
+public record ProducerKey(String id, @Nullable Long instanceHash) {
+  public ProducerKey(String id) {
+    this(id, null);
+  }
+
+  public static ProducerKey readFrom(ByteReader reader, int ledgerVersion) {
+    return new ProducerKey(reader.readString(), readInstanceHash(reader, ledgerVersion));
+  }
+
+  public static @Nullable Long readInstanceHash(ByteReader reader, int ledgerVersion) {
+    return ledgerVersion >= 7 ? reader.readOptional(reader::readLong) : null;
+  }
+
+  public ByteWriter writeTo(ByteWriter writer) {
+    writer.writeString(id).writeOptional(instanceHash, writer::writeLong);
+    return writer;
+  }
+
+  /** A key without an instance includes every instance of its ID. */
+  public boolean includesKey(ProducerKey other) {
+    return instanceHash == null ? id.equals(other.id) : equals(other);
+  }
+}

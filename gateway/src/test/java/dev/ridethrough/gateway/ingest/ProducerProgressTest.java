@@ -1,0 +1,187 @@
+package dev.ridethrough.gateway.ingest;
+
+import static dev.ridethrough.gateway.ingest.IngestFixture.HISTORY_MILLIS;
+import static dev.ridethrough.gateway.ingest.IngestFixture.JOB_ID;
+import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
+import dev.ridethrough.sql.UpdatePlanner;
+import java.time.Instant;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What counts as a producer's progress, and how long its hold lasts without any. */
+class ProducerProgressTest {
+  private IngestFixture fixture = new IngestFixture(1, IngestFixture.planJob("", 1));
+  private long nextSequence;
+
+  @ParameterizedTest
+  @CsvSource({"1, 30000", "1, 3000", "4, 30000", "4, 6000", "4, 3000"})
+  void keepsHoldOnBacklogThatStartsWithRecordOfFastClock(int rowCount, long clockErrorMillis) {
+    sendCurrentBatches(rowCount, 0);
+    long stallMillis = fixture.scheduler.getEpochMillis();
+    fixture.scheduler.runFor(6_000);
+    long[] times = LongStream.range(stallMillis, stallMillis + rowCount).toArray();
+    times[rowCount / 2] += clockErrorMillis;
+    fixture.postRows(createNextHeaders(), times);
+    fixture.scheduler.runFor(200);
+
+    assertThat(fixture.postRows(createNextHeaders(), stallMillis + 100)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void keepsHoldOfLaggingProducerAfterRecordOfFastClock(int rowCount) {
+    long lagMillis = 1_800;
+    sendCurrentBatches(rowCount, lagMillis);
+    long timeMillis = fixture.scheduler.getEpochMillis() - lagMillis;
+    long[] times = LongStream.range(timeMillis, timeMillis + rowCount).toArray();
+    times[rowCount / 2] += lagMillis;
+    fixture.postRows(createNextHeaders(), times);
+    fixture.scheduler.runFor(1_000);
+
+    assertThat(fixture.postRows(createNextHeaders(), timeMillis + 100)).isEmpty();
+  }
+
+  @Test
+  void keepsHoldWhileRaisedDelayPausesDerivedWatermark() {
+    fixture.postHistory(createNextHeaders(), 1, 2);
+    fixture.postHistory(null, 7_200, 7_201);
+    String text = IngestFixture.formatJobFile("", 1);
+    JobUpdate update =
+        UpdatePlanner.planUpdate(text, fixture.plan, text.replace("500ms", "1h"), Set.of());
+    fixture.<UpdateOutcome>awaitResult(
+        fixture.callGateway(
+            0,
+            (gateway, callback) -> gateway.service().updatePlan(JOB_ID, update, 0, 0, callback)));
+
+    assertHoldOfAdvancingProducer();
+  }
+
+  @Test
+  void keepsHoldWhileRecordsWithoutHeaderAdvanceBelowDeclaredWatermark() {
+    fixture =
+        new IngestFixture(1, IngestFixture.planJob("mode: live\n  allowed_lateness: 1h", 3_600));
+    long startMillis = fixture.scheduler.getEpochMillis();
+    fixture.postHeartbeat("a", startMillis + 50_000);
+    for (int second = 0; second < 9; second++) {
+      fixture.postRows(createNextHeaders(), startMillis + second, startMillis + second);
+      fixture.scheduler.runFor(1_000);
+    }
+    fixture.scheduler.runFor(5_000);
+
+    assertThat(fixture.getStatus(0).producers().getFirst().state())
+        .isEqualTo(IngestStatus.HoldState.ACTIVE);
+  }
+
+  @Test
+  void keepsHighestDeclaredWatermarkAfterDeletionOfItsProducer() {
+    fixture = new IngestFixture(1, IngestFixture.planJob("mode: backfill", 10));
+    fixture.postHeartbeat("early", HISTORY_MILLIS + 20_000);
+    fixture.postHeartbeat("late", HISTORY_MILLIS + 40_000);
+    deleteProducer(new ProducerKey("late"));
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
+    deleteProducer(new ProducerKey("early"));
+
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 40_000);
+  }
+
+  @Test
+  void keepsHoldBetweenRetriesOfRefusedProducerWithShortTimeout() {
+    fixture = new IngestFixture(1, IngestFixture.planJob("producer_timeout: 100ms", 1));
+    fixture.postRows(new ProducerHeaders("a", 0L, HISTORY_MILLIS), HISTORY_MILLIS + 60_000);
+    fixture.postHistory(null, 61, 62);
+    for (int retry = 0; retry < 5; retry++) {
+      fixture.callGateway(
+          0, (gateway, _) -> gateway.service().renewProducer(JOB_ID, new ProducerKey("a")));
+      fixture.scheduler.runFor(1_100);
+    }
+
+    assertThat(fixture.runAndGetSealed(0)).isEqualTo(HISTORY_MILLIS);
+    assertThat(fixture.runAndGetSealed(2_000)).isGreaterThan(HISTORY_MILLIS);
+  }
+
+  @Test
+  void keepsHoldOfSuccessorAfterDelayedRequestsOfEarlierInstance() {
+    fixture.postRows(new ProducerHeaders("a", null, HISTORY_MILLIS + 20_000, 2L));
+    fixture.postRows(new ProducerHeaders("a", null, HISTORY_MILLIS + 40_000, 1L));
+    deleteProducer(new ProducerKey("a", 1L));
+    assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS + 20_000);
+    deleteProducer(new ProducerKey("a"));
+
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 40_000);
+  }
+
+  @Test
+  void restoresInstancesAndHighestDeclaredWatermarkFromSnapshot() {
+    fixture.postRows(new ProducerHeaders("a", null, HISTORY_MILLIS + 20_000, 2L));
+    fixture.postRows(new ProducerHeaders("a", null, HISTORY_MILLIS + 40_000, 1L));
+    deleteProducer(new ProducerKey("a", 1L));
+    for (int second = 0; second < 900; second++) {
+      fixture.callGateway(0, (gateway, _) -> gateway.service().renewAllProducers());
+      fixture.scheduler.runFor(1_000);
+    }
+    fixture.startGateway(2);
+    fixture.scheduler.runFor(2_000);
+    deleteProducer(new ProducerKey("a", 2L));
+    fixture.scheduler.runFor(1_000);
+
+    assertThat(
+            fixture
+                .cluster
+                .getBroker()
+                .findPartition(Topics.getLedger(JOB_ID))
+                .getOffsetRange()
+                .startOffset())
+        .isPositive();
+    assertThat(fixture.getStatus(2).producers()).isEmpty();
+    assertThat(fixture.getStatus(2).watermark())
+        .isEqualTo(Instant.ofEpochMilli(HISTORY_MILLIS + 40_000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the record is indistinguishable from that of a producer with one record in 6 s",
+      withExceptions = AssertionError.class)
+  void keepsHoldOnBacklogThatStartsWithSingleRecordWhoseWrongTimeMatchesClock() {
+    keepsHoldOnBacklogThatStartsWithRecordOfFastClock(1, 6_000);
+  }
+
+  private void assertHoldOfAdvancingProducer() {
+    for (long second = 3; second < 30; second++) {
+      assertThat(fixture.postHistory(createNextHeaders(), second, second)).isEmpty();
+      fixture.scheduler.runFor(1_000);
+    }
+    fixture.scheduler.runFor(11_000);
+    assertThat(fixture.getStatus(0).closedUntil())
+        .isAfterOrEqualTo(Instant.ofEpochMilli(HISTORY_MILLIS + 3_600_000));
+  }
+
+  private void sendCurrentBatches(int rowCount, long lagMillis) {
+    for (int index = 0; index < 50; index++) {
+      fixture.scheduler.runFor(100);
+      long timeMillis = fixture.scheduler.getEpochMillis() - lagMillis;
+      long[] times = LongStream.range(timeMillis - rowCount, timeMillis).toArray();
+      assertThat(fixture.postRows(createNextHeaders(), times)).isEmpty();
+    }
+  }
+
+  private ProducerHeaders createNextHeaders() {
+    return createHeaders("a", nextSequence++);
+  }
+
+  private void deleteProducer(ProducerKey key) {
+    fixture.<IngestStatus>awaitResult(
+        fixture.callGateway(
+            0, (gateway, callback) -> gateway.service().deleteProducer(JOB_ID, key, callback)));
+  }
+}
