@@ -183,6 +183,13 @@ record AggregateFunctions(
   }
 
   private static boolean isStar(SqlNode node) {
-    return node instanceof SqlIdentifier identifier && identifier.isStar();
+    if (!(node instanceof SqlIdentifier identifier) || !identifier.isStar()) {
+      return false;
+    }
+    if (identifier.names.size() > 1) {
+      throw refuseConstruct(
+          node, "COUNT(%s)".formatted(identifier), "write COUNT(*), or count one of its columns");
+    }
+    return true;
   }
 }

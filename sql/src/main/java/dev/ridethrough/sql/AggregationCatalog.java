@@ -101,7 +101,9 @@ final class AggregationCatalog {
   /** Shares a running aggregation only if that has all the measures that the query needs of it. */
   QueryPlan planQuery(LogicalQuery query, String name, ErrorBudget budget) {
     try {
-      return new QueryPlanner(query, this).planQuery(name, budget);
+      QueryPlan plan = new QueryPlanner(query, this).planQuery(name, budget);
+      PlanCheck.checkQuery(plan);
+      return plan;
     } catch (MissingMeasureException missing) {
       closedAggregations.set(missing.aggregationIndex);
       QueryPlan plan = planQuery(query, name, budget);
@@ -112,6 +114,11 @@ final class AggregationCatalog {
 
   int getPartitionKeyIndex() {
     return source.partitionKeyIndex();
+  }
+
+  /** Only a partition key that the job file names is required in every record. */
+  boolean isNeverNull(int logIndex) {
+    return logIndex == source.partitionKeyIndex() && !source.allowsNullKey();
   }
 
   /** Returns the index of the partition key among an aggregation's group columns, or -1. */
@@ -179,7 +186,9 @@ final class AggregationCatalog {
         key.filterIndex, key.groupIndexes, key.memberIndexes, List.copyOf(measures.get(index)));
   }
 
-  /** The gateway computes an expression without lookups, so only such conditions can guard it. */
+  /**
+   * Only workers can evaluate a filter with a lookup, so such a guard moves the expression to them.
+   */
   private Expression guardExpression(Expression expression, @Nullable Integer filterIndex) {
     if (filterIndex == null || expression instanceof ColumnReference) {
       return expression;
@@ -189,14 +198,9 @@ final class AggregationCatalog {
         filterIndex < loggedColumnCount
             ? guard
             : derivedColumns.get(filterIndex - loggedColumnCount).expression();
-    if (Lookup.containsLookup(filter)) {
-      guard =
-          Expressions.combineConditions(
-              Expressions.listConjuncts(filter).stream()
-                  .filter(each -> !Lookup.containsLookup(each))
-                  .toList());
-    }
-    return guard == null ? expression : Expressions.createGuard(guard, expression);
+    return Lookup.containsLookup(filter)
+        ? Expressions.createGuard(filter, storeAddedInputs(expression))
+        : Expressions.createGuard(guard, expression);
   }
 
   /** A worker can read a column that an update has added only through a derived column. */

@@ -5,9 +5,12 @@ import static dev.ridethrough.sql.QueryException.refuseConstruct;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.PlanNode.TopN.RankFunction;
 import dev.ridethrough.core.plan.SortKey;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -32,6 +35,10 @@ final class ExpressionBinder {
   private final Relation input;
   private final Map<String, SqlNode> aliases;
   private final boolean groupsRows;
+
+  /** The columns and aliases that GROUP BY names, in lower case. A literal has an empty name. */
+  private final Set<NamedExpression> groupedNames = new HashSet<>();
+
   private int depth;
 
   /**
@@ -56,6 +63,26 @@ final class ExpressionBinder {
     return groupsRows && scope.allowsAggregates
         ? state.substituteGroupKeys(node, expression)
         : expression;
+  }
+
+  /** Binds an item of GROUP BY. */
+  Expression bindGroupItem(SqlNode item) {
+    Expression expression = bindExpression(item, Scope.GROUP_BY);
+    return item instanceof SqlIdentifier ? expression : resolveName("", expression, Scope.GROUP_BY);
+  }
+
+  /** Binds an item of the SELECT list that has the output name {@code name}. */
+  Expression bindSelectItem(String name, SqlNode item) {
+    Expression expression = resolveName(name, bindExpression(item, Scope.SELECT), Scope.SELECT);
+    return item instanceof SqlIdentifier ? expression : resolveName("", expression, Scope.SELECT);
+  }
+
+  /** Binds one of the input columns that {@code star} selects. */
+  Expression bindStarColumn(SqlNode star, NamedExpression column) {
+    return groupsRows
+        ? state.substituteGroupKeys(
+            star, resolveName(column.name(), column.expression(), Scope.SELECT))
+        : column.expression();
   }
 
   Expression bindCondition(SqlNode node, Scope scope) {
@@ -96,10 +123,33 @@ final class ExpressionBinder {
             .filter(
                 column ->
                     !(groupsRows && scope.allowsAggregates)
-                        || state.contributesToGroupKey(column.expression()));
-    return aliased != null && usableColumn.isEmpty()
-        ? bindNode(aliased, new Scope(scope.allowsAggregates, scope.allowsRanking, false))
-        : input.getColumn(identifier).expression();
+                        || state.getWindowColumns().isWindowColumn(column.expression())
+                        || groupedNames.contains(
+                            normalizeName(column.name(), column.expression())));
+    Expression expression =
+        aliased != null && usableColumn.isEmpty()
+            ? bindNode(aliased, new Scope(scope.allowsAggregates, scope.allowsRanking, false))
+            : input.getColumn(identifier).expression();
+    return resolveName(identifier.names.getLast(), expression, scope);
+  }
+
+  /**
+   * Records a name in GROUP BY, and later replaces it by its key if that is a constant. Flattening
+   * makes different names equal expressions, so an expression cannot identify them.
+   */
+  private Expression resolveName(String name, Expression expression, Scope scope) {
+    if (groupsRows && !state.isGrouped()) {
+      groupedNames.add(normalizeName(name, expression));
+    } else if (scope.allowsAggregates
+        && expression instanceof Expression.Literal
+        && groupedNames.contains(normalizeName(name, expression))) {
+      return Objects.requireNonNullElse(state.findGroupKey(expression), expression);
+    }
+    return expression;
+  }
+
+  private static NamedExpression normalizeName(String name, Expression expression) {
+    return new NamedExpression(name.toLowerCase(Locale.ROOT), expression);
   }
 
   private Expression bindCall(SqlCall call, Scope scope) {
@@ -113,10 +163,7 @@ final class ExpressionBinder {
     if (name.equals("GROUPING") || name.equals("GROUPING_ID")) {
       checkGrouped(call, name, scope);
       return state.createGrouping(
-          call,
-          call.getOperandList().stream()
-              .map(key -> state.substituteGroupKeys(key, bindNode(key, Scope.GROUP_BY)))
-              .toList());
+          call, call.getOperandList().stream().map(this::bindGroupingKey).toList());
     }
     return AggregateFunctions.isAggregate(name)
         ? bindAggregate(call, null, scope)
@@ -125,6 +172,12 @@ final class ExpressionBinder {
             .simplifyWindowColumn(
                 new ScalarFunctions(call, state.getTimeZone(), operand -> bindNode(operand, scope))
                     .bindCall());
+  }
+
+  private Expression bindGroupingKey(SqlNode node) {
+    Expression expression = bindNode(node, Scope.GROUP_BY);
+    Expression key = state.findGroupKey(expression);
+    return key == null ? state.substituteGroupKeys(node, expression) : key;
   }
 
   private Expression bindAggregate(SqlCall call, @Nullable Expression filter, Scope scope) {

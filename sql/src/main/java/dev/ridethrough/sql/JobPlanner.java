@@ -136,6 +136,27 @@ public final class JobPlanner {
     return plan;
   }
 
+  /**
+   * Returns {@code current} with the fixed settings that this release reads from its stored file.
+   * The queries are not planned again, because this release may refuse one of them.
+   */
+  static JobPlan readStoredSettings(DefinitionValue root, JobPlan current) {
+    SourcePlan source = SourceSection.readSource(root.getChild("source"), current.source());
+    return new JobPlan(
+            current.name(),
+            source,
+            current.derivedColumns(),
+            readLayout(root, current.layout()),
+            current.paneMillis(),
+            current.aggregations(),
+            current.queries(),
+            readRecovery(root, source, true),
+            current.resultRetentionMillis(),
+            null,
+            readLifetime(root).orElse(null))
+        .withSink(current.resultSink(), current.sinkFormat());
+  }
+
   private static void checkLateness(DefinitionValue source, JobPlan plan) {
     LatenessPlan lateness = plan.source().lateness();
     long maxMillis = Limits.MAX_LATE_PANE_COUNT * plan.paneMillis();

@@ -218,7 +218,7 @@ final class QueryBinder {
       }
       state.addHaving(select.getHaving(), binder.bindCondition(select.getHaving(), Scope.HAVING));
     }
-    List<NamedExpression> columns = bindSelectList(select, stage, binder);
+    List<NamedExpression> columns = bindSelectList(select, input, binder);
     SqlNode qualify = select.getQualify();
     if (qualify != null) {
       state.addCondition(qualify, binder.bindCondition(qualify, Scope.QUALIFY));
@@ -286,7 +286,7 @@ final class QueryBinder {
     if (item instanceof SqlNumericLiteral) {
       throw refuseConstruct(item, "GROUP BY a column number", "name the column");
     }
-    Expression expression = binder.bindExpression(item, Scope.GROUP_BY);
+    Expression expression = binder.bindGroupItem(item);
     String name =
         item instanceof SqlIdentifier identifier
             ? input.findColumn(identifier).map(NamedExpression::name).orElse(identifier.toString())
@@ -295,31 +295,23 @@ final class QueryBinder {
   }
 
   private static List<NamedExpression> bindSelectList(
-      SqlSelect select, Stage stage, ExpressionBinder binder) {
-    QueryState state = stage.state();
-    Relation input = stage.relation();
+      SqlSelect select, Relation input, ExpressionBinder binder) {
     List<NamedExpression> columns = new ArrayList<>();
     for (SqlNode item : select.getSelectList()) {
       if (item instanceof SqlIdentifier star && star.isStar()) {
         for (NamedExpression column : input.selectColumns(star)) {
-          columns.add(
-              select.getGroup() == null
-                  ? column
-                  : new NamedExpression(
-                      column.name(), state.substituteGroupKeys(star, column.expression())));
+          columns.add(new NamedExpression(column.name(), binder.bindStarColumn(star, column)));
         }
       } else if (item.getKind() == SqlKind.AS) {
         SqlCall alias = (SqlCall) item;
-        columns.add(
-            new NamedExpression(
-                alias.operand(1).toString(),
-                binder.bindExpression(alias.operand(0), Scope.SELECT)));
+        String name = alias.operand(1).toString();
+        columns.add(new NamedExpression(name, binder.bindSelectItem(name, alias.operand(0))));
       } else {
         String name =
             item instanceof SqlIdentifier identifier
                 ? input.getColumn(identifier).name()
                 : "EXPR$" + columns.size();
-        columns.add(new NamedExpression(name, binder.bindExpression(item, Scope.SELECT)));
+        columns.add(new NamedExpression(name, binder.bindSelectItem(name, item)));
       }
       if (columns.size() > 2 * Limits.MAX_COLUMN_COUNT) {
         throw new QueryException(

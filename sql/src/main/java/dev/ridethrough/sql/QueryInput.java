@@ -11,7 +11,6 @@ import java.util.List;
 sealed interface QueryInput {
   int START_INDEX = 0;
   int END_INDEX = 1;
-  int PRESENCE_INDEX = 2;
 
   /** The rows of one stage, or the UNION ALL of several with the same window and column types. */
   record Subqueries(List<LogicalQuery> queries) implements QueryInput {}

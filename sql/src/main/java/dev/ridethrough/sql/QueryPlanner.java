@@ -226,6 +226,10 @@ final class QueryPlanner {
       expressions.add(
           output.replaceSubtrees(
               subtree -> {
+                if (subtree instanceof Literal && !subtree.equals(output)) {
+                  // A function may need this operand as a constant.
+                  return subtree;
+                }
                 int keyIndex = ranking.partitionKeys().indexOf(subtree);
                 if (keyIndex >= 0) {
                   return new ColumnReference(partitionIndexes.get(keyIndex), subtree.type());

@@ -241,21 +241,22 @@ final class QueryState {
     return Objects.requireNonNull(value);
   }
 
-  /** Returns whether a GROUP BY item is computed from any column of {@code expression}. */
-  boolean contributesToGroupKey(Expression expression) {
-    return windowColumns.isWindowColumn(expression)
-        || variables.stream()
-            .filter(Variable.GroupKey.class::isInstance)
-            .flatMap(key -> ((Variable.GroupKey) key).expression().streamColumns())
-            .anyMatch(column -> expression.streamColumns().anyMatch(column::equals));
+  /** Returns the reference to the GROUP BY item {@code expression}, or null if it is none. */
+  @Nullable Expression findGroupKey(Expression expression) {
+    Variable key = new Variable.GroupKey(expression);
+    return variables.contains(key) ? referTo(key, expression.type()) : null;
   }
 
-  /** Rewrites an expression of a grouped SELECT so that it refers to no source column. */
+  /**
+   * Rewrites an expression of a grouped SELECT so that it refers to no source column. A literal
+   * stays, because only its name can tell whether it is a constant key.
+   */
   Expression substituteGroupKeys(SqlNode node, Expression expression) {
     return expression.replaceSubtrees(
         subtree -> {
-          if (variables.contains(new Variable.GroupKey(subtree))) {
-            return referTo(new Variable.GroupKey(subtree), subtree.type());
+          if (!(subtree instanceof Expression.Literal)
+              && findGroupKey(subtree) instanceof Expression key) {
+            return key;
           }
           if (Lookup.fromExpression(subtree) instanceof Lookup lookup) {
             TablePlan table = inputs.tables().get(lookup.tableIndex());
@@ -478,7 +479,7 @@ final class QueryState {
           clause
               + " must include window_start and window_end"
               + (items.stream().anyMatch(item -> windowColumns.findPresence(item) != null)
-                  ? "; after an outer join, write COALESCE of both sides' columns"
+                  ? "; after an outer join, write COALESCE of all sides' columns"
                   : ""));
     }
   }

@@ -74,6 +74,8 @@ final class QueryText {
       } else if (previousToken.equalsIgnoreCase("timestamp")
           && SUBMILLISECOND_TIME.matcher(token).matches()) {
         problem = "a fraction of a millisecond, as in %s, is not supported".formatted(token);
+      } else if (previousToken.equalsIgnoreCase("e") && token.endsWith("\\'")) {
+        problem = "\\' in an E'...' literal is not supported; write '' for a quote";
       } else if (previousToken.equalsIgnoreCase("like")
           && (token.contains("\\_") || token.contains("\\%"))) {
         problem =

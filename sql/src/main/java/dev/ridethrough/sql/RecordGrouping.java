@@ -392,7 +392,7 @@ final class RecordGrouping {
         && !ranking.partitionKeys().contains(expression)
         && !sortKey.descending()
         && (sortKey.nullsFirst()
-            || internColumn(query.getKeyExpression(expression)) == catalog.getPartitionKeyIndex());
+            || catalog.isNeverNull(internColumn(query.getKeyExpression(expression))));
   }
 
   private void planRankingReduction(LogicalQuery.Ranking ranking) {

@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Literal;
 import dev.ridethrough.core.plan.Expression.Operator;
+import dev.ridethrough.core.plan.SlidingWindow;
 import dev.ridethrough.core.time.ZoneSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates one scalar SQL operator or function. Anything not listed here is refused. */
 final class ScalarFunctions {
+  private static final int MILLISECOND_PRECISION = 3;
+
   private final SqlCall node;
   private final CallFactory factory;
   private final @Nullable ZoneSnapshot timeZone;
@@ -267,13 +270,13 @@ final class ScalarFunctions {
     }
     Expression value = operandBinder.apply(node.operand(0));
     if (!type.holdsNumbers() && (value.equals(NULL) || value.type().equals(type))) {
-      return limitLength(factory.widenValue(value, type), typeSpec);
+      return applyPrecision(factory.widenValue(value, type), typeSpec);
     }
     if (type.equals(Expressions.VARCHAR)) {
-      return limitLength(texts.formatValue(value), typeSpec);
+      return applyPrecision(texts.formatValue(value), typeSpec);
     }
     if (value.type().equals(Expressions.VARCHAR) || !type.holdsNumbers()) {
-      return texts.parseText(value, type);
+      return applyPrecision(texts.parseText(value, type), typeSpec);
     }
     factory.checkNumbers(List.of(value));
     return type.equals(Expressions.DOUBLE)
@@ -281,13 +284,21 @@ final class ScalarFunctions {
         : factory.createTypedCall(Operator.CAST, List.of(value), type);
   }
 
-  /** Applies the length of VARCHAR(n). */
-  private Expression limitLength(Expression value, SqlDataTypeSpec typeSpec) {
-    return value.type().equals(Expressions.VARCHAR)
-            && typeSpec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec spec
-            && spec.getPrecision() >= 0
-        ? factory.createCall(Operator.LEFT, value, Expressions.createInteger(spec.getPrecision()))
-        : value;
+  /** Truncates to the length of VARCHAR(n), or to the fractional digits of TIMESTAMP(p). */
+  private Expression applyPrecision(Expression value, SqlDataTypeSpec typeSpec) {
+    int precision =
+        typeSpec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec spec ? spec.getPrecision() : -1;
+    if (precision >= 0 && value.type().equals(Expressions.VARCHAR)) {
+      return factory.createCall(Operator.LEFT, value, Expressions.createInteger(precision));
+    }
+    if (precision >= 0
+        && precision < MILLISECOND_PRECISION
+        && value.type().equals(Expressions.TIMESTAMP)) {
+      long unitMillis = Math.powExact(10L, MILLISECOND_PRECISION - precision);
+      return Expressions.createWindowBound(
+          Operator.WINDOW_START, value, new SlidingWindow(unitMillis, unitMillis, 0L, null));
+    }
+    return value;
   }
 
   private ColumnType readDecimalType(SqlDataTypeSpec typeSpec) {

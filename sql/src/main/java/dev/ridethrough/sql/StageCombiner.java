@@ -9,13 +9,16 @@ import dev.ridethrough.core.plan.Expression.Operator;
 import dev.ridethrough.core.plan.PlanNode.Join.JoinType;
 import dev.ridethrough.core.plan.WindowSpec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -35,8 +38,13 @@ final class StageCombiner {
     ORDINARY
   }
 
-  /** An ended stage, with its columns as the new stage sees them. */
-  private record Subquery(LogicalQuery query, Relation relation) {}
+  /**
+   * An ended stage, with its columns as the new stage sees them.
+   *
+   * @param coverageTest whether each of its rows has one of some presence columns of the new stage
+   */
+  private record Subquery(
+      LogicalQuery query, Relation relation, Predicate<Set<Expression>> coverageTest) {}
 
   private StageCombiner() {}
 
@@ -49,6 +57,7 @@ final class StageCombiner {
     QueryState state = stage.state().createSuccessor();
     Subquery subquery = endStage(node, stage, state, 0, role);
     state.setInput(new QueryInput.Subqueries(List.of(subquery.query)), subquery.query.window());
+    state.getWindowColumns().setCoverageTest(subquery.coverageTest);
     return new Stage(state, subquery.relation);
   }
 
@@ -126,9 +135,19 @@ final class StageCombiner {
             ? right.relation.appendColumns(left.relation)
             : left.relation.appendColumns(right.relation);
     SqlNode on = Objects.requireNonNull(join.getCondition());
+    // ON compares two existing rows, as in an inner join.
+    state.getWindowColumns().setCoverageTest(left.coverageTest.or(right.coverageTest));
     Expression condition =
         new ExpressionBinder(state, relation, Map.of(), false)
             .bindCondition(on, ExpressionBinder.Scope.ROW);
+    if (type != JoinType.INNER) {
+      state
+          .getWindowColumns()
+          .setCoverageTest(
+              type == JoinType.FULL
+                  ? left.coverageTest.and(right.coverageTest)
+                  : left.coverageTest);
+    }
     state.setInput(
         new QueryInput.Join(
             left.query, right.query, type, removeWindowEqualities(on, condition, state, window)),
@@ -205,6 +224,8 @@ final class StageCombiner {
     QueryState state = stage.state();
     List<Expression> outputs = listLeadingOutputs(state);
     List<NamedExpression> columns = new ArrayList<>();
+    // TRUE stands for the presence of the whole stage.
+    Map<Expression, Expression> innerPresences = new HashMap<>();
     for (NamedExpression column : stage.listColumns()) {
       Expression value = column.expression();
       Expression presence = state.getWindowColumns().findPresence(value);
@@ -226,20 +247,27 @@ final class StageCombiner {
       } else {
         reference = successor.getWindowColumns().listColumns().get(boundIndex).expression();
         if (presence != null || role == WindowRole.NULLABLE) {
-          int index =
-              presence == null
-                  ? QueryInput.PRESENCE_INDEX
-                  : Expressions.internElement(outputs, presence);
-          reference =
-              Expressions.createGuard(
-                  successor.referTo(new Variable.Presence(firstIndex + index), Expressions.BOOLEAN),
-                  reference);
+          Expression innerPresence = Objects.requireNonNullElse(presence, Expressions.TRUE);
+          int index = Expressions.internElement(outputs, innerPresence);
+          Expression guard =
+              successor.referTo(new Variable.Presence(firstIndex + index), Expressions.BOOLEAN);
+          innerPresences.put(guard, innerPresence);
+          reference = Expressions.createGuard(guard, reference);
         }
       }
       columns.add(new NamedExpression(column.name(), reference));
     }
     return new Subquery(
-        state.buildSubquery(node, outputs), new Relation(stage.relation().qualifiers(), columns));
+        state.buildSubquery(node, outputs),
+        new Relation(stage.relation().qualifiers(), columns),
+        guards -> {
+          List<Expression> presences =
+              guards.stream()
+                  .flatMap(guard -> Stream.ofNullable(innerPresences.get(guard)))
+                  .toList();
+          return presences.contains(Expressions.TRUE)
+              || state.getWindowColumns().coversAllRows(presences);
+        });
   }
 
   private static List<Expression> listLeadingOutputs(QueryState state) {

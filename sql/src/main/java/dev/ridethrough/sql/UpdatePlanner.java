@@ -50,8 +50,7 @@ public final class UpdatePlanner {
         columns, SourceSection.readColumns(file.getChild("source").getChild("columns")));
     target = JobPlanner.createPlan(file, current.layout(), JobInputs.fromPlan(current));
     JobPlanner.checkQueryTexts(file, JobInputs.fromPlan(target));
-    fixed.checkSettings(
-        JobPlanner.createPlan(currentFile, current.layout(), JobInputs.fromPlan(current)), target);
+    fixed.checkSettings(JobPlanner.readStoredSettings(currentFile, current), target);
     catalog = new AggregationCatalog(JobInputs.fromPlan(target), current, discardedNames);
     queries = new ArrayList<>(current.queries());
     removedIndexes = new ArrayList<>(current.listCurrentQueryIndexes());
@@ -168,7 +167,7 @@ public final class UpdatePlanner {
     int index = current.findQueryIndex(name);
     boolean isRunning = removedIndexes.contains(index);
     LogicalQuery bound = bindQuery(file, name, target.tables());
-    boolean hasSameText = isRunning && bound.equals(bindQuery(currentFile, name, current.tables()));
+    boolean hasSameText = isRunning && equalsStoredQuery(bound, name);
     if (hasSameText && !hasUnfoldedLiteral(queries.get(index), query)) {
       removedIndexes.remove((Integer) index);
       compareSetting(
@@ -274,6 +273,15 @@ public final class UpdatePlanner {
   private void discardQuery(int index) {
     discardedIndexes.addAll(current.listDefinitionIndexes(index));
     addChange(Kind.QUERY_DISCARDED, queries.get(index).name(), null, null);
+  }
+
+  private boolean equalsStoredQuery(LogicalQuery bound, String name) {
+    try {
+      return bound.equals(bindQuery(currentFile, name, current.tables()));
+    } catch (JobFileException _) {
+      // An earlier release accepted the stored text, and the update replaces it.
+      return false;
+    }
   }
 
   private LogicalQuery bindQuery(DefinitionValue root, String name, List<TablePlan> tables) {

@@ -4,14 +4,19 @@ import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.Expression.Operator;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns window_start, window_end and window_time of one stage. */
 final class WindowColumns {
   private final List<Variable> variables;
   private final List<NamedExpression> windowColumns;
+  private Predicate<Set<Expression>> coverageTest = _ -> false;
 
   /** Adds the bounds to {@code variables}, which are those of the stage. */
   WindowColumns(List<Variable> variables) {
@@ -39,27 +44,48 @@ final class WindowColumns {
     return windowColumns.getLast().expression();
   }
 
-  /** If {@code expression} is a window column of one side of an outer join, returns its guard. */
+  /** {@code test} tells whether every row has a side with one of the given presence columns. */
+  void setCoverageTest(Predicate<Set<Expression>> test) {
+    coverageTest = test;
+  }
+
+  /**
+   * Returns whether one of {@code presences}, which are guards of this stage, holds in each row.
+   */
+  boolean coversAllRows(Collection<Expression> presences) {
+    return coverageTest.test(
+        presences.stream().flatMap(Expression::streamColumns).collect(Collectors.toSet()));
+  }
+
+  /** If {@code expression} is a window column of some sides of outer joins, returns its guard. */
   @Nullable Expression findPresence(Expression expression) {
     return expression instanceof Call call
             && isWindowColumn(Expressions.removeGuard(call))
-            && call.operands().getFirst() instanceof ColumnReference condition
-            && variables.get(condition.index()) instanceof Variable.Presence
-        ? condition
+            && isPresence(call.operands().getFirst())
+        ? call.operands().getFirst()
         : null;
   }
 
-  /** The COALESCE of one window column of several sides of a join is that column. */
+  /**
+   * The COALESCE of one window column of several sides of joins is that column, except in the rows
+   * that have none of those sides.
+   */
   Expression simplifyWindowColumn(Expression expression) {
-    if (!(expression instanceof Call call)
-        || call.operator() != Operator.COALESCE
-        || (Set.copyOf(call.operands()).size() < 2
-            && !isWindowColumn(call.operands().getFirst()))) {
+    if (!(expression instanceof Call call) || call.operator() != Operator.COALESCE) {
       return expression;
     }
     List<Expression> values =
         call.operands().stream().map(this::removePresence).distinct().toList();
-    return values.size() == 1 && isWindowColumn(values.getFirst()) ? values.getFirst() : expression;
+    Expression column = values.getFirst();
+    if (values.size() > 1 || !isWindowColumn(column)) {
+      return expression;
+    }
+    List<Expression> presences =
+        call.operands().stream().flatMap(each -> Stream.ofNullable(findPresence(each))).toList();
+    return call.operands().contains(column) || coversAllRows(presences)
+        ? column
+        : Expressions.createGuard(
+            new Call(Operator.COALESCE, presences, Expressions.BOOLEAN), column);
   }
 
   Expression removePresence(Expression expression) {
@@ -82,6 +108,16 @@ final class WindowColumns {
 
   boolean isWindowColumn(Expression expression) {
     return findIndex(expression) >= 0;
+  }
+
+  private boolean isPresence(Expression condition) {
+    return switch (condition) {
+      case ColumnReference column -> variables.get(column.index()) instanceof Variable.Presence;
+      case Call call ->
+          call.operator() == Operator.COALESCE
+              && call.operands().stream().allMatch(this::isPresence);
+      case Expression.Literal _ -> false;
+    };
   }
 
   private Expression referToBound(Variable bound) {

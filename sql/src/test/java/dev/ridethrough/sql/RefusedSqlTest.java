@@ -42,6 +42,9 @@ class RefusedSqlTest {
           MAX(CAST(ts AS BIGINT))                | CAST expects a number
           SUM(DISTINCT amount)                   | SUM(DISTINCT ...) is not supported
           COUNT(DISTINCT id, tag)                | COUNT with 2 arguments is not supported
+          COUNT(events.*)                        | COUNT(events.*) is not supported
+          COUNT(nosuch.*)                        | COUNT(nosuch.*) is not supported
+          MAX(E'it\\'s value ok')                | write '' for a quote
           COUNT()                                | COUNT with 0 arguments is not supported
           SUM(tag)                               | SUM expects a number, but an operand is VARCHAR
           SUM(*)                                 | the column * does not exist

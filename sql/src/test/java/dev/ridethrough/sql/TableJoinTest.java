@@ -3,9 +3,13 @@ package dev.ridethrough.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.sqloracle.JobFileTemplate;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +66,29 @@ class TableJoinTest {
     assertThatThrownBy(() -> JobFiles.planFile(formatFile(join)))
         .isInstanceOf(JobFileException.class)
         .hasMessageContaining(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SUM(1 / e.amount) | WHERE i.kind_id = 1
+          SUM(1 / e.amount) |
+          SUM(1 / e.amount) | WHERE (i.kind_id = 1 AND e.amount > 0) OR (i.kind_id = 2 AND e.amount > 9)
+          SUM(e.amount + 1) | WHERE i.kind_id = 1 AND CAST(e.tag AS INT) > 5
+          """)
+  void rejectsNoRecordThatConditionOnTableMayExclude(String aggregate, String where) {
+    String sql =
+        "SELECT %s AS total FROM $WINDOW AS e %s %s GROUP BY window_end"
+            .formatted(aggregate, ITEMS_JOIN, where == null ? "" : where);
+    JobPlan plan = JobFiles.planFile(JobFileTemplate.formatJobFile(sql) + TABLES);
+    RowBatch rows =
+        RowBatch.fromRows(plan, List.of(Arrays.asList(1L, 1000L, "open", 0L, null, null)));
+
+    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+
+    assertThat(rows.listRejections()).isEmpty();
   }
 
   @Test

@@ -16,7 +16,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -177,6 +176,10 @@ public final class CompiledFunctions {
   }
 
   private static String getText(Call call, int operandIndex) {
-    return Objects.requireNonNull(((Literal) call.operands().get(operandIndex)).text());
+    if (call.operands().get(operandIndex) instanceof Literal(String text, _) && text != null) {
+      return text;
+    }
+    throw new IllegalArgumentException(
+        "the operand with index=%d of %s is no constant".formatted(operandIndex, call.operator()));
   }
 }

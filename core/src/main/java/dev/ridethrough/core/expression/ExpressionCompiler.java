@@ -183,7 +183,7 @@ public final class ExpressionCompiler<R> {
     for (int index = firstConditionIndex; index + 1 < operands.size(); index += 2) {
       Object condition = operands.get(index).evaluateRow(row);
       if (condition == UNKNOWN) {
-        return IntervalOperations.mergeAlternatives(
+        return Uncertain.mergeAlternatives(
             operands.get(index + 1).evaluateRow(row), evaluateCase(operands, index + 2, row));
       }
       if (Boolean.TRUE.equals(condition)) {

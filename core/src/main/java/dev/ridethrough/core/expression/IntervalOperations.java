@@ -6,7 +6,6 @@ import dev.ridethrough.core.expression.Uncertain.Range;
 import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.Operator;
 import java.math.BigDecimal;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,18 +50,7 @@ final class IntervalOperations {
     };
   }
 
-  /** Returns what is certain about a value that is one of two alternatives. */
-  static @Nullable Object mergeAlternatives(@Nullable Object first, @Nullable Object second) {
-    if (Objects.equals(first, second)) {
-      return first;
-    }
-    if (first != null && second != null && isNumber(first) && isNumber(second)) {
-      return Range.fromValue(first).addToHull(Range.fromValue(second)).toValue();
-    }
-    return UNKNOWN;
-  }
-
-  private static boolean isNumber(@Nullable Object value) {
+  static boolean isNumber(@Nullable Object value) {
     return value instanceof BigDecimal || value instanceof Range;
   }
 

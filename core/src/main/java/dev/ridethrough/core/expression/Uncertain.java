@@ -1,11 +1,27 @@
 package dev.ridethrough.core.expression;
 
 import java.math.BigDecimal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A value that is not known exactly, because it was computed from a partial backup. */
 public sealed interface Uncertain {
   /** Nothing is certain about the value, not even whether it is NULL. */
   Uncertain UNKNOWN = new Unknown();
+
+  /** Returns what is certain about a value that is one of two alternatives. */
+  static @Nullable Object mergeAlternatives(@Nullable Object first, @Nullable Object second) {
+    if (Objects.equals(first, second)) {
+      return first;
+    }
+    if (first != null
+        && second != null
+        && IntervalOperations.isNumber(first)
+        && IntervalOperations.isNumber(second)) {
+      return Range.fromValue(first).addToHull(Range.fromValue(second)).toValue();
+    }
+    return UNKNOWN;
+  }
 
   /** The type of {@link #UNKNOWN}. */
   record Unknown() implements Uncertain {}

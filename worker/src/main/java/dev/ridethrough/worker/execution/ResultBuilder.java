@@ -158,18 +158,14 @@ public final class ResultBuilder {
       throw new UnavailableTableException(UNCERTAIN_GROUPS_REASON);
     }
     List<@Nullable Object> key = rowBuilder.convertKey(tableRows.getFirst().key());
-    List<WindowResult.Row> rows = new ArrayList<>(tableRows.size());
-    for (SortableRow tableRow : tableRows.size() == 1 ? tableRows : sortRows(table, tableRows)) {
-      WindowResult.Row row =
-          isListed(table, tableRow.row())
-              ? rowBuilder.buildRow(table, tableRow.row(), exact)
-              : null;
-      if (row == null) {
-        rows.clear();
-        break;
+    List<Integer> rowIndexes = new ArrayList<>(tableRows.size());
+    for (SortableRow tableRow : tableRows) {
+      if (!isListed(table, tableRow.row())) {
+        return new Group(key, ResultStatus.UNAVAILABLE, List.of());
       }
-      rows.add(row);
+      rowIndexes.add(tableRow.row());
     }
+    List<WindowResult.Row> rows = buildRows(table, rowIndexes, exact);
     ResultStatus servedStatus = exact ? ResultStatus.EXACT : ResultStatus.APPROXIMATE;
     return new Group(key, rows.isEmpty() ? ResultStatus.UNAVAILABLE : servedStatus, rows);
   }
@@ -188,31 +184,32 @@ public final class ResultBuilder {
 
   /**
    * Orders a group's rows by rank and then by value, because the order of the table depends on that
-   * in which partials arrived. Row numbers are distinct, and already in order.
+   * in which partials arrived. Row numbers are distinct, and already in order. Returns no row if
+   * one is outside the budget.
    */
-  private List<SortableRow> sortRows(IntervalTable table, List<SortableRow> rows) {
-    if (hasRowNumbers()) {
-      return rows;
+  private List<WindowResult.Row> buildRows(
+      IntervalTable table, List<Integer> rowIndexes, boolean exact) {
+    boolean isOrdered = rowIndexes.size() == 1 || hasRowNumbers();
+    IntervalTable ordered =
+        isOrdered ? table : GroupOrder.sortRows(table, rowIndexes, listSortColumns(table));
+    List<WindowResult.Row> rows = new ArrayList<>(rowIndexes.size());
+    for (int position = 0; position < rowIndexes.size(); position++) {
+      WindowResult.Row row =
+          rowBuilder.buildRow(ordered, isOrdered ? rowIndexes.get(position) : position, exact);
+      if (row == null) {
+        return List.of();
+      }
+      rows.add(row);
     }
+    return rows;
+  }
+
+  private int[] listSortColumns(IntervalTable table) {
     int columnCount = table.columns().size();
-    int[] columnIndexes =
-        IntStream.concat(
-                isRanked ? IntStream.of(columnCount - 1) : IntStream.empty(),
-                IntStream.range(0, columnCount))
-            .toArray();
-    return rows.stream()
-        .map(
-            row -> {
-              List<@Nullable Object> values = table.listValues(columnIndexes, row.row());
-              values.replaceAll(
-                  value ->
-                      value instanceof Uncertain.Range range
-                          ? range.lower()
-                          : value instanceof Uncertain ? null : value);
-              return new SortableRow(values, row.row());
-            })
-        .sorted()
-        .toList();
+    return IntStream.concat(
+            isRanked ? IntStream.of(columnCount - 1) : IntStream.empty(),
+            IntStream.range(0, columnCount))
+        .toArray();
   }
 
   private static ResultStatus summarizeStatus(List<Group> groups) {

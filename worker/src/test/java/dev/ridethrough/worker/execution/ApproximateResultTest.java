@@ -19,6 +19,9 @@ class ApproximateResultTest {
   private static final String TOP_TWO =
       " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY s DESC) <= 2";
 
+  private static final String RANKED_BY_KEY =
+      SUMS + " QUALIFY RANK() OVER (PARTITION BY window_end ORDER BY id > 0) <= 1";
+
   private static List<Object> createRow(long id, long lower, long upper) {
     return List.of(
         BigDecimal.valueOf(id),
@@ -111,6 +114,16 @@ class ApproximateResultTest {
         .containsExactly("[] [[1, 1008][1004,1012], [2, 1006][1000,1012]]");
     assertThat(formatGroups(buildResult("1%", SUMS + TOP_TWO, table)))
         .containsExactly("[] [[1, 1007][1004,1010], [2, 1005][1000,1010]]");
+  }
+
+  @Test
+  void widensRowsOfOneGroupWhoseOrderIsUncertain() {
+    IntervalTable table =
+        createTable(createRow(1, 1000, 1010), createRow(2, 1004, 1004), createRow(3, 2000, 2002));
+
+    assertThat(
+            formatGroups(buildResult("1%", "SELECT s FROM (%s)".formatted(RANKED_BY_KEY), table)))
+        .containsExactly("[] [[1005][1000,1010], [1005][1000,1010], [2001][2000,2002]]");
   }
 
   @Test

@@ -8,7 +8,9 @@ import dev.ridethrough.sqloracle.ExpectedWindow;
 import dev.ridethrough.sqloracle.GeneratedJob;
 import dev.ridethrough.sqloracle.GeneratedQuery;
 import dev.ridethrough.sqloracle.ReferenceEngine;
+import java.math.BigDecimal;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
@@ -54,11 +56,32 @@ class GeneratedQueriesTest {
           expected.checkResult(job.convertToJson(exact));
           WindowResult recovered = job.computeRecoveredResult(queryIndex, startMillis, random);
           expected.checkResult(job.convertToJson(recovered));
+          if (query.ranking() == null) {
+            checkPositions(seed, recovered, exact);
+          }
           countOutcome(recovered);
         }
       }
     } catch (SQLException | RuntimeException error) {
       throw new AssertionError("seed=" + seed, error);
+    }
+  }
+
+  /** A row sink identifies a row by its position, so row i must bound the exact row i. */
+  private static void checkPositions(long seed, WindowResult recovered, WindowResult exact) {
+    for (int groupIndex = 0; groupIndex < recovered.groups().size(); groupIndex++) {
+      List<WindowResult.Row> rows = recovered.groups().get(groupIndex).rows();
+      for (int position = 0; position < rows.size(); position++) {
+        List<Object> values = exact.groups().get(groupIndex).rows().get(position).values();
+        List<WindowResult.Bounds> bounds = rows.get(position).bounds();
+        for (int column = 0; column < bounds.size(); column++) {
+          if (bounds.get(column) != null) {
+            assertThat((BigDecimal) values.get(column))
+                .as("seed=%d queryIndex=%d position=%d", seed, exact.queryIndex(), position)
+                .isBetween(bounds.get(column).lower(), bounds.get(column).upper());
+          }
+        }
+      }
     }
   }
 

@@ -87,6 +87,11 @@ class QuerySemanticsTest {
           EXTRACT(EPOCH FROM window_time)          | 9
           CAST(MAX(ts) AS STRING)                  | 1970-01-01 00:00:01.002
           CAST('2024-03-03 23:58:59' AS TIMESTAMP) | 2024-03-03T23:58:59Z
+          COUNT(DISTINCT CAST(ts AS TIMESTAMP(0))) | 1
+          CAST('2024-03-03 23:58:59.987' AS TIMESTAMP(2)) | 2024-03-03T23:58:59.980Z
+          CAST(window_start - INTERVAL '0.001' SECOND AS TIMESTAMP(1)) | 1969-12-31T23:59:59.900Z
+          CAST(MAX(ts) AS TIMESTAMP(6))            | 1970-01-01T00:00:01.002Z
+          CAST(NULL AS TIMESTAMP(0))               | null
           CAST(' 12.7 ' AS INT)                    | 12
           CAST('x' AS INT)                         | null
           CAST(SUM(value) AS VARCHAR(3))           | 2.5
