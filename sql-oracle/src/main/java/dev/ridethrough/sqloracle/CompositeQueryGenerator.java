@@ -68,7 +68,7 @@ final class CompositeQueryGenerator {
   }
 
   private Step generateStep(int depth, boolean isInner, boolean isLast) {
-    return switch (depth == 0 ? -1 : random.nextInt(7)) {
+    return switch (depth == 0 ? -1 : random.nextInt(8)) {
       case -1 -> aggregateRecords(isInner, isLast);
       case 0 ->
           joinSteps(
@@ -78,6 +78,11 @@ final class CompositeQueryGenerator {
       case 1 ->
           uniteSteps(
               generateStep(depth - 1, isInner, false), generateStep(0, isInner, false), isLast);
+      case 3 ->
+          excludeMatches(
+              generateStep(depth - 1, isInner, false),
+              aggregateStep(generateStep(0, isInner, false), List.of("k0"), false, false),
+              isLast);
       case 2 -> rankStep(generateStep(depth - 1, isInner, false), isLast);
       default -> {
         boolean cascades = !isInner && random.nextInt(3) == 0;
@@ -91,7 +96,7 @@ final class CompositeQueryGenerator {
     String keys =
         "%s AS k0, %s AS k1"
             .formatted(
-                expressions.selectOption("region", "quantity"),
+                expressions.selectOption("region", "region", "quantity", "quantity", "1"),
                 hasTextKey
                     ? expressions.selectOption("name", "name", "tag")
                     : expressions.selectOption("id", "id", "quantity + 1"));
@@ -211,6 +216,22 @@ final class CompositeQueryGenerator {
                 + reference.formatted("RIGHT")
                 + " WHERE a.w IS NULL"
             : reference.formatted(type),
+        ALL_KEYS,
+        List.of());
+  }
+
+  /** Keeps the rows that match one of two outer joins, or neither, by their window columns. */
+  private Step excludeMatches(Step left, Step right, boolean isLast) {
+    String template =
+        "SELECT %s, a.k0, a.k1, a.v0, a.v1 FROM %s a"
+            + " LEFT JOIN %3$s b ON a.%4$s = b.%4$s AND a.k0 = b.k0 + 2"
+            + " LEFT JOIN %3$s c ON a.%4$s = c.%4$s AND a.k0 = c.k0 - 3"
+            + " WHERE COALESCE(b.%4$s, c.%4$s) "
+            + expressions.selectOption("IS NULL", "IS NOT NULL");
+    String windowColumns = formatWindowColumns(isLast).replace("window_", "a.window_");
+    return addStep(
+        template.formatted(windowColumns, left.name, right.name, "window_end"),
+        template.formatted("a.w", left.name, right.name, "w"),
         ALL_KEYS,
         List.of());
   }

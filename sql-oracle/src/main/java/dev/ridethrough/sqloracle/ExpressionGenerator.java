@@ -43,6 +43,7 @@ final class ExpressionGenerator {
             "id",
             "name",
             "quantity",
+            "1",
             "MOD(id, 5)",
             "UPPER(tag)",
             "COALESCE(tag, 'none')",
@@ -98,9 +99,12 @@ final class ExpressionGenerator {
     };
   }
 
-  SqlText generateHaving() {
+  /** The condition may read {@code value} by its {@code alias}. */
+  SqlText generateHaving(SqlText value, String alias) {
     return fillTemplate(
-        selectComparison(), generateAggregate(), fromCommon(selectOption("0", "3", "60000")));
+        selectComparison(),
+        random.nextBoolean() ? generateAggregate() : new SqlText(alias, value.reference()),
+        fromCommon(selectOption("0", "3", "60000")));
   }
 
   /** Returns a percentile, or the first or last value, of a DECIMAL or an integer. */
@@ -154,8 +158,15 @@ final class ExpressionGenerator {
             ? fillTemplate(" FILTER (WHERE %s)", generateCondition(1))
             : fromCommon("");
     SqlText number = generateNumber(random.nextInt(3));
-    return switch (random.nextInt(11)) {
+    return switch (random.nextInt(12)) {
       case 0 -> fillTemplate("COUNT(*)%s", filter);
+      case 11 -> {
+        int precision = random.nextInt(4);
+        yield fillTemplates(
+            "COUNT(DISTINCT CAST(ts AS TIMESTAMP(" + precision + ")))%s",
+            "COUNT(DISTINCT ts / " + Math.powExact(10, 3 - precision) + ")%s",
+            filter);
+      }
       case 10 -> generateVariance(filter);
       case 1 -> fillTemplate("COUNT(%s)%s", generateKey(), filter);
       case 2 -> fillTemplate("COUNT(DISTINCT %s)%s", generateKey(), filter);

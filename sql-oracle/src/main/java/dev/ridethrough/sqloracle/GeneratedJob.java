@@ -66,12 +66,13 @@ public record GeneratedJob(
           name: events
           columns: {ts: TIMESTAMP, id: BIGINT, name: VARCHAR, region: INT, tag: VARCHAR,
                     flag: BOOLEAN, amount: BIGINT, price: "DECIMAL(10,2)", quantity: INT}
-          partition_key: %s
+          %s
           event_time: ts
           partitions: %d
         queries:
         """
-            .formatted(name, partitionKey, partitionCount);
+            .formatted(
+                name, namesPartitionKey() ? "partition_key: " + partitionKey : "", partitionCount);
     return header
         + queries.stream().map(GeneratedJob::formatQuery).collect(Collectors.joining())
         + extraSections;
@@ -101,6 +102,11 @@ public record GeneratedJob(
             start -> start + query.slideMillis())
         .boxed()
         .toList();
+  }
+
+  /** Otherwise the planner chooses a key, which may be NULL. */
+  private boolean namesPartitionKey() {
+    return seed % 3 != 2;
   }
 
   private static String formatQuery(GeneratedQuery query) {

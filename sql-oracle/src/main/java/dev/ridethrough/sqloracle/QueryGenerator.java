@@ -27,6 +27,11 @@ final class QueryGenerator {
   private final int offsetSeconds;
   private final String timeZone;
 
+  /** Whether the input has a column with the name of the first value, which repeats a key. */
+  private final boolean shadowsAlias;
+
+  private final String memberNullOrder;
+
   QueryGenerator(RandomGenerator random, String partitionKey) {
     this.random = random;
     timeZone = List.of("UTC", "Asia/Kathmandu", "America/St_Johns").get(random.nextInt(3));
@@ -44,7 +49,9 @@ final class QueryGenerator {
     groupKeyCount = ranking == null || keys.isEmpty() ? keys.size() : random.nextInt(keys.size());
     values = Stream.generate(expressions::generateValue).limit(1 + random.nextInt(3)).toList();
     filter = random.nextInt(3) == 0 ? expressions.generateCondition(2) : null;
-    having = random.nextInt(5) == 0 ? expressions.generateHaving() : null;
+    having = random.nextInt(5) == 0 ? expressions.generateHaving(values.getFirst(), "v0") : null;
+    shadowsAlias = !keys.isEmpty() && random.nextInt(3) == 0;
+    memberNullOrder = random.nextInt(3) == 0 ? "NULLS LAST" : "NULLS FIRST";
     slideSeconds = 2 * (1 + random.nextInt(3));
     sizeSeconds = slideSeconds * (random.nextBoolean() ? 1 : 2 + random.nextInt(2));
     offsetSeconds = random.nextInt(3) == 0 ? random.nextInt(-7, 8) : 0;
@@ -77,28 +84,42 @@ final class QueryGenerator {
             : "HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '%d' SECOND, %s)"
                 .formatted(slideSeconds, sizeAndOffset);
     String aggregation =
-        "SELECT window_start, window_end%s%s FROM TABLE(%s)%s GROUP BY window_start, window_end%s%s"
+        "SELECT window_start, window_end%s%s FROM %s%s GROUP BY window_start, window_end%s%s"
             .formatted(
                 appendItems(keys.size(), index -> keys.get(index).subject() + " AS k" + index),
                 appendItems(values.size(), index -> values.get(index).subject() + " AS v" + index),
-                window,
+                shadowsAlias
+                    ? "(SELECT *, %s AS v0 FROM TABLE(%s))"
+                        .formatted(keys.getFirst().subject(), window)
+                    : "TABLE(%s)".formatted(window),
                 filter == null ? "" : " WHERE " + filter.subject(),
-                appendItems(keys.size(), index -> keys.get(index).subject()),
+                appendItems(keys.size(), this::formatGroupItem),
                 having == null ? "" : " HAVING " + having.subject());
     if (ranking == null) {
       return aggregation;
     }
     boolean nested = random.nextBoolean();
     String rowNumber =
-        "ROW_NUMBER() OVER (PARTITION BY window_start, window_end%s ORDER BY %s %s)"
+        "ROW_NUMBER() OVER (PARTITION BY window_start, window_end%s ORDER BY %s %s%s)"
             .formatted(
                 appendItems(groupKeyCount, index -> "k" + index),
                 nested || random.nextBoolean() ? "v0" : values.getFirst().subject(),
-                ranking.descending() ? "DESC" : "ASC");
+                ranking.descending() ? "DESC" : "ASC",
+                memberNullOrder.equals("NULLS FIRST")
+                    ? ""
+                    : appendItems(
+                        keys.size() - groupKeyCount,
+                        index -> "k" + (groupKeyCount + index) + " NULLS LAST"));
     return nested
         ? "SELECT * FROM (SELECT *, %s AS rownum FROM (%s)) WHERE rownum <= %d"
             .formatted(rowNumber, aggregation, ranking.limit())
         : "%s QUALIFY %s <= %d".formatted(aggregation, rowNumber, ranking.limit());
+  }
+
+  /** A number in GROUP BY would be a column number. */
+  private String formatGroupItem(int index) {
+    String key = keys.get(index).subject();
+    return key.matches("\\d+") ? "k" + index : key;
   }
 
   private String writeReferenceSql() {
@@ -109,7 +130,7 @@ final class QueryGenerator {
             : " ORDER BY v0 %s NULLS LAST%s"
                 .formatted(
                     ranking.descending() ? "DESC" : "ASC",
-                    appendItems(keys.size(), index -> "k" + index + " ASC NULLS FIRST"));
+                    appendItems(keys.size(), index -> "k" + index + " ASC " + memberNullOrder));
     String rows =
         "SELECT *, 0 * ts AS constant_key%s FROM events WHERE ts >= $START AND ts < $END AND %s"
             .formatted(
