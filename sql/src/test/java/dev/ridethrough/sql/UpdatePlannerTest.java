@@ -71,6 +71,17 @@ class UpdatePlannerTest {
   }
 
   @Test
+  void replacesStoredQueryThatThisReleaseRefuses() {
+    String counts = SUMS.replace("SUM(amount)", "COUNT(*)");
+    plan = JobFiles.planFile(JobFileTemplate.formatJobFile(counts));
+    text = JobFileTemplate.formatJobFile(counts.replace("(*)", "(events.*)"));
+
+    assertThat(applyUpdate(JobFileTemplate.formatJobFile(counts), 20_000))
+        .extracting(JobChange::kind)
+        .containsExactly(JobChange.Kind.QUERY_CHANGED);
+  }
+
+  @Test
   void reportsNoChangeForEqualSettingsInOtherWords() {
     String reworded =
         text.replace("id: BIGINT, ts: TIMESTAMP", "ts: TIMESTAMP, id: BIGINT")

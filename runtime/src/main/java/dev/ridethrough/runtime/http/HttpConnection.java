@@ -101,7 +101,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOGGER.debug("Closing the connection of {}: {}", channel.remoteAddress(), cause.toString());
-    context.close();
+    closeSocket();
   }
 
   /** Closes the connection once several consecutive checks have found no request. */
@@ -156,9 +156,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /**
+   * While {@code isAbortive}, every close is a reset, also the kernel's when this process ends. An
+   * orderly close would mark an incomplete body without a length as complete.
+   */
+  void setAbortiveClose(boolean isAbortive) {
+    setSocketOption(ChannelOption.SO_LINGER, isAbortive ? 0 : -1);
+  }
+
   private void resetConnection() {
-    setSocketOption(ChannelOption.SO_LINGER, 0);
-    // This bypasses TLS, which would wait to send its close message.
+    setAbortiveClose(true);
+    closeSocket();
+  }
+
+  /** Bypasses TLS, whose close message would wait, and would mark an incomplete body as complete. */
+  private void closeSocket() {
     if (channel.pipeline().firstContext() instanceof ChannelHandlerContext first) {
       first.close();
     }

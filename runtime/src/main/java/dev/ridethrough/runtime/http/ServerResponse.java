@@ -35,6 +35,9 @@ public final class ServerResponse {
   private boolean isLastOfConnection;
   private boolean isComplete;
 
+  /** Whether the body has neither a length nor chunks, as a stream has in HTTP/1.0. */
+  private boolean isEndedByClose;
+
   ServerResponse(ServerRequest request, HttpConnection connection) {
     this.request = request;
     this.connection = connection;
@@ -104,6 +107,9 @@ public final class ServerResponse {
   void startChunks(HttpResponseStatus newStatus) {
     if (request.supportsChunks()) {
       headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    } else {
+      isEndedByClose = true;
+      connection.setAbortiveClose(true);
     }
     finishHeaders(newStatus);
     channel.write(
@@ -112,7 +118,11 @@ public final class ServerResponse {
 
   void sendLast(LastHttpContent content) {
     isComplete = true;
-    channel.writeAndFlush(content, channel.voidPromise());
+    if (isEndedByClose) {
+      channel.writeAndFlush(content).addListener(write -> connection.setAbortiveClose(!write.isSuccess()));
+    } else {
+      channel.writeAndFlush(content, channel.voidPromise());
+    }
   }
 
   private void finishHeaders(HttpResponseStatus newStatus) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.http;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
@@ -45,12 +46,14 @@ class NettyHttpServerTest {
   private static final String NEXT_REQUEST = HEAD + "4\r\nnext\r\n0\r\n\r\n";
 
   private final CompletableFuture<Long> writtenByteCount = new CompletableFuture<>();
+  private final CompletableFuture<Void> testEnd = new CompletableFuture<>();
   private final Router router =
       new Router()
           .addRoute(POST, "/echo", NettyHttpServerTest::echoBody)
           .addRoute(POST, "/copy", NettyHttpServerTest::copyBody)
           .addRoute(POST, "/direct", this::readIntoDirectBuffer)
           .addRoute(GET, "/endless", (_, response) -> writeUntilFailure(response))
+          .addRoute(GET, "/paused", (_, response) -> writeFirstRow(response))
           .addRoute(GET, "/names/{+name}", NettyHttpServerTest::echoTarget);
   private final NettyHttpServer server =
       new NettyHttpServer(
@@ -175,6 +178,19 @@ class NettyHttpServerTest {
     assertThat(responses.lines().toList()).contains("Connection: close").endsWith("", body);
   }
 
+  @Test
+  void resetsConnectionOfIncompleteHttp10BodyAtShutdown() throws IOException {
+    sendText("GET /paused HTTP/1.0\r\n\r\n");
+    assertThat(responses.readLine()).contains("200");
+
+    server.close();
+
+    assertThatThrownBy(() -> socket.getInputStream().readAllBytes())
+        .isInstanceOf(SocketException.class)
+        .hasMessageContaining("reset");
+    testEnd.complete(null);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, body=12341234", "1, gzip member 2 is truncated", "20, gzip member 2"})
   void decompressesEveryGzipMemberOrRefusesBody(int missingBytes, String expectedText)
@@ -276,6 +292,13 @@ class NettyHttpServerTest {
     try (OutputStream output = response.openBody(OK, "text/plain", () -> false)) {
       output.write(text.getBytes(UTF_8));
     }
+  }
+
+  private void writeFirstRow(ServerResponse response) throws IOException {
+    OutputStream body = response.openBody(OK, "text/csv", () -> false);
+    body.write("first row\n".getBytes(UTF_8));
+    body.flush();
+    testEnd.join();
   }
 
   private void writeUntilFailure(ServerResponse response) throws IOException {
