@@ -101,7 +101,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOGGER.debug("Closing the connection of {}: {}", channel.remoteAddress(), cause.toString());
-    closeSocket();
+    context.close();
   }
 
   /** Closes the connection once several consecutive checks have found no request. */
@@ -166,11 +166,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void resetConnection() {
     setAbortiveClose(true);
-    closeSocket();
-  }
-
-  /** Bypasses TLS, whose close message would wait, and would mark an incomplete body as complete. */
-  private void closeSocket() {
+    // This bypasses TLS, which would wait to send its close message.
     if (channel.pipeline().firstContext() instanceof ChannelHandlerContext first) {
       first.close();
     }
@@ -208,7 +204,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     } finally {
       // An orderly close would mark the end of a complete body.
-      if (!request.supportsChunks() && !response.isComplete()) {
+      if (!response.usesChunks() && !response.isComplete()) {
         resetConnection();
       }
     }

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -34,9 +35,6 @@ public final class ServerResponse {
   private @Nullable HttpResponseStatus status;
   private boolean isLastOfConnection;
   private boolean isComplete;
-
-  /** Whether the body has neither a length nor chunks, as a stream has in HTTP/1.0. */
-  private boolean isEndedByClose;
 
   ServerResponse(ServerRequest request, HttpConnection connection) {
     this.request = request;
@@ -91,6 +89,14 @@ public final class ServerResponse {
     return isComplete;
   }
 
+  /**
+   * Under TLS, nginx takes even a reset for the end of a body. It decodes chunks although it sends
+   * HTTP/1.0, and only they let it see that a body is incomplete.
+   */
+  boolean usesChunks() {
+    return request.supportsChunks() || channel.pipeline().get(SslHandler.class) != null;
+  }
+
   boolean isLastOfConnection() {
     return isLastOfConnection;
   }
@@ -105,10 +111,9 @@ public final class ServerResponse {
   }
 
   void startChunks(HttpResponseStatus newStatus) {
-    if (request.supportsChunks()) {
+    if (usesChunks()) {
       headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
     } else {
-      isEndedByClose = true;
       connection.setAbortiveClose(true);
     }
     finishHeaders(newStatus);
@@ -118,8 +123,10 @@ public final class ServerResponse {
 
   void sendLast(LastHttpContent content) {
     isComplete = true;
-    if (isEndedByClose) {
-      channel.writeAndFlush(content).addListener(write -> connection.setAbortiveClose(!write.isSuccess()));
+    if (!usesChunks()) {
+      channel
+          .writeAndFlush(content)
+          .addListener(write -> connection.setAbortiveClose(!write.isSuccess()));
     } else {
       channel.writeAndFlush(content, channel.voidPromise());
     }

@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.http;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
@@ -8,6 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.runtime.security.Credentials;
+import dev.ridethrough.runtime.security.CredentialsGenerator;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -29,10 +31,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPOutputStream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -189,6 +193,28 @@ class NettyHttpServerTest {
         .isInstanceOf(SocketException.class)
         .hasMessageContaining("reset");
     testEnd.complete(null);
+  }
+
+  @Test
+  void sendsChunksToHttp10ProxyUnderTls(@TempDir Path directory) throws Exception {
+    CredentialsGenerator.createCredentials(directory.resolve("tls"), List.of());
+    SSLContext tls = Credentials.loadCredentials(directory.resolve("tls")).getSslContext();
+    InetAddress host = InetAddress.getLoopbackAddress();
+    try (NettyHttpServer tlsServer =
+            new NettyHttpServer(
+                new InetSocketAddress(host, 0),
+                tls,
+                new NettyHttpServer.Limits(1, 10),
+                this::handleRequest);
+        Socket client =
+            tls.getSocketFactory().createSocket(host, tlsServer.getAddress().getPort())) {
+      testEnd.complete(null);
+      client.getOutputStream().write("GET /paused HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
+          .containsIgnoringCase("transfer-encoding: chunked")
+          .endsWith("first row\n\r\n");
+    }
   }
 
   @ParameterizedTest
