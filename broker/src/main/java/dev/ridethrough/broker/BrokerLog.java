@@ -2,7 +2,6 @@ package dev.ridethrough.broker;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedClient;
-import dev.ridethrough.broker.ordered.StoreOutage;
 import dev.ridethrough.broker.store.BlockClient;
 import dev.ridethrough.broker.store.StoreEnvironment;
 import dev.ridethrough.core.log.InputPosition;
@@ -155,9 +154,7 @@ public class BrokerLog implements Log, Agent {
 
   @Override
   public Optional<LogProblem> findProblem(UUID jobId) {
-    return new StoreOutage(orderedClient.getMetadata(), orderedClient.listLiveBrokers())
-        .findProblem(jobId)
-        .or(blockClient::findBacklog);
+    return orderedClient.getStoreOutage().findProblem(jobId).or(blockClient::findBacklog);
   }
 
   @Override

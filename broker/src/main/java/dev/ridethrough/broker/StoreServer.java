@@ -8,11 +8,9 @@ import dev.ridethrough.broker.store.StoreEnvironment;
 import dev.ridethrough.broker.store.StoreStatus;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
-import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -25,7 +23,6 @@ public final class StoreServer implements Agent {
   /**
    * @param clusterIdSupplier returns the ID of the disk's cluster. While it returns 0, the store
    *     neither answers nor deletes anything.
-   * @param queueFactory returns a new queue on the store's disk, given a name for its thread
    */
   public StoreServer(
       BlockStore.Config config,
@@ -35,7 +32,7 @@ public final class StoreServer implements Agent {
       RandomGenerator random,
       Transport transport,
       MemoryPool memory,
-      Function<String, DiskQueue> queueFactory) {
+      BlockStore.Storage storage) {
     client = new OrderedClient(bootstrapAddresses, clock, random, transport, clusterIdSupplier);
     coordinator = new RaftStoreCoordinator(client);
     store =
@@ -48,7 +45,7 @@ public final class StoreServer implements Agent {
                 memory,
                 coordinator::getMetadata),
             coordinator,
-            queueFactory);
+            storage);
   }
 
   public OrderedClient getOrderedClient() {

@@ -4,6 +4,7 @@ import dev.ridethrough.broker.raft.Members;
 import dev.ridethrough.core.log.Topics;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The brokers and topics of a cluster, as Raft has committed them. A copy may be stale.
@@ -12,16 +13,18 @@ import java.util.Optional;
  * @param mayLackSecondCopies is true in a cluster that was founded with format version 1, until all
  *     stores have confirmed that they hold no only copy. That version added voters before it had
  *     copied the first broker's input.
+ * @param hasHadThreeVoters stays true when a dead broker loses its vote
  */
 public record BrokerMetadata(
     long version,
     List<Broker> brokers,
     List<Topic> topics,
     boolean mayLackSecondCopies,
-    FaultTolerance faultTolerance) {
+    FaultTolerance faultTolerance,
+    boolean hasHadThreeVoters) {
   /** What a client knows before a broker has answered. */
   public static final BrokerMetadata EMPTY =
-      new BrokerMetadata(0, List.of(), List.of(), false, FaultTolerance.DEFAULT);
+      new BrokerMetadata(0, List.of(), List.of(), false, FaultTolerance.DEFAULT, false);
 
   /** A broker registers as ACTIVE. An operator may then set any state. */
   public enum BrokerState {
@@ -48,6 +51,10 @@ public record BrokerMetadata(
   public record StoreSet(List<String> currentStores, List<String> earlierStores) {
     public boolean hasStore(String brokerId) {
       return currentStores.contains(brokerId) || earlierStores.contains(brokerId);
+    }
+
+    public List<String> listStores() {
+      return Stream.concat(currentStores.stream(), earlierStores.stream()).toList();
     }
   }
 
@@ -82,10 +89,13 @@ public record BrokerMetadata(
    * acknowledged entry. A third voter shows that each has a second copy; see {@link VoterPlanner}.
    */
   public int countRedundantStores() {
-    long voterCount = brokers.stream().filter(Broker::isVoter).count();
-    return mayLackSecondCopies || voterCount < Members.MIN_REDUNDANT_VOTER_COUNT
-        ? 0
-        : faultTolerance.confirmed();
+    return !mayLackSecondCopies && (hasHadThreeVoters || hasThreeVoters())
+        ? faultTolerance.confirmed()
+        : 0;
+  }
+
+  boolean hasThreeVoters() {
+    return brokers.stream().filter(Broker::isVoter).count() >= Members.MIN_REDUNDANT_VOTER_COUNT;
   }
 
   /** Returns the distinct store sets of all input partitions. */

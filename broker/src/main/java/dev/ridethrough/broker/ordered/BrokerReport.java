@@ -1,6 +1,7 @@
 package dev.ridethrough.broker.ordered;
 
 import dev.ridethrough.broker.raft.RecordCodec;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -48,4 +49,10 @@ record BrokerReport(
   record Silence(String address, long durationMillis) {}
 
   static final RecordCodec<BrokerReport> CODEC = new RecordCodec<>(BrokerReport.class);
+
+  static List<LiveBroker> listLiveBrokers(Collection<BrokerReport> reports) {
+    return reports.stream()
+        .map(report -> new LiveBroker(report.brokerId, report.process.store.integrity()))
+        .toList();
+  }
 }

@@ -58,7 +58,8 @@ sealed interface Command
           DrainBroker,
           ConfirmRedundancy,
           SetSuspectedBrokers,
-          RaiseFaultTolerance {}
+          RaiseFaultTolerance,
+          RecordThirdVoter {}
 
   record ReadMetadata() implements MetadataCommand {}
 
@@ -83,6 +84,9 @@ sealed interface Command
 
   /** Clears {@link BrokerMetadata#mayLackSecondCopies}. */
   record ConfirmRedundancy() implements MetadataCommand {}
+
+  /** Sets {@link BrokerMetadata#hasHadThreeVoters}. */
+  record RecordThirdVoter() implements MetadataCommand {}
 
   record RegisterBroker(String brokerId, String address, String rack) implements MetadataCommand {}
 

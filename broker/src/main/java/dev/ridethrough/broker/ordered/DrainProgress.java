@@ -10,11 +10,11 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Tells an operator what the drain of the broker {@code brokerId} is waiting for. */
-public record DrainProgress(BrokerMetadata metadata, List<String> liveIds, String brokerId) {
+public record DrainProgress(StoreOutage outage, String brokerId) {
   /** Returns the number of input partitions of which the broker may hold records. */
   public int countPartitions() {
     return (int)
-        metadata.topics().stream()
+        outage.metadata().topics().stream()
             .flatMap(topic -> topic.partitions().stream())
             .filter(stores -> stores.hasStore(brokerId))
             .count();
@@ -22,17 +22,18 @@ public record DrainProgress(BrokerMetadata metadata, List<String> liveIds, Strin
 
   /** Describes the failed brokers without which the drain cannot finish, if there are any. */
   public Optional<String> findObstacle() {
-    Broker broker = metadata.findBroker(brokerId).orElse(null);
-    if (broker == null || broker.state() != BrokerState.DRAINING || metadata.isDrained(brokerId)) {
+    Broker broker = outage.metadata().findBroker(brokerId).orElse(null);
+    if (broker == null
+        || broker.state() != BrokerState.DRAINING
+        || outage.metadata().isDrained(brokerId)) {
       return Optional.empty();
     }
     Set<String> requiredIds = new TreeSet<>();
-    for (StoreSet stores : metadata.listStoreSets()) {
+    for (StoreSet stores : outage.metadata().listStoreSets()) {
       if (stores.hasStore(brokerId)) {
-        Optional<LogProblem> outage =
-            new StoreOutage(metadata, liveIds).describeOutage(stores, brokerId);
-        if (outage.isPresent()) {
-          return outage.map(problem -> problem.cause() + "; " + problem.remedy());
+        Optional<LogProblem> obstacle = outage.describeOutage(stores, brokerId);
+        if (obstacle.isPresent()) {
+          return obstacle.map(problem -> problem.cause() + "; " + problem.remedy());
         }
         requiredIds.addAll(listSilentIds(stores.currentStores()));
       }
@@ -51,10 +52,12 @@ public record DrainProgress(BrokerMetadata metadata, List<String> liveIds, Strin
   /** Returns the active voters, or all active brokers if too few of them are live. */
   private List<String> listPossibleVoterIds() {
     List<Broker> active =
-        metadata.brokers().stream().filter(broker -> broker.state() == BrokerState.ACTIVE).toList();
+        outage.metadata().brokers().stream()
+            .filter(broker -> broker.state() == BrokerState.ACTIVE)
+            .toList();
     boolean hasSuccessor =
-        active.stream().filter(broker -> liveIds.contains(broker.id())).count()
-            >= metadata.faultTolerance().getReplicaCount();
+        active.stream().filter(broker -> outage.isLive(broker.id())).count()
+            >= outage.metadata().faultTolerance().getReplicaCount();
     return active.stream()
         .filter(broker -> broker.isVoter() || !hasSuccessor)
         .map(Broker::id)
@@ -62,6 +65,6 @@ public record DrainProgress(BrokerMetadata metadata, List<String> liveIds, Strin
   }
 
   private List<String> listSilentIds(List<String> ids) {
-    return ids.stream().filter(id -> !liveIds.contains(id)).toList();
+    return ids.stream().filter(id -> !outage.isLive(id)).toList();
   }
 }

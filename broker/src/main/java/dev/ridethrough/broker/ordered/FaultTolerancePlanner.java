@@ -64,18 +64,12 @@ record FaultTolerancePlanner(
   int countToleratedRackLosses() {
     int lossCount = Math.min(metadata.countRedundantStores(), countToleratedVoterRacks());
     int quorumSize = metadata.faultTolerance().target() + 1;
+    StoreOutage outage = new StoreOutage(metadata, BrokerReport.listLiveBrokers(reports.values()));
     for (StoreSet stores : metadata.listStoreSets()) {
       List<Broker> readyStores =
           metadata.findBrokers(stores.currentStores()).stream().filter(this::isReady).toList();
-      long silentCount =
-          metadata.findBrokers(stores.earlierStores()).stream()
-              .filter(store -> !reports.containsKey(store.address()))
-              .count();
-      // The silent stores may have held all copies of an entry, which no other store can detect.
       int spareCount =
-          silentCount > metadata.countRedundantStores()
-              ? 0
-              : FaultTolerance.countRacks(readyStores) - quorumSize;
+          outage.mayHideEntries(stores) ? 0 : FaultTolerance.countRacks(readyStores) - quorumSize;
       lossCount = Math.min(lossCount, spareCount);
     }
     return Math.max(0, lossCount);

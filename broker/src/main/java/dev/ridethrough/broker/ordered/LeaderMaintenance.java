@@ -161,6 +161,9 @@ final class LeaderMaintenance {
     if (metadata.mayLackSecondCopies() && planner.hasCopiedInput(1)) {
       commands.add(new Command.ConfirmRedundancy());
     }
+    if (!metadata.hasHadThreeVoters() && metadata.hasThreeVoters()) {
+      commands.add(new Command.RecordThirdVoter());
+    }
     planner
         .planRaise(voterPlanner.completeAddresses().containsAll(voters))
         .ifPresent(commands::add);
@@ -281,11 +284,34 @@ final class LeaderMaintenance {
           } else if (known == null
               || !known.address().equals(address)
               || !known.rack().equals(report.rack())) {
-            commands.add(new Command.RegisterBroker(report.brokerId(), address, report.rack()));
-          } else if (reusesRemovedId(known, report)) {
+            if (known != null || canAddBroker(address, report, reports)) {
+              commands.add(new Command.RegisterBroker(report.brokerId(), address, report.rack()));
+            }
+          } else if (reusesRemovedId(known, report) && canAddBroker(address, report, reports)) {
             commands.add(new Command.SetBrokerState(known.id(), BrokerState.ACTIVE));
           }
         });
+  }
+
+  /**
+   * A new store first sees that it has no partition, which tells its empty disk from a lost one. It
+   * replaces another ID at its address, which counts as the loss of that store's disk.
+   */
+  private boolean canAddBroker(
+      String address, BrokerReport report, Map<String, BrokerReport> reports) {
+    BrokerMetadata metadata = context.state().getMetadata();
+    List<String> replacedIds =
+        metadata.brokers().stream()
+            .filter(broker -> broker.address().equals(address))
+            .map(Broker::id)
+            .toList();
+    List<LiveBroker> liveBrokers = new ArrayList<>(BrokerReport.listLiveBrokers(reports.values()));
+    replacedIds.forEach(id -> liveBrokers.add(new LiveBroker(id, StoreIntegrity.DAMAGED)));
+    return metadata.brokers().isEmpty()
+        || (report.process().store().integrity() == StoreIntegrity.CURRENT
+            && metadata.listStoreSets().stream()
+                .filter(stores -> replacedIds.stream().anyMatch(stores::hasStore))
+                .noneMatch(new StoreOutage(metadata, liveBrokers)::mayHideEntries));
   }
 
   /** On an empty or old disk, the first broker knows of later ones only from its options. */

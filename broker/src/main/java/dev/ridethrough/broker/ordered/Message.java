@@ -48,7 +48,7 @@ sealed interface Message
       Optional<String> leaderAddress,
       long epoch,
       long usableBytes,
-      List<String> liveBrokerIds,
+      List<LiveBroker> liveBrokers,
       int toleratedRackLossCount,
       List<BrokerMetadata.Broker> unconfirmedBrokers,
       Optional<BrokerMetadata> metadata)

@@ -30,7 +30,7 @@ final class MetadataCache {
   private long epoch;
   private long pollMillis = Long.MIN_VALUE;
   private long statusMillis = Long.MIN_VALUE;
-  private List<String> reportedLiveBrokerIds = List.of();
+  private List<LiveBroker> reportedLiveBrokers = List.of();
   private List<BrokerMetadata.Broker> unconfirmedBrokers = List.of();
   private long reportMillis = Long.MIN_VALUE;
   private int pollCount;
@@ -89,12 +89,12 @@ final class MetadataCache {
   }
 
   /** Prefers a voter that knows a leader. Is empty if no broker has answered recently. */
-  List<String> listLiveBrokers() {
+  List<LiveBroker> listLiveBrokers() {
     if (status != null && isStatusRecent()) {
-      return status.liveBrokerIds();
+      return status.liveBrokers();
     }
     boolean isReportRecent = clock.getMonotonicMillis() < reportMillis + SILENCE_TIMEOUT_MILLIS;
-    return isReportRecent ? reportedLiveBrokerIds : List.of();
+    return isReportRecent ? reportedLiveBrokers : List.of();
   }
 
   /** Without metadata, returns the brokers on the disk of one that awaits a quorum. */
@@ -107,7 +107,7 @@ final class MetadataCache {
   }
 
   void recordLiveBrokers(Message.Status received) {
-    reportedLiveBrokerIds = received.liveBrokerIds();
+    reportedLiveBrokers = received.liveBrokers();
     if (!received.unconfirmedBrokers().isEmpty()) {
       unconfirmedBrokers = received.unconfirmedBrokers();
     }

@@ -52,7 +52,8 @@ final class MetadataState {
             metadata.brokers(),
             metadata.topics(),
             true,
-            metadata.faultTolerance());
+            metadata.faultTolerance(),
+            metadata.hasHadThreeVoters());
   }
 
   Outcome applyCommand(Command.MetadataCommand command) {
@@ -71,8 +72,20 @@ final class MetadataState {
                 metadata.brokers(),
                 metadata.topics(),
                 false,
-                metadata.faultTolerance());
+                metadata.faultTolerance(),
+                metadata.hasHadThreeVoters());
         yield Outcome.fromValues(metadata.version());
+      }
+      case Command.RecordThirdVoter _ -> {
+        metadata =
+            new BrokerMetadata(
+                metadata.version() + 1,
+                metadata.brokers(),
+                metadata.topics(),
+                metadata.mayLackSecondCopies(),
+                metadata.faultTolerance(),
+                true);
+        yield reassignStores(metadata.brokers(), metadata.topics());
       }
       case Command.RegisterBroker registration -> registerBroker(registration);
       case Command.SetAbsentBrokers(List<String> addresses) -> {
@@ -110,7 +123,8 @@ final class MetadataState {
             metadata.mayLackSecondCopies(),
             new FaultTolerance(
                 Math.max(previous.target(), requested.target()),
-                Math.max(previous.confirmed(), requested.confirmed())));
+                Math.max(previous.confirmed(), requested.confirmed())),
+            metadata.hasHadThreeVoters());
     return reassignStores(metadata.brokers(), metadata.topics());
   }
 
@@ -122,7 +136,8 @@ final class MetadataState {
               List.copyOf(brokers),
               List.copyOf(topics),
               metadata.mayLackSecondCopies(),
-              metadata.faultTolerance());
+              metadata.faultTolerance(),
+              metadata.hasHadThreeVoters());
     }
     return Outcome.fromValues(metadata.version());
   }
@@ -130,7 +145,11 @@ final class MetadataState {
   private Outcome reassignStores(List<Broker> brokers, List<Topic> topics) {
     StoreAssigner assigner =
         new StoreAssigner(
-            brokers, metadata.faultTolerance().target(), absentAddresses, suspectedAddresses);
+            brokers,
+            metadata.faultTolerance().target(),
+            absentAddresses,
+            suspectedAddresses,
+            metadata.hasHadThreeVoters());
     return updateMetadata(brokers, assigner.assignStores(topics));
   }
 

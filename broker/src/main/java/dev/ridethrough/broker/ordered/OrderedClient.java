@@ -198,7 +198,12 @@ public final class OrderedClient implements Agent {
 
   /** Returns the IDs of the brokers that have reported recently, also without a leader. */
   public List<String> listLiveBrokers() {
-    return view.listLiveBrokers();
+    return view.listLiveBrokers().stream().map(LiveBroker::id).toList();
+  }
+
+  /** Returns the state of the stores according to the cached metadata and status. */
+  public StoreOutage getStoreOutage() {
+    return new StoreOutage(getMetadata(), view.listLiveBrokers());
   }
 
   /** Returns the brokers, also while no quorum can confirm them. Use it only for display. */

@@ -46,7 +46,8 @@ final class OrderedState implements ReplicatedState {
       Optional<List<HistoryPosition>> termStarts,
       Optional<Boolean> mayLackSecondCopies,
       Optional<FaultTolerance> faultTolerance,
-      Optional<List<String>> suspectedAddresses) {}
+      Optional<List<String>> suspectedAddresses,
+      Optional<Boolean> hasHadThreeVoters) {}
 
   /** Observes the state on one broker. It must not call Raft. */
   interface Listener {
@@ -57,9 +58,10 @@ final class OrderedState implements ReplicatedState {
 
   /**
    * Version 1 has no term IDs and no {@link Command.DrainBroker}, and version 2 no {@link
-   * Command.ConfirmRedundancy} and no later command.
+   * Command.ConfirmRedundancy} and no later command. Version 3 ends before {@link
+   * Command.RecordThirdVoter}.
    */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int MAX_TOTAL_TAIL_BYTES = 2 << 20;
@@ -267,7 +269,8 @@ final class OrderedState implements ReplicatedState {
             Optional.of(history.createSnapshot()),
             Optional.of(getMetadata().mayLackSecondCopies()),
             Optional.of(getMetadata().faultTolerance()),
-            Optional.of(listSuspectedAddresses())));
+            Optional.of(listSuspectedAddresses()),
+            Optional.of(getMetadata().hasHadThreeVoters())));
     return writer.toByteArray();
   }
 
@@ -286,7 +289,8 @@ final class OrderedState implements ReplicatedState {
             snapshot.brokers(),
             snapshot.topicMetadata(),
             snapshot.mayLackSecondCopies().orElse(!history.hasFirstTerm()),
-            snapshot.faultTolerance().orElse(FaultTolerance.DEFAULT)),
+            snapshot.faultTolerance().orElse(FaultTolerance.DEFAULT),
+            snapshot.hasHadThreeVoters().orElse(false)),
         snapshot.absentAddresses(),
         snapshot.suspectedAddresses().orElse(List.of()));
     topics.clear();

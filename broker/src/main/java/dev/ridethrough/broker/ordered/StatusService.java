@@ -69,7 +69,7 @@ final class StatusService {
         context.raft().findLeaderAddress(),
         context.state().getEpoch(),
         usableBytes,
-        reports.stream().map(BrokerReport::brokerId).toList(),
+        BrokerReport.listLiveBrokers(reports),
         redundancy.toleratedRackLossCount(),
         List.of(),
         metadata.version() > knownMetadataVersion ? Optional.of(metadata) : Optional.empty());
@@ -94,7 +94,7 @@ final class StatusService {
             Optional.empty(),
             status.epoch(),
             status.usableBytes(),
-            status.liveBrokerIds(),
+            status.liveBrokers(),
             0,
             context.state().getMetadata().brokers(),
             Optional.empty()));

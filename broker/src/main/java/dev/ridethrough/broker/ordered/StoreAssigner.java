@@ -18,19 +18,28 @@ import java.util.Set;
  * <p>A move copies all that the partition retains, so a broker keeps its partitions through a
  * restart, until it is <em>absent</em>. A <em>suspected</em> broker gets no further partition, and
  * loses those that have no write quorum without the suspected ones.
+ *
+ * <p>An absent broker that no other can replace becomes an earlier store too. Its release records
+ * that the others hold all its entries, so that their later reboots need not wait for it.
  */
 final class StoreAssigner {
   private final List<Broker> brokers;
   private final int faultTolerance;
   private final List<String> absentAddresses;
   private final List<String> suspectedAddresses;
+  private final boolean dropsAbsentStores;
   private final Map<String, Integer> partitionCounts = new HashMap<>();
 
+  /**
+   * {@code dropsAbsentStores} is false while the entries of format version 3 or less are replayed.
+   */
   StoreAssigner(
       List<Broker> brokers,
       int faultTolerance,
       List<String> absentAddresses,
-      List<String> suspectedAddresses) {
+      List<String> suspectedAddresses,
+      boolean dropsAbsentStores) {
+    this.dropsAbsentStores = dropsAbsentStores;
     this.brokers =
         brokers.stream().filter(broker -> broker.state() != BrokerState.REMOVED).toList();
     this.faultTolerance = faultTolerance;
@@ -69,6 +78,21 @@ final class StoreAssigner {
         .toList();
   }
 
+  /** Keeps them for a write quorum, and during a drain, which must not lower the copy count. */
+  private void dropAbsentStores(List<String> chosenIds, StoreSet previous) {
+    List<Broker> chosen =
+        brokers.stream().filter(broker -> chosenIds.contains(broker.id())).toList();
+    List<Broker> present =
+        chosen.stream().filter(broker -> !absentAddresses.contains(broker.address())).toList();
+    boolean isDraining =
+        brokers.stream()
+            .anyMatch(
+                broker -> broker.state() == BrokerState.DRAINING && previous.hasStore(broker.id()));
+    if (!isDraining && FaultTolerance.isWriteQuorum(present, chosen, faultTolerance)) {
+      chosenIds.retainAll(present.stream().map(Broker::id).toList());
+    }
+  }
+
   private void countPartition(List<String> brokerIds, int change) {
     brokerIds.forEach(id -> partitionCounts.merge(id, change, Integer::sum));
   }
@@ -96,6 +120,9 @@ final class StoreAssigner {
               .orElseThrow();
       chosenIds.add(chosen.id());
       racks.add(chosen.rack());
+    }
+    if (dropsAbsentStores) {
+      dropAbsentStores(chosenIds, previous);
     }
     countPartition(chosenIds, 1);
     List<String> earlierIds =

@@ -6,6 +6,7 @@ package dev.ridethrough.broker.ordered;
  * @param confirmedFaultTolerance the number of other racks that hold a copy of each entry that the
  *     store has acknowledged, up to {@link FaultTolerance#target}
  */
-public record StoreSummary(int confirmedFaultTolerance, boolean isCaughtUp) {
-  public static final StoreSummary STARTING = new StoreSummary(0, false);
+public record StoreSummary(
+    int confirmedFaultTolerance, boolean isCaughtUp, StoreIntegrity integrity) {
+  public static final StoreSummary STARTING = new StoreSummary(0, false, StoreIntegrity.UNVERIFIED);
 }

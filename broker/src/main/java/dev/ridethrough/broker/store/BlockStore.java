@@ -12,6 +12,7 @@ import dev.ridethrough.broker.store.StoreMessage.UsageReply;
 import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.Disk;
 import dev.ridethrough.core.node.DiskQueue;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.StepDeadline;
@@ -23,6 +24,7 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A broker's replica of input partitions. It holds an unordered set of immutable entries, so it has
@@ -63,6 +65,16 @@ public final class BlockStore implements Agent {
     }
   }
 
+  /**
+   * Where a store keeps its files.
+   *
+   * @param queueFactory returns a new queue on the store's disk, given a name for its thread
+   * @param witness a directory in volatile memory; see {@link StoreWitness}
+   * @param isNewDisk whether the store's directory did not exist before this process
+   */
+  public record Storage(
+      Function<String, DiskQueue> queueFactory, @Nullable Disk witness, boolean isNewDisk) {}
+
   private final Config config;
   private final Clock clock;
   private final OffsetClock offsetClock;
@@ -84,16 +96,10 @@ public final class BlockStore implements Agent {
   private final SequencedSet<PartitionKey> untrimmedPartitions = new LinkedHashSet<>();
   private long nextTrimMillis = Long.MIN_VALUE;
 
-  /**
-   * Starts loading the disk.
-   *
-   * @param queueFactory returns a new queue on the store's disk, given a name for its thread
-   */
+  /** Starts loading the disk. */
   public BlockStore(
-      Config config,
-      StoreEnvironment environment,
-      StoreCoordinator coordinator,
-      Function<String, DiskQueue> queueFactory) {
+      Config config, StoreEnvironment environment, StoreCoordinator coordinator, Storage storage) {
+    Function<String, DiskQueue> queueFactory = storage.queueFactory();
     this.config = config;
     this.coordinator = coordinator;
     clock = environment.clock();
@@ -104,7 +110,9 @@ public final class BlockStore implements Agent {
     index = new EntryIndex(environment.memory());
     DiskQueue maintenanceQueue = queueFactory.apply("store-maintenance");
     DiskQueue replayQueue = queueFactory.apply("store-replay");
-    segments = new SegmentTable(maintenanceQueue, index, environment.random(), coordinator);
+    StoreWitness witness = new StoreWitness(storage.witness(), storage.isNewDisk());
+    segments =
+        new SegmentTable(maintenanceQueue, index, environment.random(), coordinator, witness);
     writer =
         new SegmentWriter(
             config, queueFactory.apply("store-write"), segments, index, environment.memory());
@@ -114,7 +122,8 @@ public final class BlockStore implements Agent {
     inventories =
         new PeerInventories(config.brokerId(), metadata, index, writer, outbox, coordinator);
     catchUp =
-        new CatchUpMonitor(config.brokerId(), metadata, inventories, writer, index, coordinator);
+        new CatchUpMonitor(
+            config.brokerId(), metadata, inventories, writer, index, coordinator, witness);
     subscriptions =
         new SubscriptionTable(
             index,
@@ -154,7 +163,9 @@ public final class BlockStore implements Agent {
 
   public StoreSummary getSummary() {
     return new StoreSummary(
-        redundancy.getConfirmedFaultTolerance(), catchUp.isCaughtUp(clock.getMonotonicMillis()));
+        redundancy.getConfirmedFaultTolerance(),
+        catchUp.isCaughtUp(clock.getMonotonicMillis()),
+        catchUp.getIntegrity());
   }
 
   @Override
@@ -170,7 +181,8 @@ public final class BlockStore implements Agent {
     outbox.flushMessages();
     if (segments.isLoaded()) {
       trimPartitions(nowMillis);
-      inventories.doWork(nowMillis);
+      catchUp.updateIntegrity();
+      inventories.doWork(nowMillis, catchUp.getIntegrity());
       redundancy.doWork();
       repair.doWork(inventories, nowMillis);
       scrubber.doWork(nowMillis);
@@ -251,7 +263,11 @@ public final class BlockStore implements Agent {
             .allMatch(broker -> broker.address().equals(address))
         ? inventory
         : new Inventory(
-            address, inventory.metadataVersion(), inventory.partition(), inventory.ids());
+            address,
+            inventory.metadataVersion(),
+            inventory.partition(),
+            inventory.ids(),
+            inventory.integrity());
   }
 
   private void handleAppend(String address, Append append) {

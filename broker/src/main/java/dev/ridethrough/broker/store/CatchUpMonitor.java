@@ -2,6 +2,7 @@ package dev.ridethrough.broker.store;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.broker.ordered.StoreIntegrity;
 import dev.ridethrough.broker.store.PeerInventories.PeerInventory;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,7 +13,8 @@ import java.util.Set;
 
 /**
  * Decides whether this store has verified and synced every entry that its peers hold for its
- * partitions, so that an operator may stop another broker.
+ * partitions, so that an operator may stop another broker. That also restores its {@link
+ * StoreIntegrity}.
  */
 final class CatchUpMonitor {
   private static final long CHECK_INTERVAL_MILLIS = 150;
@@ -26,6 +28,7 @@ final class CatchUpMonitor {
   private final SegmentWriter writer;
   private final EntryIndex index;
   private final StoreCoordinator coordinator;
+  private final StoreWitness witness;
   private Set<PartitionKey> partitions = Set.of();
 
   /** When each partition of a topic that is younger than the validity was first seen. */
@@ -33,6 +36,8 @@ final class CatchUpMonitor {
 
   private long metadataVersion;
   private long lossCount;
+  private long corruptEntryCount;
+  private boolean isEarlierStore;
   private long invalidationMillis = Long.MIN_VALUE;
   private long validUntilMillis = Long.MIN_VALUE;
   private long nextCheckMillis = Long.MIN_VALUE;
@@ -44,7 +49,9 @@ final class CatchUpMonitor {
       PeerInventories inventories,
       SegmentWriter writer,
       EntryIndex index,
-      StoreCoordinator coordinator) {
+      StoreCoordinator coordinator,
+      StoreWitness witness) {
+    this.witness = witness;
     this.storeId = storeId;
     this.metadata = metadata;
     this.inventories = inventories;
@@ -61,7 +68,33 @@ final class CatchUpMonitor {
    * Returns whether it has been caught up since its start, latest loss and latest new partition.
    */
   boolean hasCaughtUp() {
-    return validUntilMillis != Long.MIN_VALUE && countLosses() == lossCount;
+    return validUntilMillis != Long.MIN_VALUE
+        && countLosses() == lossCount
+        && getIntegrity() == StoreIntegrity.CURRENT;
+  }
+
+  StoreIntegrity getIntegrity() {
+    return index.getCorruptEntryCount() == corruptEntryCount
+        ? witness.getIntegrity()
+        : StoreIntegrity.DAMAGED;
+  }
+
+  /** Call it only once the disk has been loaded. A store of no partition has nothing to lose. */
+  void updateIntegrity() {
+    if (index.getCorruptEntryCount() != corruptEntryCount) {
+      corruptEntryCount = index.getCorruptEntryCount();
+      witness.setIntegrity(StoreIntegrity.DAMAGED);
+    }
+    if (metadataVersion > 0 && partitions.isEmpty()) {
+      restoreIntegrity();
+    }
+  }
+
+  /** An earlier store copies nothing, so it stays as it is until its release. */
+  private void restoreIntegrity() {
+    if (!isEarlierStore && witness.getIntegrity() != StoreIntegrity.CURRENT) {
+      witness.setIntegrity(StoreIntegrity.CURRENT);
+    }
   }
 
   /** A partition of a new topic is empty, but any other that is assigned must first be copied. */
@@ -83,6 +116,10 @@ final class CatchUpMonitor {
       }
     }
     partitions = assigned;
+    isEarlierStore =
+        metadata.listTopics().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .anyMatch(stores -> stores.earlierStores().contains(storeId));
     metadataVersion = metadata.getVersion();
   }
 
@@ -101,7 +138,8 @@ final class CatchUpMonitor {
       writer.awaitSync(
           isSynced -> {
             isAwaitingSync = false;
-            if (isSynced && invalidationMillis < nowMillis) {
+            if (isSynced && invalidationMillis < nowMillis && countLosses() == lossCount) {
+              restoreIntegrity();
               validUntilMillis = nowMillis + VALIDITY_MILLIS;
               nextCheckMillis = nowMillis + PeerInventories.INTERVAL_MILLIS;
             }
@@ -111,7 +149,7 @@ final class CatchUpMonitor {
 
   /**
    * A store that is not caught up needs every live peer, since another one may be empty too. It
-   * also needs each broker that may hold the only copy.
+   * also needs each broker that may hold the only copy of an entry that it has acknowledged.
    */
   private boolean holdsAllEntries(long nowMillis) {
     boolean isCaughtUp = isCaughtUp(nowMillis);
@@ -125,28 +163,46 @@ final class CatchUpMonitor {
         .values()
         .removeIf(millis -> !isCaughtUp || nowMillis - millis >= VALIDITY_MILLIS);
     for (PartitionKey partition : partitions) {
-      Set<String> comparedIds = new HashSet<>(Set.of(storeId));
+      Map<String, StoreIntegrity> comparedStores = new HashMap<>(Map.of(storeId, getIntegrity()));
       for (PeerInventory peer : inventories.listRecent(partition, nowMillis)) {
         if (!peer.missingIds().isEmpty()) {
           return false;
         }
         if (peer.isCompared() && peer.arrivalMillis() > invalidationMillis) {
-          comparedIds.add(peer.inventory().storeId());
+          comparedStores.put(peer.inventory().storeId(), peer.integrity());
         }
       }
       StoreSet stores = metadata.getStoreSet(partition);
       boolean hasPeer =
-          comparedIds.size()
+          comparedStores.size()
                   >= Math.min(
                       metadata.getFaultTolerance().target() + 1, stores.currentStores().size())
               || creationMillisByPartition.containsKey(partition);
       if (!hasPeer
+          || mayHaveLostOnlyCopy(stores, comparedStores)
           || (!isCaughtUp
-              && !requiredIds.stream().filter(stores::hasStore).allMatch(comparedIds::contains))) {
+              && !requiredIds.stream()
+                  .filter(stores::hasStore)
+                  .allMatch(comparedStores::containsKey))) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean mayHaveLostOnlyCopy(StoreSet stores, Map<String, StoreIntegrity> comparedStores) {
+    if (getIntegrity() == StoreIntegrity.CURRENT) {
+      return false;
+    }
+    List<StoreIntegrity> liveStores =
+        stores.listStores().stream()
+            .filter(comparedStores::containsKey)
+            .map(comparedStores::get)
+            .toList();
+    return StoreIntegrity.mayHideEntries(
+        stores.listStores().size() - liveStores.size(),
+        liveStores,
+        metadata.countRedundantStores());
   }
 
   private long countLosses() {

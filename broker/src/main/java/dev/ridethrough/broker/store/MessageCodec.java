@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.broker.ordered.StoreIntegrity;
 import dev.ridethrough.broker.store.StoreMessage.Append;
 import dev.ridethrough.broker.store.StoreMessage.AppendReply;
 import dev.ridethrough.broker.store.StoreMessage.Fetch;
@@ -107,6 +108,7 @@ final class MessageCodec {
         fields.writeByte(INVENTORY).writeString(inventory.storeId());
         fields.writeVarLong(inventory.metadataVersion());
         inventory.ids().writeTo(inventory.partition().writeTo(fields));
+        fields.writeByte(inventory.integrity().getCode());
       }
       case Fetch fetch -> {
         fields.writeByte(FETCH).writeLong(fetch.requestId());
@@ -185,7 +187,8 @@ final class MessageCodec {
               reader.readString(),
               reader.readVarLong(),
               PartitionKey.readFrom(reader),
-              EntryIds.readFrom(reader));
+              EntryIds.readFrom(reader),
+              StoreIntegrity.decodeValue(reader.readByte()));
       case FETCH ->
           new Fetch(
               reader.readLong(),

@@ -4,9 +4,11 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.broker.ordered.StoreIntegrity;
 import dev.ridethrough.broker.store.StoreMessage.Inventory;
 import dev.ridethrough.core.node.Transport.Channel;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,12 +34,14 @@ final class PeerInventories {
    *
    * @param missingIds what this store lacks of it and of the one before, so is no longer in flight
    * @param isCompared whether {@code missingIds} omits only entries that may be in flight
+   * @param integrity the worse of the two inventories' states
    */
   record PeerInventory(
       String address,
       Inventory inventory,
       EntryIds missingIds,
       boolean isCompared,
+      StoreIntegrity integrity,
       long arrivalMillis) {}
 
   /** A store set with earlier stores, since this store has known it. */
@@ -99,9 +103,13 @@ final class PeerInventories {
             ? inventory.ids().copyIds().removeAll(ownIds).isEmpty()
             : nowMillis - previous.arrivalMillis() >= INTERVAL_MILLIS / 2
                 && nowMillis - previous.arrivalMillis() < MAX_AGE_MILLIS;
+    StoreIntegrity integrity =
+        previous == null
+            ? inventory.integrity()
+            : Collections.max(List.of(previous.inventory().integrity(), inventory.integrity()));
     peers.put(
         inventory.storeId(),
-        new PeerInventory(address, inventory, missingIds, isCompared, nowMillis));
+        new PeerInventory(address, inventory, missingIds, isCompared, integrity, nowMillis));
     return !missingIds.isEmpty();
   }
 
@@ -143,7 +151,7 @@ final class PeerInventories {
     return metadata.getVersion() == 0 ? Long.MAX_VALUE : nextRoundMillis;
   }
 
-  void doWork(long nowMillis) {
+  void doWork(long nowMillis, StoreIntegrity integrity) {
     if (nowMillis < nextRoundMillis || metadata.getVersion() == 0) {
       return;
     }
@@ -174,16 +182,18 @@ final class PeerInventories {
         // durable.
         if (isCurrentStore(partition)) {
           ids = ids.copyIds().removeAll(unsyncedIds.getOrDefault(partition, new EntryIds()));
-          if (!stores.earlierStores().isEmpty() && isHandoverComplete(partition, ids, nowMillis)) {
+          if (!stores.earlierStores().isEmpty()
+              && isHandoverComplete(partition, ids, integrity, nowMillis)) {
             coordinator.releaseEarlierStores(topic.name(), partitionIndex, stores);
           }
         }
-        sendInventory(partition, stores, ids);
+        sendInventory(partition, stores, ids, integrity);
       }
     }
   }
 
-  private void sendInventory(PartitionKey partition, StoreSet stores, EntryIds ids) {
+  private void sendInventory(
+      PartitionKey partition, StoreSet stores, EntryIds ids, StoreIntegrity integrity) {
     if (ids.isEmpty() && !isCurrentStore(partition) && !stores.earlierStores().contains(storeId)) {
       return;
     }
@@ -196,26 +206,31 @@ final class PeerInventories {
         outbox.addMessage(
             peer.address(),
             Channel.STORE_REPAIR,
-            new Inventory(storeId, metadata.getVersion(), partition, ids));
+            new Inventory(storeId, metadata.getVersion(), partition, ids, integrity));
       }
     }
   }
 
   /**
-   * Returns whether every current store has synced all that any store held at the change. As many
-   * earlier stores may stay silent as each entry has further copies.
+   * Returns whether every current store has synced all that any store held at the change. Earlier
+   * stores may stay silent unless they may hold an only copy.
    */
-  private boolean isHandoverComplete(PartitionKey partition, EntryIds ownIds, long nowMillis) {
+  private boolean isHandoverComplete(
+      PartitionKey partition, EntryIds ownIds, StoreIntegrity ownIntegrity, long nowMillis) {
     StoreSet stores = metadata.getStoreSet(partition);
     Handover handover =
         handovers.computeIfAbsent(
             partition, _ -> new Handover(stores, metadata.getVersion(), nowMillis));
     Map<String, EntryIds> idsByStore = new HashMap<>(Map.of(storeId, ownIds));
+    List<StoreIntegrity> liveStores = new ArrayList<>(List.of(ownIntegrity));
     for (PeerInventory peer : getPeers(partition).values()) {
       if (peer.inventory().metadataVersion() < handover.metadataVersion) {
         return false;
       }
       idsByStore.put(peer.inventory().storeId(), peer.inventory().ids());
+      if (stores.hasStore(peer.inventory().storeId())) {
+        liveStores.add(peer.integrity());
+      }
     }
     long silentCount =
         metadata.findBrokers(stores.earlierStores()).stream()
@@ -224,10 +239,12 @@ final class PeerInventories {
                     broker.state() != BrokerState.REMOVED && !idsByStore.containsKey(broker.id()))
             .count();
     boolean toleratesSilence =
-        stores.currentStores().size() >= 3 && nowMillis - handover.startMillis >= EXPIRY_MILLIS;
+        stores.currentStores().size() > metadata.getFaultTolerance().target()
+            && nowMillis - handover.startMillis >= EXPIRY_MILLIS;
 
     if (!idsByStore.keySet().containsAll(stores.currentStores())
-        || silentCount > (toleratesSilence ? metadata.countRedundantStores() : 0)) {
+        || StoreIntegrity.mayHideEntries(
+            silentCount, liveStores, toleratesSilence ? metadata.countRedundantStores() : 0)) {
       return false;
     }
     EntryIds existingIds = new EntryIds();

@@ -30,6 +30,7 @@ final class SegmentTable {
   private final SequencedSet<StoreSegment> segments = new LinkedHashSet<>();
   private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
   private final StoreCoordinator coordinator;
+  private final StoreWitness witness;
 
   /** The position marker that was last found in the Raft log during the load. */
   private @Nullable RaftPositionMarker positionMarker;
@@ -40,7 +41,12 @@ final class SegmentTable {
   private boolean isLoaded;
 
   SegmentTable(
-      DiskQueue queue, EntryIndex index, RandomGenerator random, StoreCoordinator coordinator) {
+      DiskQueue queue,
+      EntryIndex index,
+      RandomGenerator random,
+      StoreCoordinator coordinator,
+      StoreWitness witness) {
+    this.witness = witness;
     this.coordinator = coordinator;
     this.queue = queue;
     this.index = index;
@@ -127,7 +133,13 @@ final class SegmentTable {
             }));
   }
 
+  /** Call it before any acknowledgement depends on the segment's synced bytes. */
+  void recordSync(StoreSegment segment) {
+    witness.recordSync(segment.file, segment.syncedBytes);
+  }
+
   void removeSegment(StoreSegment segment) {
+    witness.removeSegment(segment.file);
     segments.remove(segment);
   }
 
@@ -171,6 +183,7 @@ final class SegmentTable {
    */
   private void loadNextSegment(Iterator<SegmentFile> files) {
     if (!files.hasNext()) {
+      witness.finishComparison();
       isLoaded = true;
       return;
     }
@@ -195,6 +208,7 @@ final class SegmentTable {
         segment.file::loadContent,
         Callback.of(
             content -> {
+              witness.checkSegment(segment.file, content.rows());
               index.reportCorruptRanges(segment, content.corruptRangeCount());
               confirmContent(segment, content, listPositionMarkers(content), callback);
             },

@@ -280,14 +280,17 @@ final class SegmentWriter {
   private void finishGroup(List<Batch> group) {
     isWriting = false;
     hasFailed = false;
+    StoreSegment segment = group.getFirst().segment();
+    List<SegmentFile.Row> rows = Objects.requireNonNull(rowsBySegment.get(segment));
     for (Batch batch : group) {
-      StoreSegment segment = batch.segment();
-      List<SegmentFile.Row> rows = Objects.requireNonNull(rowsBySegment.get(segment));
       for (StoredEntry location : batch.locations()) {
         segment.unsyncedEntries.remove(location.position());
         segment.syncedBytes = location.position() + location.header().byteCount();
         rows.add(new SegmentFile.Row(location.header(), location.position()));
       }
+    }
+    segments.recordSync(segment);
+    for (Batch batch : group) {
       batches.removeFirst();
       diskUsableBytes -= segment.reusedFile == null ? batch.byteCount() : 0;
       reservation.forceResize(reservation.getSizeBytes() - batch.byteCount());

@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.broker.ordered.StoreIntegrity;
 import dev.ridethrough.core.log.InputPosition;
 import java.util.List;
 
@@ -54,7 +55,12 @@ sealed interface StoreMessage {
       implements StoreMessage {}
 
   /** The entries of a partition that the sending store holds. */
-  record Inventory(String storeId, long metadataVersion, PartitionKey partition, EntryIds ids)
+  record Inventory(
+      String storeId,
+      long metadataVersion,
+      PartitionKey partition,
+      EntryIds ids,
+      StoreIntegrity integrity)
       implements StoreMessage {}
 
   /** The entries that a store lacks, unless they precede {@code trimTimeMillis}. */

@@ -55,6 +55,10 @@
  * comparison every second, and a pass counts for 5 s. A failed write, a damaged entry or a
  * partition that moves to it ends that at once.
  *
+ * <p>A store whose disk may have lost entries counts like a silent one, in reads, drains and the
+ * status, until it has compared itself with enough other stores ({@code StoreIntegrity}). After a
+ * crash of only the process, a {@code StoreWitness} in {@code /dev/shm} shows that it lost none.
+ *
  * <h2>After a restore</h2>
  *
  * <p>Manifests and notices follow from the ledger, so those of a store whose disk is newer than the

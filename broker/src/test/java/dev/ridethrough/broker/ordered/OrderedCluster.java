@@ -166,7 +166,9 @@ final class OrderedCluster {
                         queues.get(),
                         queues.get(),
                         machine.memory,
-                        () -> new StoreSummary(FaultTolerance.MAX_RACK_COUNT, true))));
+                        () ->
+                            new StoreSummary(
+                                FaultTolerance.MAX_RACK_COUNT, true, StoreIntegrity.CURRENT))));
     owner.add(machine.process);
   }
 

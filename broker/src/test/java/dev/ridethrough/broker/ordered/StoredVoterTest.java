@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredVoterTest {
   /** The sample has a snapshot, later entries, a chunk and a payload. Values are all zeros. */
   @ParameterizedTest
-  @ValueSource(strings = {"v1", "v1-final", "v2", "v2-final", "v3"})
+  @ValueSource(strings = {"v1", "v1-final", "v2", "v2-final", "v3", "v4"})
   void opensSample(String version) throws IOException {
     OrderedCluster cluster = new OrderedCluster(1, 1);
     OrderedCluster.Machine machine = cluster.getLeader();

@@ -45,6 +45,8 @@ final class StoreCluster {
   final class StoreNode implements StoreCoordinator {
     final String id;
     SimulatedDisk disk;
+    SimulatedDisk memory = new SimulatedDisk(scheduler);
+
     SimulatedProcess<BlockStore> process;
     boolean hasLeaderContact = true;
 
@@ -71,6 +73,7 @@ final class StoreCluster {
     void cutPower() {
       process.cutPower();
       disk.cutPower();
+      memory = new SimulatedDisk(scheduler);
     }
 
     StoreStatus getStatus() {
@@ -121,7 +124,10 @@ final class StoreCluster {
                       createEnvironment(
                           node, () -> hasLeaderContact ? view.get() : BrokerMetadata.EMPTY),
                       this,
-                      _ -> disk.createQueue((SimulatedProcess<?>) node.transport())));
+                      new BlockStore.Storage(
+                          _ -> disk.createQueue((SimulatedProcess<?>) node.transport()),
+                          memory,
+                          false)));
     }
   }
 
@@ -165,7 +171,12 @@ final class StoreCluster {
     metadataByTime.put(
         scheduler.getElapsedMillis(),
         new BrokerMetadata(
-            getMetadata().version() + 1, brokers, topics, false, getMetadata().faultTolerance()));
+            getMetadata().version() + 1,
+            brokers,
+            topics,
+            false,
+            getMetadata().faultTolerance(),
+            false));
   }
 
   /** Returns an action that discards the Raft commits from now on, as a restore does. */
@@ -287,6 +298,7 @@ final class StoreCluster {
             .toList(),
         List.of(new Topic(TOPIC, 1, partitions, 0), new Topic(OTHER_TOPIC, 2, partitions, 0)),
         false,
-        FaultTolerance.DEFAULT);
+        FaultTolerance.DEFAULT,
+        false);
   }
 }

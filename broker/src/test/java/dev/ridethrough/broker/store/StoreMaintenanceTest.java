@@ -112,10 +112,22 @@ final class StoreMaintenanceTest {
   }
 
   @Test
-  void keepsTwoSilentEarlierStores() {
-    scheduler.runFor(1_000);
+  void keepsASilentEarlierStoreBesideARebootedOne() {
+    scheduler.runFor(3_000);
     writer.finishAppends();
     cluster.stores.subList(0, 2).forEach(StoreNode::cutPower);
+    changeStores(new StoreSet(List.of("s3", "s4", "s2"), List.of("s0", "s1")));
+    firstStore.restartProcess();
+    assertThat(scheduler.runUntil(this::hasNoEarlierStores, 60_000)).isFalse();
+    cluster.stores.get(1).restartProcess();
+    assertThat(scheduler.runUntil(this::hasNoEarlierStores, 5_000)).isTrue();
+  }
+
+  @Test
+  void keepsTwoSilentEarlierStores() {
+    scheduler.runFor(3_000);
+    writer.finishAppends();
+    cluster.stores.subList(0, 2).forEach(store -> store.process.killProcess());
     changeStores(new StoreSet(List.of("s3", "s4", "s2"), List.of("s0", "s1")));
     assertThat(scheduler.runUntil(this::hasNoEarlierStores, 60_000)).isFalse();
     firstStore.restartProcess();

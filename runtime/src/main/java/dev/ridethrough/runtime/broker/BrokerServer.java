@@ -23,6 +23,7 @@ import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an {@link OrderedServer} and a {@link BlockStore}, and serves their metrics and health
@@ -87,10 +89,11 @@ public final class BrokerServer {
 
   /** Returns once the HTTP server is listening. The broker then runs until the process exits. */
   public void startServer(SenderFilter senderFilter) throws IOException {
+    Path witness = WitnessDirectory.openDirectory(files.witnessFile(), transport.getAddress());
     OrderedServer orderedServer =
-        createOrderedServer(new LoopTransport(transport, raftLoop, senderFilter));
+        createOrderedServer(new LoopTransport(transport, raftLoop, senderFilter), witness);
     StoreServer store =
-        createStore(new LoopTransport(transport, storeLoop, senderFilter), orderedServer);
+        createStore(new LoopTransport(transport, storeLoop, senderFilter), orderedServer, witness);
     raftLoop.startAgent(orderedServer);
     storeLoop.startAgent(
         new Agent() {
@@ -123,9 +126,9 @@ public final class BrokerServer {
     routing.startServer();
   }
 
-  private OrderedServer createOrderedServer(Transport raftTransport) throws IOException {
+  private OrderedServer createOrderedServer(Transport raftTransport, @Nullable Path witness)
+      throws IOException {
     Disk disk = new FileDisk(files.dataDirectory().resolve("ordered"));
-    Path witness = WitnessDirectory.openDirectory(files.witnessFile(), transport.getAddress());
     return new OrderedServer(
         new OrderedServer.Config(
             config.id(),
@@ -144,9 +147,12 @@ public final class BrokerServer {
             () -> storeSummary));
   }
 
-  private StoreServer createStore(Transport storeTransport, OrderedServer orderedServer)
+  private StoreServer createStore(
+      Transport storeTransport, OrderedServer orderedServer, @Nullable Path witness)
       throws IOException {
-    Disk disk = new FileDisk(files.dataDirectory().resolve("blocks"));
+    Path directory = files.dataDirectory().resolve("blocks");
+    boolean isNewDisk = !Files.exists(directory);
+    Disk disk = new FileDisk(directory);
     return new StoreServer(
         BlockStore.Config.createDefault(config.id()),
         BrokerPorts.listTransportAddresses(config.bootstrapServers()),
@@ -155,7 +161,10 @@ public final class BrokerServer {
         createRandom(),
         storeTransport,
         new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory())),
-        threadName -> new ThreadDiskQueue(threadName, disk, storeLoop));
+        new BlockStore.Storage(
+            threadName -> new ThreadDiskQueue(threadName, disk, storeLoop),
+            witness == null ? null : new FileDisk(witness),
+            isNewDisk));
   }
 
   private static <T> T readState(EventLoop eventLoop, Supplier<T> reader) {

@@ -129,6 +129,11 @@ final class BrokerMachine {
   /** Cuts the power, and makes the next process use {@code newDisks}. */
   void replaceDisks(Disks newDisks) {
     cutPower();
+    setDisks(newDisks);
+  }
+
+  /** Call it while no process runs. The volatile memory remains. */
+  void setDisks(Disks newDisks) {
     disks = newDisks;
   }
 
@@ -184,6 +189,9 @@ final class BrokerMachine {
             node.random(),
             owner,
             node.memory(),
-            _ -> disks.blocks().createQueue(owner)));
+            new BlockStore.Storage(
+                _ -> disks.blocks().createQueue(owner),
+                volatileMemory,
+                disks.ordered().listFiles().isEmpty())));
   }
 }

@@ -55,8 +55,7 @@ public record BrokerView(
 
   private static BrokerView describeBroker(
       OrderedClient client, NodeConfig config, BrokerMetadata.Broker broker) {
-    DrainProgress progress =
-        new DrainProgress(client.getMetadata(), client.listLiveBrokers(), broker.id());
+    DrainProgress progress = new DrainProgress(client.getStoreOutage(), broker.id());
     return new BrokerView(
         broker.id(),
         broker.rack(),
