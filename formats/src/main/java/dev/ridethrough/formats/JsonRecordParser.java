@@ -31,8 +31,10 @@ final class JsonRecordParser {
       "the record is not a JSON object; an array of records has the format application/json";
   private static final int MAX_COMPARED_KEYS = 64;
 
-  /** Kafka Connect's JsonConverter starts a record with this, unless schemas.enable is false. */
-  private static final byte[] ENVELOPE_PREFIX = "{\"schema\":{".getBytes(UTF_8);
+  /** Kafka Connect's JsonConverter writes this key beside the payload, with schemas.enable. */
+  private static final String SCHEMA_KEY = "schema";
+
+  private static final byte[] QUOTED_SCHEMA_KEY = ('"' + SCHEMA_KEY + '"').getBytes(UTF_8);
 
   private final BatchBuilder builder;
   private final ColumnNames names;
@@ -52,6 +54,8 @@ final class JsonRecordParser {
 
   /** Those of the current record. */
   private ConnectTypes types = ConnectTypes.NONE;
+
+  private boolean isEnvelope;
 
   /** {@code multiLine} says whether a record may contain line ends. */
   JsonRecordParser(BatchBuilder builder, boolean multiLine) {
@@ -102,12 +106,17 @@ final class JsonRecordParser {
 
   private boolean tryFastPath(byte[] bytes, int start, int limit) {
     return types.isEmpty()
-        && !isEnvelope(bytes, start, limit)
-        && scanner.scanObject(bytes, start, limit);
+        && scanner.scanObject(bytes, start, limit)
+        && !(readsPayload && containsSchemaKey(bytes, start, scanner.getEnd()));
   }
 
-  private boolean isEnvelope(byte[] bytes, int start, int limit) {
-    return readsPayload && Utf8.startsWith(bytes, start, limit, ENVELOPE_PREFIX);
+  private static boolean containsSchemaKey(byte[] bytes, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (bytes[index] == '"' && Utf8.startsWith(bytes, index, end, QUOTED_SCHEMA_KEY)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void finishRow() {
@@ -137,9 +146,7 @@ final class JsonRecordParser {
     try (JsonParser parser =
         FACTORY.createParser(ObjectReadContext.empty(), bytes, start, limit - start)) {
       if (parser.nextToken() == JsonToken.START_OBJECT) {
-        if (isEnvelope(bytes, start, limit)) {
-          readEnvelopeSchema(parser);
-        }
+        isEnvelope = readsPayload && readEnvelopeSchema(bytes, start, limit);
         readFields(parser, "");
       } else {
         error = ARRAY_ERROR;
@@ -164,10 +171,20 @@ final class JsonRecordParser {
     return end;
   }
 
-  private void readEnvelopeSchema(JsonParser parser) {
-    undeclaredKeys.add(parser.nextName());
-    parser.nextToken();
-    types = ConnectTypes.fromEnvelopeSchema(SCHEMA_READER.readTree(parser));
+  /** Returns whether the object has a schema, which may also follow its payload. */
+  private boolean readEnvelopeSchema(byte[] bytes, int start, int limit) {
+    try (JsonParser parser =
+        FACTORY.createParser(ObjectReadContext.empty(), bytes, start, limit - start)) {
+      parser.nextToken();
+      for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+        if (parser.nextToken() == JsonToken.START_OBJECT && key.equals(SCHEMA_KEY)) {
+          types = ConnectTypes.fromEnvelopeSchema(SCHEMA_READER.readTree(parser));
+          return true;
+        }
+        parser.skipChildren();
+      }
+    }
+    return false;
   }
 
   private void checkKeys() {
@@ -234,6 +251,10 @@ final class JsonRecordParser {
         names.listNestedColumns(path).forEach(nullColumns::set);
         return;
       }
+    }
+    if (isEnvelope && path.equals(SCHEMA_KEY)) {
+      parser.skipChildren();
+      return;
     }
     if (token != JsonToken.VALUE_NULL && undeclaredKeysWithValue.size() < MAX_COMPARED_KEYS) {
       undeclaredKeysWithValue.add(path);

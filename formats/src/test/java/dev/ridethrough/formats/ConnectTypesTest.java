@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads the temporal and decimal types of Debezium and Kafka Connect from each converter. */
 class ConnectTypesTest {
@@ -127,6 +128,20 @@ class ConnectTypesTest {
             jsonSchemaType.formatted(type),
             value.formatted(TIME_MILLIS))
         .forEach(batch -> assertValue(batch, TIME_MILLIS - 7_200_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{ 'schema' : %s, 'payload': %s}", "{'payload':%2$s,'schema':%1$s}"})
+  void findsTheSchemaOfAnEnvelopeInAnyLayout(String layout) {
+    String envelope =
+        layout.formatted(
+            "{'fields':[{'field':'v','name':'%s'}]}".formatted(DEBEZIUM_TIMESTAMP),
+            "{'id':1,'ts':%1$d,'v':%1$d}".formatted(TIME_MILLIS));
+
+    assertValue(
+        BatchParser.parseBatch(
+            InputFormat.NDJSON, formatJson(envelope).getBytes(UTF_8), createSchema("payload.")),
+        TIME_MILLIS - 7_200_000);
   }
 
   @Test

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param reachedMillis the event time that the committed messages have reached
  * @param truncations where the reader had got to before each truncation of the partition
  * @param needsReset whether a truncation has paused the partition until the source is reset
+ * @param isLookupEpoch whether {@code leaderEpoch} is instead that of the leader at the lookup of
+ *     {@code offset}, in which no message may have been written
  */
 public record CommittedSourceOffset(
     long version,
@@ -21,7 +23,8 @@ public record CommittedSourceOffset(
     @Nullable Integer leaderEpoch,
     long reachedMillis,
     List<Truncation> truncations,
-    boolean needsReset) {
+    boolean needsReset,
+    boolean isLookupEpoch) {
   private static final int HAS_EPOCH_FLAG = 1;
 
   /** Since format version 3. */
@@ -29,6 +32,9 @@ public record CommittedSourceOffset(
 
   /** Since format version 6. */
   private static final int NEEDS_RESET_FLAG = 4;
+
+  /** Since format version 7. */
+  private static final int LOOKUP_EPOCH_FLAG = 8;
 
   /**
    * The messages before {@code offset} of {@code leaderEpoch} and earlier epochs have been read. An
@@ -39,7 +45,14 @@ public record CommittedSourceOffset(
   /** Creates the committed offset of a partition that has never been truncated. */
   public CommittedSourceOffset(
       long version, long offset, @Nullable Integer leaderEpoch, long reachedMillis) {
-    this(version, offset, leaderEpoch, reachedMillis, List.of(), false);
+    this(version, offset, leaderEpoch, reachedMillis, List.of(), false, false);
+  }
+
+  /** Returns the position at an offset that a leader with {@code lookupEpoch} has listed. */
+  public static CommittedSourceOffset fromLookup(
+      long version, long offset, @Nullable Integer lookupEpoch) {
+    return new CommittedSourceOffset(
+        version, offset, lookupEpoch, 0, List.of(), false, lookupEpoch != null);
   }
 
   public static CommittedSourceOffset createInitial(long offset) {
@@ -48,18 +61,21 @@ public record CommittedSourceOffset(
 
   public CommittedSourceOffset incrementVersion() {
     return new CommittedSourceOffset(
-        version + 1, offset, leaderEpoch, reachedMillis, truncations, needsReset);
+        version + 1, offset, leaderEpoch, reachedMillis, truncations, needsReset, isLookupEpoch);
   }
 
   /** Never moves back, because the earlier messages have been counted. */
-  public CommittedSourceOffset resumeAt(long newVersion, long minOffset) {
+  public CommittedSourceOffset resumeAt(
+      long newVersion, long minOffset, @Nullable Integer lookupEpoch) {
+    boolean usesLookup = minOffset > offset || leaderEpoch == null;
     return new CommittedSourceOffset(
         newVersion,
         Math.max(offset, minOffset),
-        minOffset > offset ? null : leaderEpoch,
+        usesLookup ? lookupEpoch : leaderEpoch,
         reachedMillis,
         truncations,
-        false);
+        false,
+        usesLookup ? lookupEpoch != null : isLookupEpoch);
   }
 
   public static CommittedSourceOffset readFrom(ByteReader reader) {
@@ -74,7 +90,8 @@ public record CommittedSourceOffset(
         (flags & HAS_TRUNCATIONS_FLAG) == 0
             ? List.of()
             : reader.readList(() -> new Truncation(reader.readVarInt(), reader.readVarLong())),
-        (flags & NEEDS_RESET_FLAG) != 0);
+        (flags & NEEDS_RESET_FLAG) != 0,
+        (flags & LOOKUP_EPOCH_FLAG) != 0);
   }
 
   public void writeTo(ByteWriter writer) {
@@ -82,7 +99,8 @@ public record CommittedSourceOffset(
     writer.writeByte(
         (leaderEpoch == null ? 0 : HAS_EPOCH_FLAG)
             | (truncations.isEmpty() ? 0 : HAS_TRUNCATIONS_FLAG)
-            | (needsReset ? NEEDS_RESET_FLAG : 0));
+            | (needsReset ? NEEDS_RESET_FLAG : 0)
+            | (isLookupEpoch ? LOOKUP_EPOCH_FLAG : 0));
     if (leaderEpoch != null) {
       writer.writeVarLong(leaderEpoch);
     }

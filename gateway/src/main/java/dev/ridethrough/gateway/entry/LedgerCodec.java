@@ -269,8 +269,8 @@ public final class LedgerCodec {
       case SET_ENDPOINT_ERROR_TAG ->
           new SetEndpointError(
               EndpointRole.values()[reader.readByte()], reader.readOptional(reader::readString));
-      case OPEN_SOURCE_TAG -> new LedgerCommand.OpenSource(TopicRanges.readFrom(reader));
-      case RESET_SOURCE_TAG -> new LedgerCommand.ResetSource(SourceReset.readFrom(reader));
+      case OPEN_SOURCE_TAG -> new LedgerCommand.OpenSource(TopicRanges.readFrom(reader, version));
+      case RESET_SOURCE_TAG -> new LedgerCommand.ResetSource(SourceReset.readFrom(reader, version));
       case COMMIT_SOURCE_TAG ->
           new LedgerCommand.CommitSource(
               SourceAdvance.readFrom(reader),

@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record SourceReset(
     long id, int expectedResetCount, TopicRanges topic, @Nullable String gap) {
-  public static SourceReset readFrom(ByteReader reader) {
+  public static SourceReset readFrom(ByteReader reader, int version) {
     return new SourceReset(
         reader.readLong(),
         reader.readVarInt(),
-        TopicRanges.readFrom(reader),
+        TopicRanges.readFrom(reader, version),
         reader.readOptional(reader::readString));
   }
 

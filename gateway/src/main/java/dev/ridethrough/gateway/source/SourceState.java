@@ -212,11 +212,14 @@ public final class SourceState {
       List<TopicRanges.Range> ranges = reset.topic().ranges();
       for (int index = 0; index < Math.min(partitions.size(), ranges.size()); index++) {
         Partition partition = partitions.get(index);
+        TopicRanges.Range range = ranges.get(index);
         partitions.set(
             index,
             new Partition(
-                partition.committedOffset().resumeAt(reset.id(), ranges.get(index).startOffset()),
-                Math.min(partition.stopOffset(), ranges.get(index).stopOffset()),
+                partition
+                    .committedOffset()
+                    .resumeAt(reset.id(), range.startOffset(), range.lookupEpoch()),
+                Math.min(partition.stopOffset(), range.stopOffset()),
                 partition.report(),
                 partition.reportActiveMillis()));
       }
@@ -239,8 +242,10 @@ public final class SourceState {
     for (int index = partitions.size(); index < topic.ranges().size(); index++) {
       TopicRanges.Range range = topic.ranges().get(index);
       var offset =
-          new CommittedSourceOffset(
-              binding.lastResetId(), startsAtZero ? 0 : range.startOffset(), null, 0);
+          CommittedSourceOffset.fromLookup(
+              binding.lastResetId(),
+              startsAtZero ? 0 : range.startOffset(),
+              startsAtZero ? null : range.lookupEpoch());
       partitions.add(new Partition(offset, isBounded ? 0 : range.stopOffset(), null, 0));
     }
   }

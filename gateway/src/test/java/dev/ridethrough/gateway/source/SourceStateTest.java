@@ -39,6 +39,23 @@ class SourceStateTest {
   }
 
   @Test
+  void storesTheLeaderEpochOfEachOffsetThatWasLookedUp() {
+    SourceState unread = new SourceState(0);
+    TopicIdentity identity = new TopicIdentity("cluster", "topic");
+
+    unread.openTopic(
+        TopicRanges.createUnbounded(identity, List.of(10L)).withLookupEpochs(Map.of(0, 3)));
+    assertThat(unread.listPartitions().getFirst().committedOffset())
+        .isEqualTo(CommittedSourceOffset.fromLookup(0, 10, 3));
+
+    TopicRanges later =
+        TopicRanges.createUnbounded(identity, List.of(20L)).withLookupEpochs(Map.of(0, 4));
+    unread.applyReset(new SourceReset(7, 0, later, null));
+    assertThat(unread.listPartitions().getFirst().committedOffset())
+        .isEqualTo(CommittedSourceOffset.fromLookup(7, 20, 4));
+  }
+
+  @Test
   void acceptsOnlyTheFirstOfTwoOverlappingAdvances() {
     SourceAdvance first = createAdvance(0, 11, 0, 1);
     SourceAdvance second = createAdvance(0, 12, 1);
@@ -162,7 +179,7 @@ class SourceStateTest {
   void storesTheTruncationsOfACommittedOffset() {
     var next =
         new CommittedSourceOffset(
-            11, 100, null, 0, List.of(new CommittedSourceOffset.Truncation(3, 200)), true);
+            11, 100, null, 0, List.of(new CommittedSourceOffset.Truncation(3, 200)), true, true);
     state.applyAdvance(
         new SourceAdvance("topic", null, List.of(new SourceAdvance.Step(0, 0, next))));
     restoreSnapshot();

@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,7 @@ final class SourceCursor {
   private final int partitionIndex;
   private final long stopOffset;
   private final long startNanos = System.nanoTime();
-  private final BooleanSupplier isCompacted;
+  private final CompactionPolicy compaction;
   private final SourceGapCheck gapCheck;
   private final List<SourceBatch.Part> pendingParts = new ArrayList<>();
 
@@ -41,7 +40,11 @@ final class SourceCursor {
   private List<Truncation> truncations;
   private @Nullable String gap;
   private @Nullable String failure;
+  private @Nullable String deletion;
   private boolean needsReset;
+  private boolean isLookupEpoch;
+  private boolean isAwaitingLeader;
+  private boolean hasAdvanced;
   private boolean hasRead;
   private boolean mayHaveBacklog = true;
   private Duration retryDelay = MIN_RETRY_DELAY;
@@ -54,26 +57,25 @@ final class SourceCursor {
   /** Runs ahead of this cursor, and commits nothing. */
   private @Nullable SourceCursor scanCursor;
 
-  SourceCursor(int partitionIndex, SourceProgress.Partition stored, BooleanSupplier isCompacted) {
+  SourceCursor(int partitionIndex, SourceProgress.Partition stored, CompactionPolicy compaction) {
     this.partitionIndex = partitionIndex;
     stopOffset = stored.stopOffset();
-    this.isCompacted = isCompacted;
-    gapCheck = new SourceGapCheck(isCompacted);
+    this.compaction = compaction;
+    gapCheck = new SourceGapCheck(compaction);
     committedOffset = stored.committedOffset();
     position = new SourcePosition(committedOffset.offset(), committedOffset.leaderEpoch());
     truncations = committedOffset.truncations();
     needsReset = committedOffset.needsReset();
+    isLookupEpoch = committedOffset.isLookupEpoch();
   }
 
   /** Returns the cursor that scans the partition, after moving it to {@code offset}. */
   SourceCursor seekScanCursor(long offset) {
     if (scanCursor == null || (scanCursor.position.offset() != offset && !scanCursor.needsReset)) {
-      var start = new CommittedSourceOffset(0, offset, null, 0, truncations, false);
+      var start = new CommittedSourceOffset(0, offset, null, 0, truncations, false, false);
       scanCursor =
           new SourceCursor(
-              partitionIndex,
-              new SourceProgress.Partition(start, stopOffset, null, 0),
-              isCompacted);
+              partitionIndex, new SourceProgress.Partition(start, stopOffset, null, 0), compaction);
       // Its own creation time is after the caller's clock reading, so it would never be due.
       scanCursor.retryNanos = retryNanos;
     }
@@ -103,6 +105,7 @@ final class SourceCursor {
   /** Returns whether this gateway may report that it can read the partition. */
   boolean isReadable() {
     return findFailure() == null
+        && !isAwaitingLeader
         && (hasRead || System.nanoTime() - startNanos >= FIRST_REPORT_DELAY.toNanos());
   }
 
@@ -118,6 +121,13 @@ final class SourceCursor {
     return position;
   }
 
+  /** A follower does not know a lookup's epoch unless that has messages. */
+  SourcePosition getFetchPosition() {
+    return isLookupEpoch && gapCheck.getReplicaIndex() > 0
+        ? new SourcePosition(position.offset(), null)
+        : position;
+  }
+
   List<Truncation> listTruncations() {
     return truncations;
   }
@@ -128,6 +138,28 @@ final class SourceCursor {
 
   long getProgressNanos() {
     return progressNanos;
+  }
+
+  /** Returns whether the position has moved forward within {@code duration}. */
+  boolean hasAdvancedWithin(Duration duration) {
+    return hasAdvanced && System.nanoTime() - progressNanos < duration.toNanos();
+  }
+
+  /** Describes the truncation or deletion that a cursor without commits has found, if any. */
+  @Nullable String findLoss() {
+    return gap != null ? gap : deletion;
+  }
+
+  /** Returns the position in the form that the ledger stores. */
+  CommittedSourceOffset createOffset(long version, long reachedMillis) {
+    return new CommittedSourceOffset(
+        version,
+        position.offset(),
+        position.leaderEpoch(),
+        reachedMillis,
+        truncations,
+        needsReset,
+        isLookupEpoch);
   }
 
   /** Returns why the partition cannot be read, if it cannot. */
@@ -164,7 +196,10 @@ final class SourceCursor {
     if (next.offset() != position.offset()) {
       progressNanos = System.nanoTime();
       retryDelay = MIN_RETRY_DELAY;
+      hasAdvanced = true;
     }
+    isLookupEpoch &= next.equals(position);
+    isAwaitingLeader = false;
     position = next;
     caughtUpNanos = newCaughtUpNanos;
     failure = null;
@@ -173,6 +208,12 @@ final class SourceCursor {
   void handleFetchFailure(String cause) {
     gapCheck.handleFetchFailure();
     failure = cause;
+    delayFetch();
+  }
+
+  /** The last response was empty, and its broker may no longer lead the partition. */
+  void awaitLeader() {
+    isAwaitingLeader = true;
     delayFetch();
   }
 
@@ -208,6 +249,9 @@ final class SourceCursor {
     Integer readEpoch = position.leaderEpoch();
     boolean isEpochLost = readEpoch != null && currentEpoch >= 0 && readEpoch > currentEpoch;
     if (nearestOffset > position.offset()) {
+      deletion =
+          "partition=%d no longer has the offsets from %d to %d"
+              .formatted(partitionIndex, position.offset(), nearestOffset);
       pauseReading(
           "Kafka has deleted the unread messages before offset=%d".formatted(nearestOffset),
           ACCEPT_LOSS_REMEDY);
@@ -215,7 +259,24 @@ final class SourceCursor {
       handleTruncation(new SourcePosition(nearestOffset, null), currentEpoch);
     } else {
       // Retention has deleted the messages of readEpoch, all of which have been read.
-      position = new SourcePosition(nearestOffset, null);
+      position = SourcePosition.fromEpoch(nearestOffset, currentEpoch);
+      isLookupEpoch = currentEpoch >= 0;
+    }
+  }
+
+  /**
+   * The leader's log lacks the position's epoch, or that ends too early. {@code commonEnd} is the
+   * end of the last epoch that both have.
+   */
+  void handleDivergence(SourcePosition commonEnd, int currentEpoch) {
+    var next =
+        new SourcePosition(
+            Math.min(position.offset(), commonEnd.offset()), commonEnd.leaderEpoch());
+    if (isLookupEpoch && next.offset() == position.offset()) {
+      // Followers learn of an epoch only from its messages.
+      position = next;
+    } else {
+      handleTruncation(next, currentEpoch);
     }
   }
 
@@ -241,6 +302,7 @@ final class SourceCursor {
         "partition=%d has lost offset=%d, and was truncated to offset=%d"
             .formatted(partitionIndex, position.offset(), next.offset());
     needsReset = true;
+    isLookupEpoch = false;
     position = next;
   }
 
@@ -255,14 +317,7 @@ final class SourceCursor {
 
   /** Moves the pending rows and the position into {@code batch}. */
   void startCommit(SourceBatch batch, long reachedMillis) {
-    pendingOffset =
-        new CommittedSourceOffset(
-            batch.getVersion(),
-            position.offset(),
-            position.leaderEpoch(),
-            reachedMillis,
-            truncations,
-            needsReset);
+    pendingOffset = createOffset(batch.getVersion(), reachedMillis);
     batch.addPartition(
         new SourceAdvance.Step(partitionIndex, committedOffset.version(), pendingOffset),
         pendingParts,

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -16,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Decides whether a partition may be read across a gap in its offsets. Compaction leaves such gaps,
  * but so does a corrupt batch header. This first probes the leader for the adjacent batches, which
  * contradict a corrupt one, and then asks the followers for the missing offsets. A gap that remains
- * is legal only in a compacted topic. See {@code journal/proof-compacted-gap.md}.
+ * is legal only in a compacted topic, if a follower has it too or the job declares such gaps. See
+ * {@code journal/proof-compacted-gap.md}.
  */
 final class SourceGapCheck {
   /** Why no replica has served the next offset. Only {@code COMPACTED} lets the reader continue. */
@@ -25,7 +25,9 @@ final class SourceGapCheck {
     /** A follower may have the offset, but does not serve it yet. */
     UNDECIDED,
     CORRUPT,
-    UNEXPLAINED
+    UNEXPLAINED,
+    /** The topic is compacted, but no follower shows that the gap is not a corrupt offset. */
+    UNCONFIRMED
   }
 
   /** A follower responds with these until it has the leader's high watermark or epoch. */
@@ -35,7 +37,7 @@ final class SourceGapCheck {
   /** The first batch of a response, if it does not start at {@code fetchOffset}. */
   private record Suspect(long fetchOffset, long baseOffset, long checksum) {}
 
-  private final BooleanSupplier isCompacted;
+  private final CompactionPolicy compaction;
   private final Queue<Long> probeOffsets = new ArrayDeque<>();
   private @Nullable Suspect suspect;
   private boolean isLeaderCorrupt;
@@ -56,8 +58,8 @@ final class SourceGapCheck {
   private boolean hasUndecidedFollower;
   private boolean isGapConfirmed;
 
-  SourceGapCheck(BooleanSupplier isCompacted) {
-    this.isCompacted = isCompacted;
+  SourceGapCheck(CompactionPolicy compaction) {
+    this.compaction = compaction;
   }
 
   /** Returns the replica for the next fetch. The leader has index 0. */
@@ -91,8 +93,11 @@ final class SourceGapCheck {
     if (hasUndecidedFollower && !isGapConfirmed) {
       return Outcome.UNDECIDED;
     }
-    if (!isCompacted.getAsBoolean()) {
+    if (!compaction.isCompacted()) {
       return Outcome.UNEXPLAINED;
+    }
+    if (!isGapConfirmed && !compaction.isDeclared()) {
+      return Outcome.UNCONFIRMED;
     }
     acceptedGapOffset = leaderFetchOffset;
     return Outcome.COMPACTED;
@@ -200,7 +205,7 @@ final class SourceGapCheck {
   /** A response is a contiguous part of a segment, so only a gap before it can hide a batch. */
   private boolean allowsGaps(long fetchOffset, long baseOffset) {
     if (replicaIndex > 0) {
-      return (isLeaderCorrupt || baseOffset < leaderBaseOffset) && isCompacted.getAsBoolean();
+      return (isLeaderCorrupt || baseOffset < leaderBaseOffset) && compaction.isCompacted();
     }
     return baseOffset > fetchOffset ? fetchOffset == acceptedGapOffset : acceptedGapOffset >= 0;
   }

@@ -12,6 +12,7 @@ import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,12 +96,9 @@ final class SourceOpener {
     if (bound.isMissing()) {
       checkBootstrapServers();
       submitTopic(
-          resources.queryTopic(
-              current ->
-                  TopicRanges.fromOffsets(
-                      topic.identity(),
-                      current.fetchStartOffsets(count, endpoint.start()),
-                      current.fetchStopOffsets(count, endpoint.end()))));
+          resources
+              .createConnection()
+              .queryTopic(current -> fetchRanges(current, topic, progress.getEndpoint())));
       return false;
     }
     if (count > progress.partitions().size()
@@ -109,6 +107,17 @@ final class SourceOpener {
       return false;
     }
     return true;
+  }
+
+  private static TopicRanges fetchRanges(
+      SourceTopic current, SourceClient.Topic topic, KafkaEndpoint source) {
+    int count = topic.partitionCount();
+    Map<Integer, Integer> epochs = current.fetchLookupEpochs(count);
+    return TopicRanges.fromOffsets(
+            topic.identity(),
+            current.fetchStartOffsets(count, source.start(), source.compacted()),
+            current.fetchStopOffsets(count, source.end(), source.compacted()))
+        .withLookupEpochs(epochs);
   }
 
   private static String formatResetCommand(SourceClient.Topic topic, SourceProgress progress) {

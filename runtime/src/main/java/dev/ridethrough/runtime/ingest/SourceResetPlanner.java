@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.gateway.entry.SourceReset;
 import dev.ridethrough.gateway.entry.TopicIdentity;
@@ -9,6 +10,7 @@ import dev.ridethrough.runtime.http.ProblemException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,18 +57,34 @@ final class SourceResetPlanner {
   private SourceReset createReset() {
     checkTopicId();
     int count = current.partitionCount();
+    KafkaEndpoint source = progress.getEndpoint();
+    Map<Integer, Integer> epochs = topic.fetchLookupEpochs(count);
     List<Long> offsets =
         request.offsets().isEmpty()
-            ? topic.fetchStartOffsets(count, request.position())
+            ? topic.fetchStartOffsets(count, selectPosition(), source.compacted())
             : resolveExplicitOffsets();
     return new SourceReset(
         ThreadLocalRandom.current().nextLong(),
         progress.binding().resetCount(),
         TopicRanges.fromOffsets(
-            current.identity(),
-            offsets,
-            topic.fetchStopOffsets(count, progress.getEndpoint().end())),
+                current.identity(),
+                offsets,
+                topic.fetchStopOffsets(count, source.end(), source.compacted()))
+            .withLookupEpochs(epochs),
         describeGap(offsets));
+  }
+
+  /** A start time also applies to a topic that the job has not read. */
+  private @Nullable KafkaStart selectPosition() {
+    KafkaStart position = request.position();
+    KafkaStart start = progress.getEndpoint().start();
+    if (isSameTopic || start == null || start.timeMillis() == null) {
+      return position;
+    }
+    return position == null
+            || (position.timeMillis() != null && position.timeMillis() < start.timeMillis())
+        ? start
+        : position;
   }
 
   private void checkTopicId() {
@@ -94,8 +112,8 @@ final class SourceResetPlanner {
       throw createConflict(
           "the job has no offsets in this topic, so list all %d partitions".formatted(count));
     }
-    List<Long> earliestOffsets = topic.fetchStartOffsets(count, null);
-    List<Long> endOffsets = topic.fetchStartOffsets(count, KafkaStart.LATEST);
+    List<Long> earliestOffsets = topic.fetchEarliestOffsets(count);
+    List<Long> endOffsets = topic.fetchEndOffsets(count);
     request
         .offsets()
         .forEach(

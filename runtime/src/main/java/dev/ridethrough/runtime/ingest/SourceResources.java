@@ -7,7 +7,6 @@ import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import java.util.UUID;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +20,7 @@ record SourceResources(
     BiFunction<SourcePlan, ObjLongConsumer<String>, @Nullable SchemaResolver> registries,
     Supplier<MemoryPool.Reservation> reservations) {
 
-  /** Throws a KafkaException unless the query reaches the cluster that fetches go to. */
-  <T> T queryTopic(Function<SourceTopic, T> query) {
-    try (SourceTopic topic = new SourceTopic(settings, kafka.getTopicName())) {
-      topic.checkClusterId(kafka.findClusterId());
-      return query.apply(topic);
-    }
+  TopicConnection createConnection() {
+    return new TopicConnection(settings, kafka);
   }
 }

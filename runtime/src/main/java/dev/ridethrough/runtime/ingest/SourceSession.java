@@ -7,22 +7,17 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.gateway.entry.Format1SourceOffset;
 import dev.ridethrough.gateway.entry.SourceReport;
 import dev.ridethrough.gateway.entry.SourceStatus.HoldReason;
-import dev.ridethrough.gateway.entry.TopicRanges;
 import dev.ridethrough.gateway.source.SourceProgress;
 import dev.ridethrough.gateway.source.SourceRead;
 import dev.ridethrough.gateway.source.SourceWatermark;
 import dev.ridethrough.gateway.source.SourceWatermark.Observation;
 import dev.ridethrough.runtime.ingest.SourceFetcher.Fetch;
-import dev.ridethrough.runtime.kafka.CommittedRecords;
-import dev.ridethrough.runtime.kafka.KafkaErrors;
+import dev.ridethrough.runtime.ingest.SourceFetcher.Read;
 import dev.ridethrough.runtime.kafka.SourceClient;
-import dev.ridethrough.runtime.kafka.SourcePosition;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,10 +28,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,9 +73,10 @@ final class SourceSession implements AutoCloseable {
     topicId = progress.binding().topic().topicId();
     format1SourceOffset = progress.format1SourceOffset();
     watermark = new SourceWatermark(plan);
-    fetcher = new SourceFetcher(resources.kafka());
+    fetcher = new SourceFetcher(resources.createConnection(), true);
     schemas = new SourceSchemaBindings(progress.binding().schemaFingerprints());
-    compaction = new CompactionPolicy(resources, progress.getEndpoint().compacted());
+    compaction =
+        resources.createConnection().createCompactionPolicy(progress.getEndpoint().compacted());
     decoder =
         new SourceDecoder(
             plan,
@@ -114,71 +107,18 @@ final class SourceSession implements AutoCloseable {
     return Duration.ofNanos(intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos));
   }
 
-  /** Ignores the partitions whose cursor has moved or been replaced since the request. */
   void handleResponse(SourceClient.Response<Fetch> response) {
-    Fetch fetch = response.context();
-    fetcher.recordResponse(response);
-    String failure = response.failure();
-    if (failure != null) {
-      fetch.positions().keySet().forEach(cursor -> cursor.handleFetchFailure(failure));
-    }
-    Map<Integer, Long> lostOffsets = new HashMap<>();
-    Map<SourceCursor, PartitionData> readPartitions = new LinkedHashMap<>();
-    for (PartitionData data : response.partitions()) {
-      SourceCursor reader = cursors.get(data.partitionIndex());
-      SourceCursor cursor = reader == null ? null : reader.findFetchedCursor(fetch.positions());
-      Errors error = Errors.forCode(data.errorCode());
-      if (cursor == null) {
-        continue;
-      }
-      long offset = cursor.getPosition().offset();
-      Long probeOffset = fetch.probeOffsets().get(cursor);
-      if (probeOffset != null) {
-        if (!cursor.getGapCheck().handleProbe(data, probeOffset)) {
-          cursor.delayFetch();
-        }
-        continue;
-      }
-      if (!cursor.getGapCheck().filterResponse(data, offset)) {
-        continue;
-      }
-      if (error == Errors.OFFSET_OUT_OF_RANGE && !isScanning(cursor)) {
-        lostOffsets.put(data.partitionIndex(), offset);
-      } else if (error != Errors.NONE) {
-        cursor.handleFetchFailure(KafkaErrors.describeCauses(error.exception()));
-      } else if (FetchResponse.isDivergingEpoch(data)) {
-        long commonOffset = Math.min(offset, data.divergingEpoch().endOffset());
-        cursor.handleTruncation(
-            new SourcePosition(commonOffset, data.divergingEpoch().epoch()),
-            resources.kafka().getLeaderEpoch(data.partitionIndex()));
-      } else if (data.highWatermark() < offset) {
-        cursor.handleFetchFailure(
-            "partition=%d has highWatermark=%d, below the offset=%d that has been read"
-                .formatted(data.partitionIndex(), data.highWatermark(), offset));
-      } else if (data.highWatermark() == offset
-          && cursor.getStopOffset() != TopicRanges.UNBOUNDED_OFFSET) {
-        cursor.handleMissingTail();
-      } else {
-        readPartitions.put(cursor, data);
-      }
-    }
+    Map<Boolean, List<Read>> readsByScanning =
+        fetcher.handleResponse(response, cursors).stream()
+            .collect(Collectors.partitioningBy(read -> isScanning(read.cursor())));
+    List<Read> reads = readsByScanning.getOrDefault(false, List.of());
+    List<Read> scans = readsByScanning.getOrDefault(true, List.of());
     long recordBytes = response.sumRecordBytes();
     try (MemoryPool.Reservation scanMemory = resources.reservations().get()) {
-      Map<SourceCursor, PartitionData> scannedPartitions = new LinkedHashMap<>(readPartitions);
-      scannedPartitions.keySet().removeIf(cursor -> !isScanning(cursor));
-      readPartitions.keySet().removeIf(this::isScanning);
-      MemoryPool.Reservation responseMemory = readPartitions.isEmpty() ? scanMemory : pendingMemory;
+      MemoryPool.Reservation responseMemory = reads.isEmpty() ? scanMemory : pendingMemory;
       responseMemory.forceResize(responseMemory.getSizeBytes() + recordBytes);
-      readMessages(readPartitions, fetch, recordBytes > 0, pendingMemory);
-      readMessages(scannedPartitions, fetch, recordBytes > 0, scanMemory);
-    }
-    if (!lostOffsets.isEmpty()) {
-      resources
-          .queryTopic(topic -> topic.fetchNearestOffsets(lostOffsets))
-          .forEach(
-              (index, offset) ->
-                  getCursor(index)
-                      .handleOffsetOutOfRange(offset, resources.kafka().getLeaderEpoch(index)));
+      readMessages(reads, response.context(), recordBytes > 0, pendingMemory);
+      readMessages(scans, response.context(), recordBytes > 0, scanMemory);
     }
   }
 
@@ -228,9 +168,7 @@ final class SourceSession implements AutoCloseable {
     }
     for (int index : indexes) {
       if (!cursors.containsKey(index)) {
-        cursors.put(
-            index,
-            new SourceCursor(index, progress.partitions().get(index), compaction::isCompacted));
+        cursors.put(index, new SourceCursor(index, progress.partitions().get(index), compaction));
         watermark.addPartition(index, progress);
       }
     }
@@ -317,7 +255,13 @@ final class SourceSession implements AutoCloseable {
         dueCursors.add(selectCursor(cursor, observation, nowNanos, intervalNanos));
       }
     }
-    fetcher.sendFetches(dueCursors, progress, topic, observation, pendingMemory.getLimitBytes());
+    fetcher.sendFetches(
+        dueCursors,
+        topic,
+        progress.partitions().size(),
+        progress.isBehindClock(),
+        observation,
+        pendingMemory.getLimitBytes());
   }
 
   /** While a scan cannot continue, the reader goes on, and reports the cause when it gets there. */
@@ -336,34 +280,17 @@ final class SourceSession implements AutoCloseable {
   }
 
   private void readMessages(
-      Map<SourceCursor, PartitionData> partitions,
-      Fetch fetch,
-      boolean hasRecords,
-      MemoryPool.Reservation memory) {
+      List<Read> reads, Fetch fetch, boolean hasRecords, MemoryPool.Reservation memory) {
     List<SourceDecoder.Input> inputs = new ArrayList<>();
-    Map<SourceCursor, PartitionData> validPartitions = new LinkedHashMap<>();
-    for (Map.Entry<SourceCursor, PartitionData> entry : partitions.entrySet()) {
-      SourceCursor cursor = entry.getKey();
-      PartitionData data = entry.getValue();
-      int index = data.partitionIndex();
-      try {
-        CommittedRecords records =
-            CommittedRecords.fromResponse(data, cursor.getPosition())
-                .skipRestoredMessages(cursor.listTruncations());
-        inputs.add(new SourceDecoder.Input(index, records, getEndOffset(index)));
-        validPartitions.put(cursor, data);
-      } catch (CorruptRecordException _) {
-        cursor.pauseReading(
-            "the next batch has a wrong checksum",
-            "make an intact replica the leader, or skip the batch with `job reset-source"
-                + " --offset`");
-      }
+    for (Read read : reads) {
+      int index = read.data().partitionIndex();
+      inputs.add(new SourceDecoder.Input(index, read.records(), getEndOffset(index)));
     }
     if (!inputs.isEmpty()) {
       Iterator<SourceDecoder.Output> outputs =
           decoder.decodeInputs(inputs, floorMillis, memory).iterator();
-      validPartitions.forEach(
-          (cursor, data) -> applyOutput(cursor, data, outputs.next(), fetch, hasRecords));
+      reads.forEach(
+          read -> applyOutput(read.cursor(), read.data(), outputs.next(), fetch, hasRecords));
     }
   }
 
@@ -375,7 +302,7 @@ final class SourceSession implements AutoCloseable {
       boolean hasRecords) {
     int index = data.partitionIndex();
     SourceDecoder.Output output =
-        isScanning(cursor) ? decoded : limitLead(index, decoded, fetch.observation());
+        isScanning(cursor) ? decoded : limitLead(index, decoded, fetch.getObservation());
     long startOffset = cursor.getPosition().offset();
     long nextOffset = output.next().offset();
     boolean isAtEnd = nextOffset >= Math.min(data.lastStableOffset(), getEndOffset(index));
@@ -386,7 +313,7 @@ final class SourceSession implements AutoCloseable {
     }
     RowSlice rows = output.part().rows();
     if (isScanning(cursor)) {
-      watermark.addScan(index, rows, startOffset, nextOffset, fetch.observation());
+      watermark.addScan(index, rows, startOffset, nextOffset, fetch.getObservation());
       return;
     }
     cursor.addRows(output.part());
@@ -401,7 +328,7 @@ final class SourceSession implements AutoCloseable {
             nextOffset,
             Math.min(data.highWatermark(), cursor.getStopOffset()),
             isAtEnd ? HoldReason.OPEN_TRANSACTION : backlogReason);
-    watermark.addRead(index, rows.batch(), read, fetch.observation());
+    watermark.addRead(index, rows.batch(), read, fetch.getObservation());
     logWarnings(rows.batch());
   }
 
@@ -424,6 +351,7 @@ final class SourceSession implements AutoCloseable {
       return true;
     }
     return resources
+        .createConnection()
         .queryTopic(topic -> topic.fetchNearestOffsets(Map.of(index, getEndOffset(index))))
         .values()
         .stream()

@@ -51,12 +51,13 @@ final class SourceTopic implements AutoCloseable {
 
   record Description(TopicIdentity identity, int partitionCount) {}
 
+  private final KafkaClientSettings settings;
   private final Admin admin;
   private final String name;
 
   SourceTopic(KafkaClientSettings settings, String name) {
-    this.admin =
-        BoundedClients.createAdmin(settings.selectVerifiedServer().createAdminProperties());
+    this.settings = settings.selectVerifiedServer();
+    this.admin = BoundedClients.createAdmin(this.settings.createAdminProperties());
     this.name = name;
   }
 
@@ -151,48 +152,77 @@ final class SourceTopic implements AutoCloseable {
     }
   }
 
-  /** Returns the offset of each partition before which a job with this {@code end} stops. */
-  List<Long> fetchStopOffsets(int partitionCount, @Nullable KafkaEnd end) {
-    return end == null
-        ? Collections.nCopies(partitionCount, TopicRanges.UNBOUNDED_OFFSET)
-        : fetchOffsetsAtTime(partitionCount, end.timeMillis(), OffsetSpec.latest());
+  /**
+   * Returns the leader epochs by partition index, which reveal a later truncation of the offsets
+   * that are looked up next. It omits the partitions that have never had a message.
+   */
+  Map<Integer, Integer> fetchLookupEpochs(int partitionCount) {
+    List<ListOffsetsResultInfo> ends =
+        fetchResults(listIndexes(partitionCount), OffsetSpec.latest());
+    Map<Integer, Integer> epochs = new HashMap<>();
+    for (int index = 0; index < partitionCount; index++) {
+      if (ends.get(index).offset() > 0 && ends.get(index).leaderEpoch().isPresent()) {
+        epochs.put(index, ends.get(index).leaderEpoch().orElseThrow());
+      }
+    }
+    return epochs;
   }
 
-  /** Returns the offset of each partition at which a job with this {@code start} begins. */
-  List<Long> fetchStartOffsets(int partitionCount, @Nullable KafkaStart start) {
-    if (start == null) {
-      return fetchOffsets(
-          IntStream.range(0, partitionCount).boxed().toList(), OffsetSpec.earliest());
-    }
-    Long timeMillis = start.timeMillis() == null ? start.submissionMillis() : start.timeMillis();
-    return fetchOffsetsAtTime(partitionCount, timeMillis, OffsetSpec.earliest());
+  List<Long> fetchEarliestOffsets(int partitionCount) {
+    return fetchOffsets(listIndexes(partitionCount), OffsetSpec.earliest());
+  }
+
+  List<Long> fetchEndOffsets(int partitionCount) {
+    return fetchOffsets(listIndexes(partitionCount), OffsetSpec.latest());
   }
 
   /**
-   * Returns each partition's first offset at {@code timeMillis} or later, or else its end. {@code
-   * fallback} applies if Kafka cannot find that offset, and must omit no message.
+   * Returns the offset of each partition before which a job with this {@code end} stops. {@code
+   * isCompacted} is the job's {@code compacted}.
+   */
+  List<Long> fetchStopOffsets(int partitionCount, @Nullable KafkaEnd end, boolean isCompacted) {
+    return end == null
+        ? Collections.nCopies(partitionCount, TopicRanges.UNBOUNDED_OFFSET)
+        : fetchOffsetsAtTime(partitionCount, end.timeMillis(), isCompacted);
+  }
+
+  /** The same for the offsets at which a job with this {@code start} begins. */
+  List<Long> fetchStartOffsets(
+      int partitionCount, @Nullable KafkaStart start, boolean isCompacted) {
+    if (start == null) {
+      return fetchEarliestOffsets(partitionCount);
+    }
+    Long timeMillis = start.timeMillis() == null ? start.submissionMillis() : start.timeMillis();
+    return fetchOffsetsAtTime(partitionCount, timeMillis, isCompacted);
+  }
+
+  /**
+   * Returns each partition's first committed message at {@code timeMillis} or later, or its end.
    */
   private List<Long> fetchOffsetsAtTime(
-      int partitionCount, @Nullable Long timeMillis, OffsetSpec fallback) {
-    List<Integer> indexes = IntStream.range(0, partitionCount).boxed().toList();
+      int partitionCount, @Nullable Long timeMillis, boolean isCompacted) {
     // The ends come first, so that a message that arrives between the requests is not skipped.
-    List<Long> offsets = new ArrayList<>(fetchOffsets(indexes, OffsetSpec.latest()));
+    List<Long> endOffsets = fetchEndOffsets(partitionCount);
     if (timeMillis == null) {
-      return offsets;
+      return endOffsets;
     }
-    List<ListOffsetsResultInfo> newest = fetchNewestMessages(indexes);
+    List<Integer> indexes = listIndexes(partitionCount);
+    List<ListOffsetsResultInfo> newest = fetchResults(indexes, OffsetSpec.maxTimestamp());
     List<Long> matches = fetchOffsets(indexes, OffsetSpec.forTimestamp(timeMillis));
+    List<Long> earliestOffsets = fetchEarliestOffsets(partitionCount);
+    Map<Integer, Long> minOffsets = new HashMap<>();
     for (int index : indexes) {
-      if (matches.get(index) >= 0) {
-        offsets.set(index, matches.get(index));
-      } else if (!newest.isEmpty()
-          && newest.get(index).timestamp() >= timeMillis
-          && newest.get(index).offset() < offsets.get(index)) {
-        // After a deletion of records, a broker may find no match although there is one.
-        offsets.set(index, fetchOffsets(List.of(index), fallback).getFirst());
+      // After a deletion of records, a broker may find no match although there is one.
+      if (matches.get(index) >= 0 || newest.get(index).timestamp() >= timeMillis) {
+        minOffsets.put(index, Math.max(matches.get(index), earliestOffsets.get(index)));
       }
     }
-    return offsets;
+    return new TimestampSearch(timeMillis, endOffsets)
+        .findOffsets(settings, name, isCompacted, minOffsets);
+  }
+
+  private static List<Integer> listIndexes(int partitionCount) {
+    return IntStream.range(0, partitionCount).boxed().toList();
   }
 
   /** Returns for each of {@code offsets}, by partition index, the nearest offset that exists. */
@@ -225,18 +255,6 @@ final class SourceTopic implements AutoCloseable {
 
   private Optional<String> fetchClusterId() {
     return Optional.ofNullable(waitForResult(admin.describeCluster().clusterId()));
-  }
-
-  /** Returns nothing for brokers before Kafka 3.0. */
-  private List<ListOffsetsResultInfo> fetchNewestMessages(List<Integer> indexes) {
-    try {
-      return fetchResults(indexes, OffsetSpec.maxTimestamp());
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof UnsupportedVersionException) {
-        return List.of();
-      }
-      throw e;
-    }
   }
 
   private List<Long> fetchOffsets(List<Integer> indexes, OffsetSpec spec) {

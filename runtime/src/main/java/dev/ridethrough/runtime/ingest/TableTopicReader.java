@@ -3,7 +3,6 @@ package dev.ridethrough.runtime.ingest;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
-import dev.ridethrough.core.plan.KafkaEnd;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.table.TableChange;
@@ -156,8 +155,8 @@ final class TableTopicReader implements AutoCloseable {
   private void openTopic(SourceClient.Topic topic) {
     try (SourceTopic source = new SourceTopic(settings, kafka.getTopicName())) {
       source.checkClusterId(kafka.findClusterId());
-      List<Long> startOffsets = source.fetchStartOffsets(topic.partitionCount(), null);
-      List<Long> endOffsets = source.fetchStopOffsets(topic.partitionCount(), KafkaEnd.LATEST);
+      List<Long> startOffsets = source.fetchEarliestOffsets(topic.partitionCount());
+      List<Long> endOffsets = source.fetchEndOffsets(topic.partitionCount());
       List<Long> epochs = Collections.nCopies(startOffsets.size(), TableTopic.NO_EPOCH);
       commitWithoutRows(
           new TableTopic(

@@ -89,6 +89,23 @@ public record CommittedRecords(SourcePosition start, SourcePosition end, List<Ba
     return false;
   }
 
+  /**
+   * Returns whether the batches lack an offset from {@code startOffset} on, or one of the first
+   * batch.
+   */
+  public static boolean hasGap(PartitionData data, long startOffset) {
+    long expectedOffset = startOffset;
+    for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
+      Integer messageCount = batch.countOrNull();
+      if (batch.baseOffset() > expectedOffset
+          || (messageCount != null && messageCount < batch.nextOffset() - batch.baseOffset())) {
+        return true;
+      }
+      expectedOffset = batch.nextOffset();
+    }
+    return false;
+  }
+
   /** Moves the start past the messages that had been read before one of {@code truncations}. */
   public CommittedRecords skipRestoredMessages(List<Truncation> truncations) {
     SourcePosition newStart = start;

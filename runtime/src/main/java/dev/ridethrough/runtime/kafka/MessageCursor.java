@@ -54,10 +54,13 @@ public final class MessageCursor implements AutoCloseable {
   private int limit;
 
   private long baseOffset;
+  private long baseTimestamp;
+  private boolean hasAppendTime;
   private int leaderEpoch;
   private int remainingCount;
 
   private long offset;
+  private long timestampDelta;
   private int valueLength;
   private boolean hasValue;
   private boolean retainsKeys;
@@ -91,6 +94,11 @@ public final class MessageCursor implements AutoCloseable {
 
   public long getOffset() {
     return offset;
+  }
+
+  /** Returns the message's Kafka timestamp in epoch milliseconds, or -1 if it has none. */
+  public long getTimestamp() {
+    return hasAppendTime ? baseTimestamp : baseTimestamp + timestampDelta;
   }
 
   /** Returns the position of the current message, from which a fetch would repeat it. */
@@ -171,7 +179,7 @@ public final class MessageCursor implements AutoCloseable {
     ByteReader header = new ByteReader(bytes, position, limit - position);
     long recordLength = header.readSignedVarLong();
     int recordStart = header.skipBytes(1);
-    header.readSignedVarLong(); // The timestamp delta is unused.
+    timestampDelta = header.readSignedVarLong();
     offset = baseOffset + header.readSignedVarLong();
     long storedKeyLength = header.readSignedVarLong();
     long keyLength = Math.max(0, storedKeyLength);
@@ -204,6 +212,8 @@ public final class MessageCursor implements AutoCloseable {
         fetched.header() instanceof Record legacy ? convertLegacy(fetched, legacy) : fetched;
     DefaultRecordBatch header = (DefaultRecordBatch) batch.header();
     baseOffset = header.baseOffset();
+    hasAppendTime = header.timestampType() == TimestampType.LOG_APPEND_TIME;
+    baseTimestamp = hasAppendTime ? header.maxTimestamp() : header.baseTimestamp();
     leaderEpoch = header.partitionLeaderEpoch();
     remainingCount = header.countOrNull();
     trailingBytes = 0;
@@ -248,7 +258,9 @@ public final class MessageCursor implements AutoCloseable {
             TimestampType.CREATE_TIME,
             header.baseOffset());
     header.forEach(
-        record -> builder.appendWithOffset(record.offset(), 0, record.key(), record.value()));
+        record ->
+            builder.appendWithOffset(
+                record.offset(), record.timestamp(), record.key(), record.value()));
     MemoryRecords converted = builder.build();
     return new Batch(converted.firstBatch(), converted.buffer().slice());
   }

@@ -21,6 +21,7 @@ import org.apache.kafka.clients.DefaultHostResolver;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NodeApiVersions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.IsolationLevel;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ChannelBuilder;
@@ -51,7 +53,8 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what the caller attaches to a fetch
  */
 public final class SourceClient<T> implements AutoCloseable {
-  private static final short LAST_FETCH_VERSION_WITH_NAMES = 12;
+  /** That of Kafka 3.1. An earlier fetch names its topic, and so also reads a recreated one. */
+  private static final short FIRST_FETCH_VERSION_WITH_IDS = 13;
 
   /** A new partition holds no window until it is known. */
   private static final int METADATA_MAX_AGE_MILLIS = 200;
@@ -130,7 +133,9 @@ public final class SourceClient<T> implements AutoCloseable {
 
   private final String topicName;
   private final ReplicaMetadata metadata;
+  private final ApiVersions apiVersions = new ApiVersions();
   private final NetworkClient client;
+  private final LeaderCheck leaderCheck;
   private final MemoryPool.Reservation reservation;
   private final ResponseMemory responseMemory;
   private final int minTimeoutMillis;
@@ -152,6 +157,7 @@ public final class SourceClient<T> implements AutoCloseable {
     metadata.setTopics(Set.of(topicName));
     ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrapServers, metadata);
     client = createClient(config, bootstrapServers);
+    leaderCheck = new LeaderCheck(client, apiVersions);
   }
 
   public static String describeMemoryShortage(String subject, long byteCount) {
@@ -213,6 +219,12 @@ public final class SourceClient<T> implements AutoCloseable {
     return getLeadership(partitionIndex).epoch.orElse(-1);
   }
 
+  /** Returns whether an empty response of the partition's leader shows that it has no message. */
+  public LeaderCheck.State checkLeader(int partitionIndex) {
+    PartitionInfo info = metadata.fetch().partition(new TopicPartition(topicName, partitionIndex));
+    return info == null ? LeaderCheck.State.PENDING : leaderCheck.checkLeader(info);
+  }
+
   public boolean canSend(Node broker) {
     return !fetchesByBrokerId.containsKey(broker.idString())
         && client.isReady(broker, Time.SYSTEM.milliseconds());
@@ -225,9 +237,20 @@ public final class SourceClient<T> implements AutoCloseable {
       SequencedMap<Integer, SourcePosition> positions,
       FetchOptions options,
       T context) {
+    checkTopicIds(topic, apiVersions.get(broker.idString()));
     var fetch = new PendingFetch<T>(broker, topic, options, context);
     fetchesByBrokerId.put(broker.idString(), fetch);
     sendRequest(fetch, buildFetch(topic, positions, options));
+  }
+
+  /** Throws {@link UnsupportedVersionException} unless a fetch can name the topic by its ID. */
+  static void checkTopicIds(Topic topic, NodeApiVersions versions) {
+    if (topic.identity.topicId().equals(TopicIdentity.UNKNOWN_TOPIC_ID)
+        || versions.latestUsableVersion(ApiKeys.FETCH) < FIRST_FETCH_VERSION_WITH_IDS) {
+      throw new UnsupportedVersionException(
+          "this Kafka does not fetch by topic ID, so a recreated topic would go unnoticed and lose"
+              + " messages; use Kafka 3.1 or later");
+    }
   }
 
   FetchRequest.Builder buildFetch(
@@ -245,13 +268,10 @@ public final class SourceClient<T> implements AutoCloseable {
                     options.maxBytes / Math.min(positions.size(), 4),
                     getLeadership(index).epoch,
                     Optional.ofNullable(position.leaderEpoch()))));
-    short maxVersion =
-        topicId.equals(Uuid.ZERO_UUID)
-            ? LAST_FETCH_VERSION_WITH_NAMES
-            : ApiKeys.FETCH.latestVersion(false);
     // With minBytes=0, this is only the timeout of a read from tiered storage before Kafka 3.8.
     int maxWaitMillis = options.mayHaveBacklog ? (int) options.timeout.toMillis() / 2 : 0;
-    return FetchRequest.Builder.forConsumer(maxVersion, maxWaitMillis, 0, partitions)
+    return FetchRequest.Builder.forConsumer(
+            ApiKeys.FETCH.latestVersion(false), maxWaitMillis, 0, partitions)
         .isolationLevel(IsolationLevel.READ_COMMITTED)
         .setMaxBytes(options.maxBytes);
   }
@@ -418,7 +438,7 @@ public final class SourceClient<T> implements AutoCloseable {
         config.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
         Time.SYSTEM,
         /* discoverBrokerVersions= */ true,
-        new ApiVersions(),
+        apiVersions,
         /* throttleTimeSensor= */ null,
         logContext,
         new DefaultHostResolver(),

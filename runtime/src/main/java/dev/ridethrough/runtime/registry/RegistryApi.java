@@ -59,6 +59,17 @@ final class RegistryApi {
     return schema;
   }
 
+  /** Returns false after any lasting refusal. */
+  boolean hasSchema(String path) throws IOException {
+    return fetchJson(
+            path,
+            (status, body) -> {
+              checkAvailability(path, status);
+              return status == 200 && body.path("schema").isString() ? body : null;
+            })
+        != null;
+  }
+
   /** Returns no elements if the registry does not offer {@code path} to this principal. */
   List<JsonNode> fetchList(String path) throws IOException {
     return fetchPermittedList(path).orElse(List.of());
@@ -70,9 +81,7 @@ final class RegistryApi {
         fetchJson(
             path,
             (status, body) -> {
-              if (status == 408 || status == 429 || (status >= 500 && status != 501)) {
-                throw createStatusException(path, status);
-              }
+              checkAvailability(path, status);
               if (status == 401 || status == 403) {
                 return NullNode.getInstance();
               }
@@ -106,6 +115,12 @@ final class RegistryApi {
       throw lastFailure;
     }
     return null;
+  }
+
+  private static void checkAvailability(String path, int status) throws IOException {
+    if (status == 408 || status == 429 || (status >= 500 && status != 501)) {
+      throw createStatusException(path, status);
+    }
   }
 
   private static JsonNode parseBody(HttpResponse<byte[]> response) {

@@ -29,6 +29,7 @@ final class SchemaFetcher {
   private static final int MAX_REFERENCE_COUNT = 200;
   private static final int MAX_CONTEXTS_REQUEST_COUNT = 2;
   private static final String DEFAULT_CONTEXT_PREFIX = ":.:";
+  private static final String UNUSED_CONTEXT_PREFIX = ":.ridethrough-unused:";
   private static final Pattern CONTEXT_PREFIX = Pattern.compile("^:(\\.[^:]*):?");
 
   private final RegistryApi api;
@@ -65,6 +66,10 @@ final class SchemaFetcher {
   }
 
   private String formatPath(SchemaId id) {
+    return formatPath(id, subject);
+  }
+
+  private static String formatPath(SchemaId id, String subject) {
     return switch (id) {
       case SchemaId.Numeric(int value) ->
           "/schemas/ids/" + value + "?subject=" + encodeSubject(subject);
@@ -104,17 +109,17 @@ final class SchemaFetcher {
   }
 
   /**
-   * A registry that names subjects in its responses has the route, so its absence means that a
-   * proxy hides it. A proxy may also refuse a route by closing every connection. That counts as an
-   * absent route only if it recurs between successful requests for the schema.
+   * A proxy may hide the route, also by closing every connection. That counts as an absent route
+   * only if it recurs between successful requests for the schema.
    */
   private boolean mayHaveSeveralContexts(SchemaId id, JsonNode schema) throws IOException {
-    boolean hasSubject = !schema.path("subject").asString("").isEmpty();
     for (int requestCount = 0; requestCount < MAX_CONTEXTS_REQUEST_COUNT; requestCount++) {
       try {
-        return api.fetchPermittedList("/contexts")
-            .map(contexts -> contexts.isEmpty() ? hasSubject : contexts.size() > 1)
-            .orElse(true);
+        List<JsonNode> contexts = api.fetchPermittedList("/contexts").orElse(null);
+        if (contexts == null || !contexts.isEmpty()) {
+          return contexts == null || contexts.size() > 1;
+        }
+        break;
       } catch (IOException e) {
         if (!RegistryConnection.isBrokenConnection(e)) {
           throw e;
@@ -122,7 +127,9 @@ final class SchemaFetcher {
         api.fetchSchema(formatPath(id));
       }
     }
-    return hasSubject;
+    // Only a registry without contexts has the ID in a context that does not exist.
+    return !schema.path("subject").asString("").isEmpty()
+        || !api.hasSchema(formatPath(id, UNUSED_CONTEXT_PREFIX));
   }
 
   private boolean isOwnSubject(String qualifiedSubject) {

@@ -64,7 +64,12 @@ public final class SchemaRegistry implements SchemaResolver {
   public @Nullable WriterSchema findSchema(SchemaId id) {
     CachedSchema cached = schemas.get(id);
     if (cached != null) {
-      if (!cached.isReplaced(nanoClock.getAsLong(), waitBudget)) {
+      if (!cached.isReplaced(waitBudget)) {
+        if (cached.findComparisonFailure() instanceof String cause) {
+          throw new SchemaUnavailableException(
+              "cannot compare the schema with %s to that of schema_registry=%s, which may have changed: %s"
+                  .formatted(id, api.getPreferredUrl(), cause));
+        }
         return cached.getSchema();
       }
       schemas.remove(id, cached);
@@ -128,7 +133,7 @@ public final class SchemaRegistry implements SchemaResolver {
             schema,
             definition,
             () -> fetcher.fetchDefinition(id, definition.contextPrefix()),
-            nanoClock.getAsLong()));
+            nanoClock));
     return schema;
   }
 }

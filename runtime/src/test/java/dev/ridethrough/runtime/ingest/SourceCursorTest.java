@@ -17,7 +17,29 @@ class SourceCursorTest {
       List.of(new Truncation(1, 300), new Truncation(2, 150));
 
   private final SourceCursor cursor =
-      createCursor(new CommittedSourceOffset(1, 200, 3, 0, EARLIER, false));
+      createCursor(new CommittedSourceOffset(1, 200, 3, 0, EARLIER, false, false));
+
+  /** A new leader lacks an epoch that has had no message. */
+  @ParameterizedTest
+  @CsvSource({"199, true", "200, false", "250, false"})
+  void pausesBeforeTheFirstMessageOnlyIfAnEarlierOffsetIsLost(long commonEnd, boolean needsReset) {
+    SourceCursor unread = createCursor(CommittedSourceOffset.fromLookup(0, 200, 3));
+
+    unread.handleDivergence(new SourcePosition(commonEnd, 2), 4);
+    cursor.handleDivergence(new SourcePosition(commonEnd, 2), 4);
+
+    assertThat(unread.needsReset()).isEqualTo(needsReset);
+    assertThat(unread.getPosition()).isEqualTo(new SourcePosition(Math.min(200, commonEnd), 2));
+    assertThat(cursor.needsReset()).isTrue();
+  }
+
+  @Test
+  void keepsAnEpochOnceRetentionHasEmptiedThePartition() {
+    cursor.handleOffsetOutOfRange(200, 4);
+    cursor.handleDivergence(new SourcePosition(150, 4), 5);
+
+    assertThat(cursor.listTruncations()).contains(new Truncation(4, 200));
+  }
 
   @Test
   void pausesAtAGapBeforeTheFirstMessage() {
@@ -39,7 +61,8 @@ class SourceCursorTest {
 
   @Test
   void fetchesNothingAfterACommittedTruncation() {
-    SourceCursor truncated = createCursor(new CommittedSourceOffset(1, 100, 3, 0, EARLIER, true));
+    SourceCursor truncated =
+        createCursor(new CommittedSourceOffset(1, 100, 3, 0, EARLIER, true, false));
 
     assertThat(truncated.isFetchDue(System.nanoTime(), 1)).isFalse();
     assertThat(truncated.findFailure()).contains("truncated", "reset-source");
@@ -62,6 +85,6 @@ class SourceCursorTest {
     return new SourceCursor(
         0,
         new SourceProgress.Partition(offset, TopicRanges.UNBOUNDED_OFFSET, null, 0),
-        () -> false);
+        new CompactionPolicy(false, () -> false));
   }
 }

@@ -61,7 +61,8 @@ class SourceGapCheckTest {
     }
   }
 
-  private SourceGapCheck gapCheck = new SourceGapCheck(() -> true);
+  private SourceGapCheck gapCheck = createCheck(true);
+  private boolean isDeclared = true;
   private boolean hasReportedCorruption;
 
   @Test
@@ -112,7 +113,7 @@ class SourceGapCheckTest {
     records.buffer().putLong(0, 4_096);
     PartitionData data = new PartitionData().setHighWatermark(10_000).setRecords(records);
 
-    assertThat(new SourceGapCheck(() -> false).filterResponse(data, 0)).isFalse();
+    assertThat(createCheck(false).filterResponse(data, 0)).isFalse();
   }
 
   @ParameterizedTest
@@ -164,16 +165,36 @@ class SourceGapCheckTest {
     }
   }
 
+  @Test
+  void readsPastAnUndeclaredGapOnlyIfAFollowerHasItToo() {
+    isDeclared = false;
+    Replica intact = new Replica(COMPACTED_OFFSETS, 1, 0, 0);
+    List<Long> expected = listOffsets(COMPACTED_OFFSETS);
+
+    assertThat(readMessages(intact, intact)).isEqualTo(expected);
+    for (int index = 0; index < COMPACTED_OFFSETS.length - 1; index++) {
+      List<Long> messages = readMessages(new Replica(COMPACTED_OFFSETS, 1, index, Long.MIN_VALUE));
+      assertThat(messages).as("index=%d", index).isEqualTo(expected.subList(0, messages.size()));
+      assertThat(hasReportedCorruption).isTrue();
+    }
+  }
+
+  private static SourceGapCheck createCheck(boolean isCompacted) {
+    return new SourceGapCheck(new CompactionPolicy(isCompacted, () -> isCompacted));
+  }
+
   /** Returns the messages' values, which are their true offsets. The first replica leads. */
   private List<Long> readMessages(Replica... replicas) {
-    gapCheck = new SourceGapCheck(() -> Arrays.equals(replicas[0].offsets, COMPACTED_OFFSETS));
+    boolean isCompacted = Arrays.equals(replicas[0].offsets, COMPACTED_OFFSETS);
+    gapCheck =
+        new SourceGapCheck(new CompactionPolicy(isCompacted && isDeclared, () -> isCompacted));
     hasReportedCorruption = false;
     List<Long> messages = new ArrayList<>();
     long offset = 0;
     for (int fetchCount = 0; fetchCount < 100; fetchCount++) {
       if (gapCheck.getReplicaIndex() == replicas.length) {
         Outcome outcome = gapCheck.finishRound();
-        hasReportedCorruption |= outcome == Outcome.CORRUPT || outcome == Outcome.UNEXPLAINED;
+        hasReportedCorruption |= outcome != Outcome.COMPACTED && outcome != Outcome.UNDECIDED;
       }
       Long probeOffset = gapCheck.findProbeOffset();
       PartitionData data =

@@ -77,7 +77,7 @@ class SourceSessionTest {
 
   @BeforeEach
   void startKafka() throws Exception {
-    kafka = new EmbeddedKafka(directory);
+    kafka = new EmbeddedKafka(directory, "controlled.shutdown.enable=false");
     kafka.startBroker(1);
     kafka.createTopic("input", 0, 1);
     try (var producer =
@@ -86,7 +86,11 @@ class SourceSessionTest {
         producer.send(new ProducerRecord<>("input", "{}".getBytes(UTF_8))).get();
       }
     }
-    client = new SourceClient<>(kafka.createSettings(), "input", createReservation());
+    openClient("input");
+  }
+
+  private void openClient(String topic) {
+    client = new SourceClient<>(kafka.createSettings(), topic, createReservation());
     while (client.findTopic() == null) {
       client.pollResponses(POLL_TIMEOUT);
     }
@@ -214,6 +218,65 @@ class SourceSessionTest {
     assertThat(session.takeReports(1_000).orElseThrow()).isEmpty();
   }
 
+  /** Such a broker keeps its leadership, although the controller may have moved that. */
+  @Test
+  void doesNotTakeAnEmptyResponseOfALeaderWithoutAControllerAsSilence() throws Exception {
+    kafka.createTopic("isolated", 1, 0);
+    client.close();
+    openClient("isolated");
+    startSession(null);
+    List<SourceReport> reports = List.of();
+    long clockMillis = 0;
+    while (reports.isEmpty()) {
+      session.handleResponse(fetchResponse());
+      reports = session.takeReports(clockMillis += 1_000).orElseThrow();
+    }
+
+    kafka.stopBroker(0);
+    while (!String.valueOf(session.findFailure()).contains("controller")) {
+      session.handleResponse(fetchResponse());
+    }
+
+    assertThat(session.takeReports(clockMillis + 1_000).orElseThrow()).isEmpty();
+  }
+
+  @Test
+  void takesAnEmptyResponseAsSilenceWhileAFollowerIsDown() {
+    kafka.stopBroker(1);
+    startSession(null);
+    progress = createProgress(null, 1, false, CommittedSourceOffset.createInitial(3));
+
+    List<SourceReport> reports = List.of();
+    for (long clockMillis = 1_000; reports.isEmpty(); clockMillis += 1_000) {
+      session.handleResponse(fetchResponse());
+      reports = session.takeReports(clockMillis).orElseThrow();
+    }
+
+    assertThat(reports.getFirst().nextOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void resetsToNoMessageBeforeTheStartTimeOfAnUnreadTopic() throws Exception {
+    long startMillis = System.currentTimeMillis() + 60_000;
+    try (var producer =
+        new KafkaProducer<byte[], byte[]>(kafka.createSettings().createProducerProperties())) {
+      producer.send(new ProducerRecord<>("input", 0, startMillis, null, new byte[1])).get();
+    }
+    String start = "topic: input, start: '%s'".formatted(Instant.ofEpochMilli(startMillis));
+    jobFile = JOB_FILE.replace("topic: input", start);
+    var request =
+        new SourceResetRequest(null, Map.of(), client.findTopic().identity().topicId(), null);
+    client.close();
+    kafka.createTopic("former", 0);
+    openClient("former");
+    startSession(null);
+
+    try (SourceTopic topic = new SourceTopic(kafka.createSettings(), "input")) {
+      assertThat(SourceResetPlanner.planReset(request, progress, topic).topic().ranges())
+          .containsExactly(new TopicRanges.Range(3, TopicRanges.UNBOUNDED_OFFSET, 0));
+    }
+  }
+
   /** The new partition may have older messages, whose windows the others would close. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -299,27 +362,8 @@ class SourceSessionTest {
   private void startSession(
       Format1SourceOffset format1SourceOffset, int partitionCount, boolean isLive) {
     progress =
-        new SourceProgress(
-            JobPlanner.planJob(jobFile, new ClusterSize(1, 1)),
-            new SourceBinding(client.findTopic().identity(), false, 0, 0, Map.of()),
-            Collections.nCopies(
-                partitionCount,
-                new SourceProgress.Partition(
-                    new CommittedSourceOffset(0, 0, null, 0),
-                    TopicRanges.UNBOUNDED_OFFSET,
-                    null,
-                    0)),
-            format1SourceOffset,
-            List.of(0),
-            isLive,
-            false,
-            false,
-            false,
-            false,
-            false,
-            0,
-            0,
-            System.currentTimeMillis());
+        createProgress(
+            format1SourceOffset, partitionCount, isLive, CommittedSourceOffset.createInitial(0));
     session =
         new SourceSession(
             new SourceResources(
@@ -330,5 +374,29 @@ class SourceSessionTest {
                 (_, _) -> null,
                 this::createReservation),
             progress);
+  }
+
+  private SourceProgress createProgress(
+      Format1SourceOffset format1SourceOffset,
+      int partitionCount,
+      boolean isLive,
+      CommittedSourceOffset offset) {
+    return new SourceProgress(
+        JobPlanner.planJob(jobFile, new ClusterSize(1, 1)),
+        new SourceBinding(client.findTopic().identity(), false, 0, 0, Map.of()),
+        Collections.nCopies(
+            partitionCount,
+            new SourceProgress.Partition(offset, TopicRanges.UNBOUNDED_OFFSET, null, 0)),
+        format1SourceOffset,
+        List.of(0),
+        isLive,
+        false,
+        false,
+        false,
+        false,
+        false,
+        0,
+        0,
+        System.currentTimeMillis());
   }
 }

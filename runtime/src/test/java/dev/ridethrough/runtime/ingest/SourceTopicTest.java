@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.plan.KafkaEnd;
 import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ class SourceTopicTest {
       long timestamp = System.currentTimeMillis() + 1_800_000;
       producer.send(new ProducerRecord<>("input", 0, timestamp, null, new byte[1])).get();
 
-      assertThat(topic.fetchStartOffsets(1, KafkaStart.LATEST)).containsExactly(1L);
+      assertThat(topic.fetchStartOffsets(1, KafkaStart.LATEST, false)).containsExactly(1L);
     }
   }
 
@@ -63,17 +64,51 @@ class SourceTopicTest {
             .all()
             .get();
 
-        assertThat(topic.fetchStartOffsets(1, null)).containsExactly(4L);
-        assertThat(topic.fetchStartOffsets(1, new KafkaStart(null))).containsExactly(11L);
-        assertThat(topic.fetchStartOffsets(1, new KafkaStart(startMillis - 3))).containsExactly(8L);
+        assertThat(topic.fetchStartOffsets(1, null, false)).containsExactly(4L);
+        assertThat(topic.fetchStartOffsets(1, new KafkaStart(null), false)).containsExactly(11L);
+        producer.commitTransaction();
+        assertThat(topic.fetchStartOffsets(1, new KafkaStart(startMillis - 3), false))
+            .containsExactly(8L);
         byte[] stored = JsonCodec.encodeValue(1, Map.of("submissionMillis", startMillis - 60_000));
-        assertThat(topic.fetchStartOffsets(1, JsonCodec.decodeValue(1, stored, KafkaStart.class)))
+        assertThat(
+                topic.fetchStartOffsets(
+                    1, JsonCodec.decodeValue(1, stored, KafkaStart.class), false))
             .as("start: latest, a minute after its submission to an earlier release")
             .containsExactly(4L);
-        assertThat(topic.fetchStartOffsets(1, new KafkaStart(null, startMillis - 3)))
+        assertThat(topic.fetchStartOffsets(1, new KafkaStart(null, startMillis - 3), false))
             .as("submissionMillis after the earliest retained message")
             .containsExactly(8L);
       }
+    }
+  }
+
+  @Test
+  void takesNoMarkerOrAbortedMessageForTheFirstMessageAtATime(@TempDir Path directory)
+      throws Exception {
+    try (EmbeddedKafka kafka = new EmbeddedKafka(directory);
+        var producer =
+            new KafkaProducer<byte[], byte[]>(
+                kafka.createSettings().createProducerProperties(Map.of("transactional.id", "a")));
+        SourceTopic topic = new SourceTopic(kafka.createSettings(), "input")) {
+      kafka.createTopic("input", 0);
+      producer.initTransactions();
+      long startMillis = System.currentTimeMillis() - 3_600_000;
+      // Each message is followed by a marker with the current time.
+      for (int seconds : new int[] {0, 9, 1, 2, 3}) {
+        producer.beginTransaction();
+        long timestamp = startMillis + 1_000L * seconds;
+        producer.send(new ProducerRecord<>("input", 0, timestamp, null, new byte[1])).get();
+        if (seconds == 9) {
+          producer.abortTransaction();
+        } else {
+          producer.commitTransaction();
+        }
+      }
+
+      assertThat(topic.fetchStopOffsets(1, new KafkaEnd(startMillis + 2_000), false))
+          .containsExactly(6L);
+      assertThat(topic.fetchStartOffsets(1, new KafkaStart(startMillis + 4_000), false).getFirst())
+          .isGreaterThanOrEqualTo(9L);
     }
   }
 }

@@ -70,7 +70,7 @@ public final class EmbeddedKafka implements AutoCloseable {
     startServer(brokerId, "broker", "PLAINTEXT://127.0.0.1:0");
   }
 
-  void stopBroker(int brokerId) {
+  public void stopBroker(int brokerId) {
     servers.remove(brokerId).shutdown();
   }
 

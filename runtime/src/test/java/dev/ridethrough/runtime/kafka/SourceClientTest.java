@@ -1,8 +1,10 @@
 package dev.ridethrough.runtime.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.gateway.entry.TopicIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,11 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import org.apache.kafka.clients.NodeApiVersions;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -84,6 +88,16 @@ class SourceClientTest {
       assertThat(client.buildFetch(topic, POSITIONS, createOptions(false, 1)).build().maxWait())
           .isZero();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AAAAAAAAAAAAAAAAAAAAAA, 13", "cmlkZXRocm91Z2gtdGVzdA, 12"})
+  void refusesAKafkaThatDoesNotFetchByTopicId(String topicId, short maxFetchVersion) {
+    var topic = new SourceClient.Topic(new TopicIdentity("cluster", topicId), 1, 1);
+    var versions = NodeApiVersions.create(ApiKeys.FETCH.id, (short) 4, maxFetchVersion);
+
+    assertThatThrownBy(() -> SourceClient.checkTopicIds(topic, versions))
+        .hasMessageContaining("Kafka 3.1");
   }
 
   /** A broker that waited for half of this timeout would fail the test. */

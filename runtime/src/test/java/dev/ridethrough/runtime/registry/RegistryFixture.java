@@ -34,7 +34,8 @@ abstract class RegistryFixture {
   final Map<String, String> responseHeaders = new ConcurrentHashMap<>();
   volatile int failureStatus = 404;
   volatile String failureBody = NOT_FOUND;
-  long nowNanos;
+  volatile boolean supportsContexts;
+  volatile long nowNanos;
   String url;
   String kafkaKeys = "";
   ObjLongConsumer<String> schemaBinder = (_, _) -> {};
@@ -96,6 +97,9 @@ abstract class RegistryFixture {
     try (exchange) {
       authorizations.add(String.valueOf(exchange.getRequestHeaders().getFirst("Authorization")));
       String target = exchange.getRequestURI().toString();
+      if (!supportsContexts) {
+        target = target.replace("?subject=%3A.ridethrough-unused%3A", "");
+      }
       Object body =
           bodiesByTarget.getOrDefault(
               target,

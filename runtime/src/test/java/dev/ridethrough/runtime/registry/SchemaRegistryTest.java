@@ -44,7 +44,7 @@ class SchemaRegistryTest extends RegistryFixture {
     assertThat(avro.schema().getField("f").schema().getField("f").schema().getName())
         .isEqualTo("Leaf");
     assertThat(registry.findSchema(new SchemaId.Numeric(2))).isSameAs(avro);
-    assertThat(authorizations).as("three schemas and the contexts").hasSize(4);
+    assertThat(authorizations).as("three schemas, and two requests about contexts").hasSize(5);
   }
 
   @Test
@@ -153,14 +153,35 @@ class SchemaRegistryTest extends RegistryFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {404, 503})
-  void keepsACachedSchemaThatTheRegistryCannotConfirm(int status) {
+  void pausesWhileTheRegistryCannotConfirmACachedSchema(int status) throws Exception {
     SchemaRegistry registry = createRegistry(url, Map.of());
-    WriterSchema schema = registry.findSchema(new SchemaId.Numeric(1));
-    bodiesByTarget.clear();
+    SchemaId id = new SchemaId.Numeric(1);
+    WriterSchema schema = registry.findSchema(id);
+    Object body = bodiesByTarget.remove("/schemas/ids/1");
     failureStatus = status;
-    for (int hour = 0; hour < 3; hour++) {
-      nowNanos += Duration.ofHours(1).toNanos();
-      assertThat(registry.findSchema(new SchemaId.Numeric(1))).isSameAs(schema);
+
+    nowNanos += Duration.ofSeconds(2).toNanos();
+    assertThat(registry.findSchema(id)).isSameAs(schema);
+    nowNanos += Duration.ofHours(1).toNanos();
+    assertThatThrownBy(() -> registry.findSchema(id))
+        .isInstanceOf(SchemaUnavailableException.class)
+        .hasMessageContaining("cannot compare");
+
+    bodiesByTarget.put("/schemas/ids/1", body);
+    assertThat(waitForSchema(registry, id)).isSameAs(schema);
+  }
+
+  /** A comparison runs in the background, and may outlast the reader's wait. */
+  private WriterSchema waitForSchema(SchemaRegistry registry, SchemaId id)
+      throws InterruptedException {
+    for (int attempt = 0; ; attempt++) {
+      try {
+        nowNanos += Duration.ofSeconds(1).toNanos();
+        return registry.findSchema(id);
+      } catch (SchemaUnavailableException e) {
+        assertThat(attempt).as(e.getMessage()).isLessThan(300);
+        Thread.sleep(100);
+      }
     }
   }
 
@@ -270,6 +291,20 @@ class SchemaRegistryTest extends RegistryFixture {
     bodiesByTarget.put("/schemas/ids/2", Map.of("schema", "\"long\""));
 
     assertThatThrownBy(() -> findSchema(2)).hasMessageContaining("several contexts");
+  }
+
+  @Test
+  void findsTheContextAlthoughAProxyHidesTheirListAndNoResponseNamesASubject() {
+    addContexts();
+    supportsContexts = true;
+    bodiesByTarget.remove("/contexts");
+    bodiesByTarget.put("/schemas/ids/1", createReferringSchema(""));
+
+    assertThatThrownBy(() -> findSchema(1)).hasMessageContaining("source.kafka.subject");
+    bodiesByTarget.put(
+        "/schemas/ids/1/versions?deleted=true&subject=topic-value",
+        List.of(Map.of("subject", ":.east:topic-value")));
+    assertThat(findSchema(1)).asString().contains("EAST");
   }
 
   @Test

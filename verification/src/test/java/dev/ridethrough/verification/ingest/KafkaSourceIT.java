@@ -390,9 +390,9 @@ class KafkaSourceIT {
   /** Returns a job that has read {@code messageCount} messages and a marker from a new topic. */
   private CountingJob startReadingJob(String topic, int messageCount) throws Exception {
     createTopic(topic);
-    CountingJob job =
-        CountingJob.submitJob(
-            cluster.getGateway(0), topic, "kafka: {topic: " + topic + "}", NO_LATENESS);
+    // No follower can confirm a gap in a topic with one replica.
+    String source = "kafka: {topic: %s, compacted: %b}".formatted(topic, topic.equals("compacted"));
+    CountingJob job = CountingJob.submitJob(cluster.getGateway(0), topic, source, NO_LATENESS);
     produceAndWait(job, messageCount);
     return job;
   }

@@ -1,0 +1,191 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset;
+import dev.ridethrough.gateway.entry.TopicRanges;
+import dev.ridethrough.gateway.source.SourceProgress;
+import dev.ridethrough.runtime.kafka.CommittedRecords;
+import dev.ridethrough.runtime.kafka.MessageCursor;
+import dev.ridethrough.runtime.kafka.SourceClient;
+import dev.ridethrough.runtime.kafka.SourcePosition;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the committed messages of a topic one by one, with the cursors and checks of a source. A
+ * partition is fetched again once its messages have been consumed.
+ */
+final class TopicScan implements AutoCloseable {
+  private static final Duration FETCH_INTERVAL = Duration.ofMillis(50);
+
+  /** A fetch gives one partition up to a quarter of its bytes. */
+  private static final int PARTITIONS_PER_FETCH = 4;
+
+  /** One partition, and its fetched messages. */
+  static final class Partition {
+    private final SourceCursor cursor;
+    private @Nullable CommittedRecords records;
+    private @Nullable MessageCursor messages;
+    private long recordBytes;
+    private long endOffset;
+    private boolean hasGap;
+
+    private Partition(SourceCursor cursor) {
+      this.cursor = cursor;
+    }
+
+    int getIndex() {
+      return cursor.getPartitionIndex();
+    }
+
+    /** Returns a cursor at the next message, with its key, or null until that has been fetched. */
+    @Nullable MessageCursor peekMessage() {
+      if (messages == null && records != null) {
+        messages = new MessageCursor();
+        messages.retainKeys();
+        messages.openRecords(records);
+        consumeMessage();
+      }
+      return messages;
+    }
+
+    /** Requires that {@link #peekMessage} has returned one. */
+    void consumeMessage() {
+      if (!Objects.requireNonNull(messages).advanceMessage()) {
+        dropMessages();
+      }
+    }
+
+    /** Returns the position after the consumed messages. */
+    CommittedSourceOffset createOffset() {
+      return peekMessage() instanceof MessageCursor next
+          ? new CommittedSourceOffset(0, next.getOffset(), next.getPosition().leaderEpoch(), 0)
+          : cursor.createOffset(0, 0);
+    }
+
+    /** Returns whether the last fetch has had all committed messages, and they are consumed. */
+    boolean isAtEnd() {
+      return !cursor.mayHaveBacklog() && peekMessage() == null;
+    }
+
+    /** Returns the partition's end in the last response, including open transactions. */
+    long getEndOffset() {
+      return endOffset;
+    }
+
+    /** Returns whether compaction has removed a message of the offsets that have been fetched. */
+    boolean hasGap() {
+      return hasGap;
+    }
+
+    @Nullable String findFailure() {
+      return cursor.findFailure();
+    }
+
+    @Nullable String findLoss() {
+      return cursor.findLoss();
+    }
+
+    private void addRead(SourceFetcher.Read read, long sendNanos) {
+      PartitionData data = read.data();
+      hasGap |= CommittedRecords.hasGap(data, cursor.getPosition().offset());
+      records = read.records().batches().isEmpty() ? null : read.records();
+      recordBytes = records == null ? 0 : FetchResponse.recordsSize(data);
+      endOffset = data.highWatermark();
+      SourcePosition end = read.records().end();
+      boolean isAtEnd = end.offset() >= data.lastStableOffset();
+      boolean hasMoved = end.offset() > cursor.getPosition().offset();
+      cursor.advancePosition(end, isAtEnd, isAtEnd || !hasMoved ? sendNanos : null);
+    }
+
+    private void dropMessages() {
+      if (messages != null) {
+        messages.close();
+      }
+      messages = null;
+      records = null;
+      recordBytes = 0;
+    }
+  }
+
+  private final SourceClient<SourceFetcher.Fetch> kafka;
+  private final SourceFetcher fetcher;
+  private final CompactionPolicy compaction;
+  private final MemoryPool.Reservation memory;
+  private final Map<Integer, SourceCursor> cursors = new HashMap<>();
+  private final SortedMap<Integer, Partition> partitions = new TreeMap<>();
+
+  /** {@code isCompacted} is the job's {@code compacted}. The scan closes {@code memory}. */
+  TopicScan(TopicConnection connection, boolean isCompacted, MemoryPool.Reservation memory) {
+    this.memory = memory;
+    kafka = connection.kafka();
+    fetcher = new SourceFetcher(connection, false);
+    compaction = connection.createCompactionPolicy(isCompacted);
+  }
+
+  void addPartition(int index, CommittedSourceOffset start) {
+    var stored = new SourceProgress.Partition(start, TopicRanges.UNBOUNDED_OFFSET, null, 0);
+    SourceCursor cursor = new SourceCursor(index, stored, compaction);
+    cursors.put(index, cursor);
+    partitions.put(index, new Partition(cursor));
+  }
+
+  void removePartition(Partition partition) {
+    partition.dropMessages();
+    cursors.remove(partition.getIndex());
+    partitions.remove(partition.getIndex());
+  }
+
+  /** Returns a copy, in the order of the indexes. */
+  List<Partition> listPartitions() {
+    return List.copyOf(partitions.values());
+  }
+
+  /** Returns why one of the partitions cannot be read, if one cannot. */
+  @Nullable String findFailure() {
+    return partitions.values().stream()
+        .flatMap(partition -> Stream.ofNullable(partition.findFailure()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Sends the fetches that are due. If {@code mayWait}, it waits up to 50 ms for a response. */
+  void fetchMessages(SourceClient.Topic topic, boolean mayWait) {
+    long nowNanos = System.nanoTime();
+    List<SourceCursor> dueCursors =
+        partitions.values().stream()
+            .filter(partition -> partition.records == null)
+            .map(partition -> partition.cursor)
+            .filter(cursor -> cursor.isFetchDue(nowNanos, FETCH_INTERVAL.toNanos()))
+            .toList();
+    long limitBytes =
+        memory.getLimitBytes() / Math.max(1, topic.partitionCount() / PARTITIONS_PER_FETCH);
+    fetcher.sendFetches(dueCursors, topic, Integer.MAX_VALUE, false, null, limitBytes);
+    for (var response : kafka.pollResponses(mayWait ? FETCH_INTERVAL : Duration.ZERO)) {
+      for (SourceFetcher.Read read : fetcher.handleResponse(response, cursors)) {
+        Objects.requireNonNull(partitions.get(read.data().partitionIndex()))
+            .addRead(read, response.context().sendNanos());
+      }
+    }
+    memory.forceResize(
+        partitions.values().stream()
+            .filter(partition -> partition.records != null)
+            .mapToLong(partition -> partition.recordBytes + MessageCursor.WINDOW_BYTES)
+            .sum());
+  }
+
+  @Override
+  public void close() {
+    partitions.values().forEach(Partition::dropMessages);
+    memory.close();
+  }
+}
