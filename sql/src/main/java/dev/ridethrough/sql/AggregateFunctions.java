@@ -78,6 +78,10 @@ record AggregateFunctions(
       return state.referTo(new Variable.DistinctCount(argument), Expressions.BIGINT);
     }
     VarianceFunction variance = VarianceFunction.FUNCTIONS_BY_NAME.get(name);
+    if ((variance != null || name.equals("AVG"))
+        && List.of(ColumnType.Kind.INT, ColumnType.Kind.BIGINT).contains(argument.type().kind())) {
+      state.reportDifference(FlinkDifference.INTEGER_MEAN);
+    }
     if (variance != null) {
       return variance.createExpression(factory, state, argument);
     }

@@ -1,5 +1,6 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.ColumnType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,8 +15,17 @@ public interface DefinitionValue {
    * A query whose first line is line {@code firstLineNumber} of the source text.
    *
    * @param ambiguity null if the syntax allows only one reading of the text
+   * @param resultTypes the declared types of fixed-point result columns, by their name
    */
-  record SqlText(String text, int firstLineNumber, @Nullable Ambiguity ambiguity) {}
+  record SqlText(
+      String text,
+      int firstLineNumber,
+      @Nullable Ambiguity ambiguity,
+      Map<String, ColumnType> resultTypes) {
+    public SqlText(String text, int firstLineNumber, @Nullable Ambiguity ambiguity) {
+      this(text, firstLineNumber, ambiguity, Map.of());
+    }
+  }
 
   /** A second reading of a query, and the error to report if it is a different valid query. */
   record Ambiguity(String text, String message) {}

@@ -2,6 +2,7 @@ package dev.ridethrough.sql;
 
 import static dev.ridethrough.sql.QueryException.refuseConstruct;
 
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.PlanNode.TopN.RankFunction;
 import dev.ridethrough.core.plan.SortKey;
@@ -104,6 +105,10 @@ final class ExpressionBinder {
         }
         Expression expression = bindCall(call, scope);
         depth--;
+        if (call.getKind() == SqlKind.DIVIDE
+            && expression.type().kind() == ColumnType.Kind.DECIMAL) {
+          state.reportDifference(FlinkDifference.QUOTIENT_SCALE);
+        }
         yield expression;
       }
       case SqlCall call -> throw refuseConstruct(call, "a subquery in an expression");
@@ -245,6 +250,9 @@ final class ExpressionBinder {
     Expression expression = bindExpression(value, Scope.HAVING);
     if (value instanceof SqlLiteral) {
       throw refuseConstruct(item, "ORDER BY a constant or a column number");
+    }
+    if (!explicit && !descending && state.dependsOnAggregate(expression)) {
+      state.reportDifference(FlinkDifference.NULL_RANK);
     }
     return new SortKey(
         expression,

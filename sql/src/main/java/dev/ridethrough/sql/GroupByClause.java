@@ -3,8 +3,10 @@ package dev.ridethrough.sql;
 import static dev.ridethrough.sql.QueryException.refuseConstruct;
 
 import dev.ridethrough.core.plan.Expression;
+import dev.ridethrough.core.plan.Expression.Operator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -54,6 +56,29 @@ record GroupByClause(
         fixedItems,
         items,
         clause.stream().anyMatch(node -> CONSTRUCTS.contains(node.getKind())) ? sets : List.of());
+  }
+
+  /**
+   * Returns GROUPING() of {@code keys}, given {@code groupingId}, which is that of all {@code
+   * groupKeys}.
+   */
+  static Expression selectGroupingBits(
+      SqlCall call, Expression groupingId, List<Expression> groupKeys, List<Expression> keys) {
+    CallFactory factory = new CallFactory(call);
+    Expression two = Expressions.createInteger(2);
+    Expression value = null;
+    for (Expression key : keys) {
+      Expression weight = Expressions.createInteger(1L << groupKeys.reversed().indexOf(key));
+      Expression bit =
+          factory.createCall(
+              Operator.MODULO, factory.createCall(Operator.DIVIDE, groupingId, weight), two);
+      value =
+          value == null
+              ? bit
+              : factory.createCall(
+                  Operator.ADD, factory.createCall(Operator.MULTIPLY, value, two), bit);
+    }
+    return Objects.requireNonNull(value);
   }
 
   private static List<Set<Expression>> expandItem(

@@ -9,8 +9,18 @@ import java.util.List;
  * @param sourceText the text as the user wrote it, which is stored with the plan
  * @param root a mapping with the keys of docs/job-file.md
  * @param warnings the parts of the text that have no effect
+ * @param refusals the errors that apply to a submitted text, but not to the stored one of a job
+ *     that an earlier release has accepted
  */
-public record JobDefinition(String sourceText, DefinitionValue root, List<String> warnings) {
+public record JobDefinition(
+    String sourceText,
+    DefinitionValue root,
+    List<String> warnings,
+    List<JobFileException> refusals) {
+  public JobDefinition(String sourceText, DefinitionValue root, List<String> warnings) {
+    this(sourceText, root, warnings, List.of());
+  }
+
   /** Throws {@link JobFileException} if {@code text} is too long, or is neither YAML nor SQL. */
   public static JobDefinition parseText(String text) {
     if (text.length() > Limits.MAX_FILE_LENGTH) {

@@ -16,9 +16,12 @@ import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.time.ZoneSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +61,7 @@ public final class JobPlanner {
 
   /** Returns what the author of {@code definition} should know about its plan. */
   public static List<String> listWarnings(JobDefinition definition, JobPlan plan) {
-    List<String> warnings = new ArrayList<>(definition.warnings());
+    List<String> warnings = new ArrayList<>(listUpdateWarnings(definition, plan));
     if (definition.root().getChild("source").findChild("partition_key").isEmpty()) {
       warnings.add(
           ("the job is partitioned by %s; if another column has more values, set it as"
@@ -68,8 +71,33 @@ public final class JobPlanner {
     return warnings;
   }
 
-  /** Returns the root of {@code definition}, unless it has an unknown key. */
+  /** Returns the warnings that apply to an update too. {@code plan} has the definition's inputs. */
+  public static List<String> listUpdateWarnings(JobDefinition definition, JobPlan plan) {
+    List<String> warnings = new ArrayList<>(definition.warnings());
+    if (definition.root() instanceof ScriptValue root) {
+      root.getChild("queries")
+          .readEntries()
+          .forEach(
+              (name, query) -> {
+                Set<FlinkDifference> differences = EnumSet.noneOf(FlinkDifference.class);
+                readQueryText(
+                    name,
+                    query,
+                    sql -> bindText(sql, query, JobInputs.fromPlan(plan), differences::add));
+                differences.forEach(
+                    each -> warnings.add("query %s: %s".formatted(name, each.getDescription())));
+              });
+    }
+    return warnings;
+  }
+
+  /**
+   * Returns the root of a submitted {@code definition}, unless it has an unknown key or a refusal.
+   */
   static DefinitionValue checkRootKeys(JobDefinition definition) {
+    if (!definition.refusals().isEmpty()) {
+      throw definition.refusals().getFirst();
+    }
     return definition
         .root()
         .checkKeys(
@@ -242,13 +270,22 @@ public final class JobPlanner {
   }
 
   private static LogicalQuery bindText(String sql, DefinitionValue query, JobInputs inputs) {
+    return bindText(sql, query, inputs, _ -> {});
+  }
+
+  private static LogicalQuery bindText(
+      String sql,
+      DefinitionValue query,
+      JobInputs inputs,
+      Consumer<FlinkDifference> differenceHandler) {
     ZoneSnapshot timeZone =
         query
             .findChild("time_zone")
             .map(Settings::readTimeZone)
             .map(ZoneSnapshot::captureZone)
             .orElse(null);
-    return QueryBinder.bindQuery(sql, inputs, timeZone);
+    return new QueryBinder(inputs, timeZone, differenceHandler)
+        .bindQuery(sql, query.getChild("sql").readSql().resultTypes());
   }
 
   private static <T> T readQueryText(

@@ -2,6 +2,7 @@ package dev.ridethrough.sql;
 
 import static dev.ridethrough.sql.QueryException.refuseConstruct;
 
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TablePlan;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
@@ -40,17 +42,53 @@ final class QueryBinder {
   private int depth;
   private int relationCount;
 
-  private QueryBinder(JobInputs inputs, @Nullable ZoneSnapshot timeZone) {
+  QueryBinder(
+      JobInputs inputs,
+      @Nullable ZoneSnapshot timeZone,
+      Consumer<FlinkDifference> differenceHandler) {
     source = inputs.source();
     tables = inputs.tables();
     this.timeZone = timeZone;
-    stateFactory = () -> new QueryState(inputs, timeZone);
+    stateFactory = () -> new QueryState(inputs, timeZone, differenceHandler);
   }
 
-  static LogicalQuery bindQuery(String sql, JobInputs inputs, @Nullable ZoneSnapshot timeZone) {
-    SqlNode query = QueryParser.parseQuery(sql, inputs.source());
-    Stage stage = new QueryBinder(inputs, timeZone).bindRelation(query, List.of());
-    return stage.state().buildQuery(query, stage.listColumns());
+  /** {@code resultTypes} are the declared types of some result columns, by their name. */
+  LogicalQuery bindQuery(String sql, Map<String, ColumnType> resultTypes) {
+    SqlNode query = QueryParser.parseQuery(sql, source);
+    Stage stage = bindRelation(query, List.of());
+    return stage
+        .state()
+        .buildQuery(
+            query,
+            stage.listColumns().stream()
+                .map(
+                    column ->
+                        resultTypes.get(column.name()) instanceof ColumnType type
+                            ? applyScale(query, stage.state(), column, type)
+                            : column)
+                .toList());
+  }
+
+  /**
+   * Rounds a number to its declared column. That would make two keys equal, so a key is refused.
+   */
+  private static NamedExpression applyScale(
+      SqlNode query, QueryState state, NamedExpression column, ColumnType declaredType) {
+    ColumnType type = column.expression().type();
+    if (!type.equals(Expressions.DOUBLE)
+        && !(type.holdsNumbers() && type.scale() > declaredType.scale())) {
+      return column;
+    }
+    if (!state.isComputedAtClose(column.expression())) {
+      throw refuseConstruct(
+          query,
+          "the key %s of type %s in a column of type %s"
+              .formatted(column.name(), type, declaredType),
+          "CAST it in GROUP BY, or declare its type");
+    }
+    return new NamedExpression(
+        column.name(),
+        Expressions.createCall(Expression.Operator.CAST, declaredType, column.expression()));
   }
 
   /** {@code views} are the visible WITH items, in order of definition. */
@@ -93,6 +131,7 @@ final class QueryBinder {
         name -> views.stream().anyMatch(view -> view.name.getSimple().equalsIgnoreCase(name));
     if (TableJoin.fromJoin(join, tables, isView) instanceof TableJoin tableJoin) {
       Stage input = bindRelation(tableJoin.input(), views);
+      input.state().reportDifference(FlinkDifference.TABLE_TIME);
       return input.withRelation(tableJoin.bindJoin(input.state(), input.relation()));
     }
     return StageCombiner.joinStages(

@@ -6,7 +6,6 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
-import dev.ridethrough.core.plan.Expression.Operator;
 import dev.ridethrough.core.plan.Lookup;
 import dev.ridethrough.core.plan.PlanNode.TopN.RankFunction;
 import dev.ridethrough.core.plan.SortKey;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +47,7 @@ final class QueryState {
   private final List<Expression> havingConditions = new ArrayList<>();
   private final JobInputs inputs;
   private final @Nullable ZoneSnapshot timeZone;
+  private final Consumer<FlinkDifference> differenceHandler;
   private List<List<Integer>> groupingSets = List.of();
   private @Nullable QueryInput input;
 
@@ -58,7 +59,11 @@ final class QueryState {
   private @Nullable RankingSpec ranking;
   private @Nullable Integer rankingLimit;
 
-  QueryState(JobInputs inputs, @Nullable ZoneSnapshot timeZone) {
+  QueryState(
+      JobInputs inputs,
+      @Nullable ZoneSnapshot timeZone,
+      Consumer<FlinkDifference> differenceHandler) {
+    this.differenceHandler = differenceHandler;
     this.inputs = inputs;
     this.timeZone = timeZone;
     for (Column column : inputs.source().columns()) {
@@ -71,7 +76,11 @@ final class QueryState {
 
   /** Returns an empty state for a stage that reads this one. */
   QueryState createSuccessor() {
-    return new QueryState(inputs, timeZone);
+    return new QueryState(inputs, timeZone, differenceHandler);
+  }
+
+  void reportDifference(FlinkDifference difference) {
+    differenceHandler.accept(difference);
   }
 
   void setInput(QueryInput newInput, WindowSpec inputWindow) {
@@ -222,23 +231,7 @@ final class QueryState {
     if (groupingSets.isEmpty() || keys.equals(groupKeys)) {
       return groupingSets.isEmpty() ? Expressions.createInteger(0) : referToGroupingId();
     }
-    CallFactory factory = new CallFactory(call);
-    Expression two = Expressions.createInteger(2);
-    Expression value = null;
-    for (Expression key : keys) {
-      Expression weight = Expressions.createInteger(1L << groupKeys.reversed().indexOf(key));
-      Expression bit =
-          factory.createCall(
-              Operator.MODULO,
-              factory.createCall(Operator.DIVIDE, referToGroupingId(), weight),
-              two);
-      value =
-          value == null
-              ? bit
-              : factory.createCall(
-                  Operator.ADD, factory.createCall(Operator.MULTIPLY, value, two), bit);
-    }
-    return Objects.requireNonNull(value);
+    return GroupByClause.selectGroupingBits(call, referToGroupingId(), groupKeys, keys);
   }
 
   /** Returns the reference to the GROUP BY item {@code expression}, or null if it is none. */

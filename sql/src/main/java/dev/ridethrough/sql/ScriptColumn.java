@@ -1,7 +1,9 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.ColumnType;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,12 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A column of a CREATE TABLE statement.
  *
+ * @param declaredType the tokens of its type, separated by spaces; empty for a computed column
  * @param type in the job file's spelling; null if the job cannot read the column
  * @param expression the tokens of a computed column, separated by spaces
  * @param isInstant whether Flink would align its windows to {@code table.local-time-zone}
  */
 record ScriptColumn(
     String name,
+    String declaredType,
     @Nullable String type,
     @Nullable String expression,
     boolean isInstant,
@@ -55,6 +59,8 @@ record ScriptColumn(
           new ConversionRule("CAST ( COLUMN AS TIMESTAMP[ ( 3 )] )", null));
 
   private static final Pattern LENGTH = Pattern.compile(" \\( \\d+ \\)");
+  private static final Pattern DECIMAL =
+      Pattern.compile("DECIMAL ?\\( ?([1-9]|[12]\\d|3[0-8]) ?(?:, ?(\\d{1,2}) ?)?\\)");
 
   static ScriptColumn readColumn(ScriptTokens tokens) {
     int lineNumber = tokens.getLineNumber();
@@ -62,7 +68,7 @@ record ScriptColumn(
     if (tokens.tryConsume("AS")) {
       String expression = tokens.readUntil("COMMENT").formatTokens();
       tokens.readUntil();
-      return new ScriptColumn(name, null, expression, false, false, lineNumber);
+      return new ScriptColumn(name, "", null, expression, false, false, lineNumber);
     }
     String type =
         tokens
@@ -75,7 +81,7 @@ record ScriptColumn(
     if (type.matches("(ROW|MAP|ARRAY|MULTISET)\\b.*")) {
       // Its fields may have constraints and comments too.
       tokens.readUntil();
-      return new ScriptColumn(name, null, null, false, false, lineNumber);
+      return new ScriptColumn(name, type, null, null, false, false, lineNumber);
     }
     boolean _ = tokens.tryConsume("NOT NULL") || tokens.tryConsume("NULL");
     boolean isMetadata = tokens.tryConsume("METADATA");
@@ -84,7 +90,30 @@ record ScriptColumn(
     }
     boolean isInstant = type.contains("_LTZ") || type.contains("LOCAL");
     return new ScriptColumn(
-        name, isMetadata ? null : convertType(type), null, isInstant, isMetadata, lineNumber);
+        name,
+        isMetadata ? "" : type,
+        isMetadata ? null : convertType(type),
+        null,
+        isInstant,
+        isMetadata,
+        lineNumber);
+  }
+
+  boolean isDecimal() {
+    return type != null && type.startsWith("DECIMAL");
+  }
+
+  /** Returns the type to which Flink rounds a number that a query inserts into this column. */
+  Optional<ColumnType> findFixedPointType() {
+    Matcher decimal = DECIMAL.matcher(Objects.requireNonNullElse(type, ""));
+    if (decimal.matches()) {
+      int scale = Integer.parseInt(Objects.requireNonNullElse(decimal.group(2), "0"));
+      int precision = Integer.parseInt(decimal.group(1));
+      return Optional.of(new ColumnType(ColumnType.Kind.DECIMAL, precision, scale))
+          .filter(_ -> scale <= Math.min(precision, Limits.MAX_STORED_PRECISION));
+    }
+    return Optional.of(Expressions.BIGINT)
+        .filter(_ -> type != null && type.matches("INT|INTEGER|BIGINT"));
   }
 
   Optional<TimeConversion> findTimeConversion() {

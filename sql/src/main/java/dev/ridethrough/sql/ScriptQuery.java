@@ -25,6 +25,14 @@ record ScriptQuery(String name, List<String> columnNames, List<Token> tokens, in
         .anyMatch(index -> tokens.get(index - 1).text().matches("(?i)" + keywordPattern));
   }
 
+  /** Returns the tokens that may name a column whose value the query reads. */
+  List<Token> listValueTokens() {
+    return IntStream.range(0, tokens.size())
+        .filter(index -> !tokens.get(index).isString() && !isTimeArgument(index))
+        .mapToObj(tokens::get)
+        .toList();
+  }
+
   /**
    * Returns one statement with {@code views} as its WITH clause. It starts at the line of its first
    * token, and every token keeps its line, so that an error names the line of the script.

@@ -1,10 +1,13 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,8 @@ final class ScriptTranslator {
   /** The queries and the views that they read. */
   private final List<ScriptQuery> usedQueries;
 
+  private final ScriptCheck check;
+
   private ScriptTranslator(SqlScript script) {
     this.script = script;
     usedQueries =
@@ -35,6 +40,7 @@ final class ScriptTranslator {
             .flatMap(query -> Stream.concat(Stream.of(query), script.listReadViews(query).stream()))
             .distinct()
             .toList();
+    check = new ScriptCheck(usedQueries, warnings);
   }
 
   static JobDefinition translateScript(String text, List<TablePlan> runningTables) {
@@ -48,16 +54,19 @@ final class ScriptTranslator {
     }
     ScriptTranslator translator = new ScriptTranslator(script);
     translator.putSections(runningTables);
-    return new JobDefinition(text, translator.root, List.copyOf(translator.warnings));
+    translator.check.checkHints(text);
+    return new JobDefinition(
+        text, translator.root, List.copyOf(translator.warnings), translator.check.listRefusals());
   }
 
   private void putSections(List<TablePlan> runningTables) {
     ScriptTable sourceTable = findSource();
     ScriptValue source = root.openSection("source", sourceTable.getLineNumber());
     boolean isInstant = putSource(source, sourceTable);
+    Map<ScriptTable, ScriptValue> tableSections = new LinkedHashMap<>();
     script.tables().values().stream()
         .filter(table -> !table.equals(sourceTable) && isTable(table, runningTables))
-        .forEach(this::putTable);
+        .forEach(table -> tableSections.put(table, putTable(table)));
     List<ScriptValue> queries = script.queries().stream().map(this::putQuery).toList();
     script.queries().forEach(this::putSink);
     ScriptOption zone = null;
@@ -70,23 +79,67 @@ final class ScriptTranslator {
         throw setting.createError("set it once, or set 'queries.NAME.time_zone'");
       }
     }
-    applyTimeZones(sourceTable, source, isInstant ? queries : List.of(), zone);
+    applyTimeZone(isInstant ? queries : List.of(), zone);
+    DefinitionValue queryZone =
+        zone == null || !isInstant ? null : queries.getFirst().getChild("time_zone");
+    putKafkaDefaults(sourceTable, source, null);
+    check.checkInput(sourceTable, source, queryZone);
+    check.checkSource(
+        sourceTable,
+        source,
+        isInstant && queries.stream().anyMatch(query -> query.findChild("time_zone").isEmpty()));
+    tableSections.forEach(
+        (table, section) -> {
+          int runningIndex = TablePlan.findIndex(runningTables, table.getName());
+          putKafkaDefaults(
+              table, section, runningIndex < 0 ? null : runningTables.get(runningIndex));
+          check.checkInput(table, section, queryZone);
+        });
   }
 
   /** Flink aligns the windows of an instant to the zone, and those of a TIMESTAMP to its text. */
-  private void applyTimeZones(
-      ScriptTable table,
-      ScriptValue source,
-      List<ScriptValue> queries,
-      @Nullable ScriptOption zone) {
+  private void applyTimeZone(List<ScriptValue> queries, @Nullable ScriptOption zone) {
     if (zone != null && queries.isEmpty()) {
       warnings.add(zone.formatIgnoredWarning() + ", because the event time is no TIMESTAMP_LTZ");
     } else if (zone != null) {
       queries.forEach(query -> query.putDefault("time_zone", zone.value(), zone.lineNumber()));
     }
-    // Flink's formats write a TIMESTAMP without an offset.
-    if (new ScriptConnector(table, warnings).isKafka(false)) {
-      source.putDefault("time_zone", "UTC", table.getLineNumber());
+  }
+
+  /**
+   * Flink's formats write a TIMESTAMP without an offset, read an absent field as NULL, and round a
+   * DECIMAL. A {@code running} table cannot change, so it gets only the defaults that it has.
+   */
+  private void putKafkaDefaults(
+      ScriptTable table, ScriptValue section, @Nullable TablePlan running) {
+    if (!new ScriptConnector(table, warnings).isKafka(false)) {
+      return;
+    }
+    int lineNumber = table.getLineNumber();
+    List<String> requiredNames =
+        Stream.of("event_time", "partition_key", "primary_key", "valid_from")
+            .flatMap(key -> section.findChild(key).stream())
+            .map(name -> ScriptTokens.normalizeName(name.readText()))
+            .toList();
+    List<ScriptColumn> columns =
+        table.getColumns().stream().filter(column -> column.type() != null).toList();
+    if (running == null || running.textFormat().timeZone() != null) {
+      section.putDefault("time_zone", "UTC", lineNumber);
+    }
+    if (running == null || !running.optionalColumns().isEmpty()) {
+      section.putDefaultList(
+          "optional_columns",
+          columns.stream()
+              .map(ScriptColumn::name)
+              .filter(name -> !requiredNames.contains(ScriptTokens.normalizeName(name)))
+              .toList(),
+          lineNumber);
+    }
+    if (running == null || !running.textFormat().roundedColumns().isEmpty()) {
+      section.putDefaultList(
+          "rounded_columns",
+          columns.stream().filter(ScriptColumn::isDecimal).map(ScriptColumn::name).toList(),
+          lineNumber);
     }
   }
 
@@ -169,11 +222,14 @@ final class ScriptTranslator {
       timeAliases.put(ScriptTokens.normalizeName(timeColumn.name()), storedName);
       if (conversion.format() instanceof String format) {
         source.putText("timestamp_format", format, timeColumn.lineNumber());
+        check.checkTimePattern(timeColumn, format);
       }
     }
     putColumns(source, table, conversion == null ? "" : storedName);
     new ScriptConnector(table, warnings).putOptions(source);
-    return conversion == null ? timeColumn.isInstant() : conversion.isInstant();
+    // A TIMESTAMP that is computed from an instant is that instant's local time.
+    return table.getColumn(storedName).isInstant()
+        || (conversion != null && conversion.isInstant());
   }
 
   private void putColumns(ScriptValue section, ScriptTable table, String convertedName) {
@@ -191,7 +247,7 @@ final class ScriptTranslator {
     }
   }
 
-  private void putTable(ScriptTable table) {
+  private ScriptValue putTable(ScriptTable table) {
     if (table.getPrimaryKey().size() != 1) {
       throw table.createError(
           "a table that a query joins needs a PRIMARY KEY of one column, and a stream a WATERMARK");
@@ -206,12 +262,24 @@ final class ScriptTranslator {
             watermark ->
                 section.putText("valid_from", watermark.columnName(), watermark.lineNumber()));
     new ScriptConnector(table, warnings).putOptions(section);
+    return section;
   }
 
   private ScriptValue putQuery(ScriptQuery query) {
     ScriptValue section = openNamedSection("queries", query.name(), query.lineNumber());
     DefinitionValue.SqlText sql = query.formatSql(script.listReadViews(query), timeAliases);
-    section.putText("sql", sql.text(), sql.firstLineNumber());
+    Map<String, ColumnType> resultTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    if (script.tables().get(ScriptTokens.normalizeName(query.name()))
+        instanceof ScriptTable target) {
+      target
+          .getColumns()
+          .forEach(
+              column ->
+                  column
+                      .findFixedPointType()
+                      .ifPresent(type -> resultTypes.put(column.name(), type)));
+    }
+    section.putSql("sql", sql, resultTypes);
     return section;
   }
 

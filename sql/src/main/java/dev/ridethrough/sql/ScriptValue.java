@@ -1,9 +1,11 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.ColumnType;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ final class ScriptValue implements DefinitionValue {
 
   /** Null for a mapping. */
   private final @Nullable String text;
+
+  private Map<String, ColumnType> resultTypes = Map.of();
 
   private ScriptValue(SourceLocation location, @Nullable String text) {
     this.location = location;
@@ -46,6 +50,22 @@ final class ScriptValue implements DefinitionValue {
 
   void putText(String key, String value, int lineNumber) {
     putChild(key, value, lineNumber);
+  }
+
+  void putSql(String key, SqlText sql, Map<String, ColumnType> declaredTypes) {
+    putChild(key, sql.text(), sql.firstLineNumber()).resultTypes = declaredTypes;
+  }
+
+  /** Adds {@code names} as a list, unless they are none or the script has set {@code key}. */
+  void putDefaultList(String key, List<String> names, int lineNumber) {
+    if (!names.isEmpty()) {
+      putDefault(
+          key,
+          names.stream()
+              .map(name -> "'" + name.replace("'", "''") + "'")
+              .collect(Collectors.joining(", ", "[", "]")),
+          lineNumber);
+    }
   }
 
   void putDefault(String key, String value, int lineNumber) {
@@ -112,7 +132,7 @@ final class ScriptValue implements DefinitionValue {
 
   @Override
   public SqlText readSql() {
-    return new SqlText(readText(), location.lineNumber(), null);
+    return new SqlText(readText(), location.lineNumber(), null, resultTypes);
   }
 
   private ScriptValue putChild(String key, @Nullable String value, int lineNumber) {

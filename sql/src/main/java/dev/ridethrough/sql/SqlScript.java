@@ -52,8 +52,13 @@ record SqlScript(
     return readViews;
   }
 
+  /** Removes a byte-order mark, and ends each line with LF. */
+  static String normalizeText(String text) {
+    return text.replaceFirst("^\uFEFF", "").replaceAll("\\r\\n?", "\n");
+  }
+
   private static ScriptTokens readTokens(String text) {
-    return ScriptTokens.fromScript(text.replaceFirst("^\uFEFF", "").replaceAll("\\r\\n?", "\n"));
+    return ScriptTokens.fromScript(normalizeText(text));
   }
 
   private void readStatement(ScriptTokens statement) {

@@ -88,6 +88,7 @@ class SqlScriptTest {
               timestamp_format: epoch_millis
               time_zone: UTC
               optional_columns: [amount, note]
+              rounded_columns: [amount]
               kafka: {topic: orders, bootstrap_servers: "kafka-1:9092", start: "2023-11-14T22:13:20Z"}
             queries:
               daily.v2:

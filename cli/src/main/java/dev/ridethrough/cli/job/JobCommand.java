@@ -48,7 +48,9 @@ public final class JobCommand {
       JobPlan plan = JobPlanner.planJob(definition, DEFAULT_CLUSTER_SIZE);
       // An update keeps the partition key, whatever this plan has chosen.
       for (String warning :
-          isUpdate ? definition.warnings() : JobPlanner.listWarnings(definition, plan)) {
+          isUpdate
+              ? JobPlanner.listUpdateWarnings(definition, plan)
+              : JobPlanner.listWarnings(definition, plan)) {
         System.err.println(TextTable.escapeText("Warning: " + warning));
       }
       return new PlannedFile(definition.sourceText(), plan);
