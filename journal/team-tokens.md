@@ -18,6 +18,5 @@ A PostgreSQL login runs on an event loop, and so passes no barrier. After a revo
 
 ## Open
 
-- An open stream ends when its gateway reads the revocation, so a paused one may send some more results first.
-- Teams share the gateways' Kafka credentials, and the cluster's memory and disks.
+- Teams share the cluster's memory and disks.
 - `SecureClusterIT` tests HTTP, the command line and psql. The dashboard lists jobs from the same filtered endpoint, but no browser test uses a named token.

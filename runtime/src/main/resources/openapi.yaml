@@ -34,6 +34,7 @@ paths:
     post:
       operationId: submitJob
       summary: Submit a job file
+      parameters: [{name: Submission-Id, in: header, description: Equal for all attempts. Answer 404 if the job of another attempt has been deleted., schema: {type: string}}]
       requestBody:
         required: true
         content: {application/yaml: {schema: {type: string}}, application/sql: {schema: {type: string}}}
@@ -524,6 +525,7 @@ paths:
     delete:
       operationId: revokeToken
       summary: Revoke a token, and end its streams
+      parameters: [{name: Token-Id, in: header, description: Answer 404 unless the token has this `id`., schema: {type: string}}]
       responses:
         "204": {description: It is revoked.}
         default: {$ref: "#/components/responses/Problem"}
@@ -586,6 +588,7 @@ components:
       required: [name, rights, job_prefix]
       properties:
         name: {type: string}
+        id: {type: string, readOnly: true}
         rights: {type: array, items: {type: string, enum: [ingest, read, admin]}}
         job_prefix: {type: string, description: Empty for all jobs.}
         created_at: {type: string, format: date-time, readOnly: true}

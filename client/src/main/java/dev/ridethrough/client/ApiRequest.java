@@ -1,8 +1,10 @@
 package dev.ridethrough.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -21,6 +23,8 @@ record ApiRequest(
     Supplier<Map<String, String>> headers,
     byte[] body,
     boolean hedged) {
+  static final String REJECTION_RANGES = "rejection-ranges";
+
   ApiRequest(String method, String path, Map<String, String> headers, byte[] body) {
     this(method, path, () -> headers, body, false);
   }
@@ -54,6 +58,27 @@ record ApiRequest(
 
   static String formatJobPath(String job) {
     return "/v1/jobs/" + encodeComponent(job);
+  }
+
+  static String formatBrokerPath(String brokerId) {
+    return "/v1/brokers/" + encodeComponent(brokerId);
+  }
+
+  static String formatRecordsPath(String job) {
+    return formatJobPath(job) + "/records";
+  }
+
+  static Map<String, String> createProducerHeaders(String producerId, @Nullable Instant watermark) {
+    // The HTTP client would send any other character as a question mark.
+    if (!US_ASCII.newEncoder().canEncode(producerId)) {
+      throw new IllegalArgumentException("producerId=" + producerId + " is not ASCII");
+    }
+    Map<String, String> headers =
+        new HashMap<>(Map.of("Producer-Id", producerId, "Prefer", REJECTION_RANGES));
+    if (watermark != null) {
+      headers.put("Producer-Watermark", watermark.toString());
+    }
+    return headers;
   }
 
   static String encodeComponent(String text) {

@@ -39,7 +39,9 @@ public final class Producer implements AutoCloseable {
   /** Totals since the producer was created. */
   public record Totals(long acceptedCount, long rejectedCount) {}
 
+  /** Reaches only the job that had the name when the producer was created. */
   private final RidethroughClient client;
+
   private final String job;
   private final String producerId;
 
@@ -62,8 +64,6 @@ public final class Producer implements AutoCloseable {
   /** For each undelivered batch by sequence, the watermark before its first record was added. */
   private final TreeMap<Long, Optional<Instant>> watermarksBySequence = new TreeMap<>();
 
-  private final Object jobClientLock = new Object();
-  private @Nullable RidethroughClient jobClient;
   private Optional<Instant> declaredWatermark = Optional.empty();
   private Optional<Instant> deliveredWatermark = Optional.empty();
   private Totals totals = new Totals(0, 0);
@@ -78,9 +78,12 @@ public final class Producer implements AutoCloseable {
   Producer(RidethroughClient client, ProducerOptions options) {
     job = options.job;
     UUID instanceId = UUID.randomUUID();
-    this.client = options.producerId == null ? client : client.withProducerInstance(instanceId);
+    RidethroughClient jobClient = client.withJobId(client.resolveJobId(job));
+    this.client =
+        options.producerId == null ? jobClient : jobClient.withProducerInstance(instanceId);
     producerId = options.producerId == null ? "java-" + instanceId : options.producerId;
     instanceMarker = options.producerId == null ? new byte[0] : encodeMarker(instanceId);
+    this.client.registerProducer(job, producerId, null);
     batchBytes = options.batchBytes;
     maxInFlightBatches = options.maxInFlightBatches;
     inFlightLimit = Math.min(INITIAL_IN_FLIGHT_LIMIT, maxInFlightBatches);
@@ -162,9 +165,7 @@ public final class Producer implements AutoCloseable {
         startHeartbeatIfDue();
         waitUntil(() -> inFlightCount == 0);
       }
-      synchronized (jobClientLock) {
-        (jobClient == null ? client : jobClient).deleteProducer(job, producerId);
-      }
+      client.deleteProducer(job, producerId);
     } finally {
       finishClose();
       lingerTimer.shutdownNow();
@@ -206,16 +207,6 @@ public final class Producer implements AutoCloseable {
   private static byte[] encodeMarker(UUID instanceId) {
     String bits = Long.toBinaryString(instanceId.getLeastSignificantBits());
     return (bits.replace('0', ' ').replace('1', '\t') + "\n").getBytes(UTF_8);
-  }
-
-  /** Returns a client for the job that had the name at the first request. */
-  private RidethroughClient getJobClient() {
-    synchronized (jobClientLock) {
-      if (jobClient == null) {
-        jobClient = client.withJobId(client.resolveJobId(job));
-      }
-      return jobClient;
-    }
   }
 
   private synchronized void sendPendingWork() {
@@ -270,8 +261,7 @@ public final class Producer implements AutoCloseable {
   private void startHeartbeatIfDue() {
     if (!declaredWatermark.equals(deliveredWatermark)) {
       Instant watermark = declaredWatermark.orElseThrow();
-      startRequest(
-          declaredWatermark, () -> getJobClient().sendHeartbeat(job, producerId, watermark));
+      startRequest(declaredWatermark, () -> client.sendHeartbeat(job, producerId, watermark));
     }
   }
 
@@ -291,10 +281,9 @@ public final class Producer implements AutoCloseable {
   }
 
   private void deliverBatch(EncodedBatch batch) {
-    RidethroughClient sender = getJobClient();
     long startNanos = System.nanoTime();
     BatchReply reply =
-        sender.sendBatch(job, batch, () -> findWatermark(batch.sequence()).orElse(null));
+        client.sendBatch(job, batch, () -> findWatermark(batch.sequence()).orElse(null));
     updateInFlightLimit(batch, System.nanoTime() - startNanos);
     if (!reply.rejections().isEmpty()) {
       String[] records = new String(batch.body(), UTF_8).split("\n");

@@ -1,5 +1,10 @@
 package dev.ridethrough.client;
 
+import static dev.ridethrough.client.ApiRequest.REJECTION_RANGES;
+import static dev.ridethrough.client.ApiRequest.createProducerHeaders;
+import static dev.ridethrough.client.ApiRequest.formatBrokerPath;
+import static dev.ridethrough.client.ApiRequest.formatRecordsPath;
+
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HashMap;
@@ -22,7 +27,6 @@ import tools.jackson.databind.JsonNode;
  */
 public final class RidethroughClient {
   private static final int PAGE_SIZE = 50;
-  private static final String REJECTION_RANGES = "rejection-ranges";
   private static final String PRODUCER_INSTANCE = "Producer-Instance";
   private static final int MAX_CACHED_JOB_IDS = 10_000;
 
@@ -79,6 +83,7 @@ public final class RidethroughClient {
         gateways, preferredIndex, cachedJobIds, fixedJobId, instanceId.toString());
   }
 
+  /** Returns once the producer holds the job's open windows. */
   public Producer createProducer(ProducerOptions options) {
     return new Producer(this, options);
   }
@@ -91,7 +96,9 @@ public final class RidethroughClient {
   /** Submits the text of a job file, and returns once the job accepts records. */
   public void submitJob(String job, String jobFileText) {
     Response response =
-        sendRequest(ApiRequest.createPost("/v1/jobs", "application/yaml", jobFileText));
+        sendRequest(
+            ApiRequest.createPost("/v1/jobs", "application/yaml", jobFileText)
+                .withHeader("Submission-Id", UUID.randomUUID().toString()));
     boolean conflictsWithOwnAttempt =
         response.statusCode() == 409
             && response.followsUnknownAttempt()
@@ -225,10 +232,6 @@ public final class RidethroughClient {
         ApiRequest.withoutBody("DELETE", formatBrokerPath(brokerId) + "?accept_data_loss=true"));
   }
 
-  private static String formatBrokerPath(String brokerId) {
-    return "/v1/brokers/" + ApiRequest.encodeComponent(brokerId);
-  }
-
   /** Sends one batch. However often it is sent, each record is counted at most once. */
   public BatchReply sendBatch(String job, EncodedBatch batch) {
     return sendBatch(job, batch, batch::watermark);
@@ -284,6 +287,11 @@ public final class RidethroughClient {
 
   /** Registers a producer that calls {@link #sendBatch}, or advances its watermark. */
   public void sendHeartbeat(String job, String producerId, Instant watermark) {
+    registerProducer(job, producerId, watermark);
+  }
+
+  /** Without a watermark, a new producer holds every open window until it has one. */
+  void registerProducer(String job, String producerId, @Nullable Instant watermark) {
     sendProducerRequest(job, () -> createProducerHeaders(producerId, watermark), new byte[0])
         .requireSuccess();
   }
@@ -436,24 +444,6 @@ public final class RidethroughClient {
     }
   }
 
-  private static String formatRecordsPath(String job) {
-    return ApiRequest.formatJobPath(job) + "/records";
-  }
-
-  private static Map<String, String> createProducerHeaders(
-      String producerId, @Nullable Instant watermark) {
-    // The HTTP client would send any other character as a question mark.
-    if (!StandardCharsets.US_ASCII.newEncoder().canEncode(producerId)) {
-      throw new IllegalArgumentException("producerId=" + producerId + " is not ASCII");
-    }
-    Map<String, String> headers =
-        new HashMap<>(Map.of("Producer-Id", producerId, "Prefer", REJECTION_RANGES));
-    if (watermark != null) {
-      headers.put("Producer-Watermark", watermark.toString());
-    }
-    return headers;
-  }
-
   /** Returns the token's secret, which nothing returns again. An empty prefix permits all jobs. */
   public String createToken(String name, List<String> rights, String jobPrefix) {
     String body =
@@ -467,9 +457,16 @@ public final class RidethroughClient {
     return getJson("/v1/tokens").path("tokens").valueStream().toList();
   }
 
+  /** Revokes the token that has the name now. No delayed attempt revokes a later one. */
   public void revokeToken(String name) {
+    JsonNode token =
+        listTokens().stream()
+            .filter(each -> each.path("name").asString().equals(name))
+            .findFirst()
+            .orElseThrow(() -> new ClientException("token=" + name + " does not exist", 404, null));
     deleteResource(
-        ApiRequest.withoutBody("DELETE", "/v1/tokens/" + ApiRequest.encodeComponent(name)));
+        ApiRequest.withoutBody("DELETE", "/v1/tokens/" + ApiRequest.encodeComponent(name))
+            .withHeader("Token-Id", token.path("id").asString(null)));
   }
 
   private JsonNode getJson(String path) {

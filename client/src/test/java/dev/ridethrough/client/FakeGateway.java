@@ -18,6 +18,13 @@ import java.util.concurrent.Executors;
 /** A loopback HTTP server that records requests and responds to them with a test's handler. */
 final class FakeGateway implements AutoCloseable {
   record Request(String method, URI uri, Headers headers, String body) {
+    boolean isRegistration() {
+      return body.isEmpty()
+          && getHeader("Producer-Id") != null
+          && getHeader("Producer-Sequence") == null
+          && getHeader("Producer-Watermark") == null;
+    }
+
     String getHeader(String name) {
       return headers.getFirst(name);
     }
@@ -28,6 +35,9 @@ final class FakeGateway implements AutoCloseable {
   }
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
+
+  /** The requests of {@code createProducer}, which the handler does not get. */
+  final List<Request> registrations = new CopyOnWriteArrayList<>();
 
   /** The ID in the job's definition, whose requests reach neither the handler nor the list. */
   volatile UUID jobId = new UUID(1, 2);
@@ -54,6 +64,11 @@ final class FakeGateway implements AutoCloseable {
                   exchange,
                   200,
                   "{\"id\":\"" + jobId + "\",\"definition\":\"text\",\"version\":0}");
+              return;
+            }
+            if (request.isRegistration()) {
+              registrations.add(request);
+              acceptRecords(request, exchange);
               return;
             }
             requests.add(request);

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -99,6 +100,49 @@ class JobIdentityTest {
     assertThat(instances).hasSize(4).doesNotContainNull();
     assertThat(instances.get(1)).isEqualTo(instances.get(0)).isNotEqualTo(instances.get(2));
     assertThat(instances.get(3)).isEqualTo(instances.get(2));
+  }
+
+  @Test
+  void registersProducerBeforeItsCreationReturns() {
+    try (Producer producer = client.createProducer(options.setProducerId("p"))) {
+      assertThat(gateway.registrations)
+          .isNotEmpty()
+          .allMatch(request -> request.getHeader("Producer-Id").equals("p"));
+      assertThat(producer.flushRecords().acceptedCount()).isZero();
+    }
+    assertThat(gateway.requests.get(0).getHeader("Producer-Instance"))
+        .isEqualTo(gateway.registrations.get(0).getHeader("Producer-Instance"));
+  }
+
+  @Test
+  void sendsOneSubmissionIdWithAllAttempts() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    try (FakeGateway failing =
+        new FakeGateway(
+            (request, exchange) ->
+                FakeGateway.sendText(
+                    exchange, requestCount.getAndIncrement() == 0 ? 503 : 201, "{}"))) {
+      failing.createClient().submitJob("job", "");
+      failing.createClient().submitJob("job", "");
+
+      List<String> ids =
+          failing.requests.stream().map(request -> request.getHeader("Submission-Id")).toList();
+      assertThat(ids.get(1)).isNotNull().isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
+    }
+  }
+
+  @Test
+  void revokesTokenByItsId() throws IOException {
+    String tokens = "{\"tokens\": [{\"name\": \"north\", \"id\": \"12ab\"}]}";
+    try (FakeGateway listing =
+        new FakeGateway((request, exchange) -> FakeGateway.sendText(exchange, 200, tokens))) {
+      listing.createClient().revokeToken("north");
+
+      assertThat(listing.requests)
+          .last()
+          .extracting(request -> request.getHeader("Token-Id"))
+          .isEqualTo("12ab");
+    }
   }
 
   private void checkJobId(FakeGateway.Request request, HttpExchange exchange) throws IOException {

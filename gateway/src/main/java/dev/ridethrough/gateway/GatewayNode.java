@@ -139,7 +139,12 @@ public final class GatewayNode implements Agent {
    * gateway passes a barrier before it reports a job as unknown.
    */
   public void submitJob(String sourceText, JobPlan plan, Callback<UUID> callback) {
-    UUID jobId = new UUID(environment.random().nextLong(), environment.random().nextLong());
+    submitJob(sourceText, plan, environment.random().nextLong(), callback);
+  }
+
+  /** {@code idPrefix} becomes the upper half of the job's ID. */
+  public void submitJob(String sourceText, JobPlan plan, long idPrefix, Callback<UUID> callback) {
+    UUID jobId = new UUID(idPrefix, environment.random().nextLong());
     ControlRecord.JobSubmitted record = new ControlRecord.JobSubmitted(jobId, sourceText, plan);
     int byteCount = record.encodeRecord().length;
     if (byteCount > Log.MAX_RECORD_BYTES) {

@@ -324,6 +324,7 @@ public final class FileLoader {
                         producerId,
                         progress.nextSequence() + index,
                         input.findWatermark(
+                            batches.get(index),
                             isConcurrent
                                 ? batches.getFirst().records().getFirst()
                                 : batches.get(index).records().getLast()),

@@ -58,6 +58,7 @@ public final class PreparedInput implements Closeable {
   private final NullColumns nullColumns;
   private final RecordSorter sorter;
   private final RecordHashes hashes;
+  private final LoadWatermark watermark;
   private final List<String> fileDigests = new ArrayList<>();
   private final RejectionSummary invalidSummary = RejectionSummary.createEmpty();
   private final RecordList invalidSamples = new RecordList();
@@ -84,6 +85,7 @@ public final class PreparedInput implements Closeable {
     this.plan = plan;
     validator = new RecordValidator(plan, isDryRun);
     nullColumns = new NullColumns(plan.source());
+    watermark = new LoadWatermark(plan.source().watermarkDelayMillis());
     sorter = new RecordSorter(temporaryDirectory, SORT_MEMORY_BYTES);
     hashes = new RecordHashes(submittedPlan.source(), temporaryDirectory, SORT_MEMORY_BYTES);
   }
@@ -269,12 +271,10 @@ public final class PreparedInput implements Closeable {
     return new InputFingerprint(fileDigests);
   }
 
-  /**
-   * Returns a Producer-Watermark at {@code record}, or null if records themselves close windows.
-   */
-  @Nullable Instant findWatermark(FileRecord record) {
+  /** Returns the batch's Producer-Watermark, at most at {@code record}, if it has one. */
+  @Nullable Instant findWatermark(Batch batch, FileRecord record) {
     return plan.source().mode() == SourceMode.BACKFILL
-        ? Instant.ofEpochMilli(record.timeMillis())
+        ? watermark.findWatermark(batch.records().getFirst().timeMillis(), record.timeMillis())
         : null;
   }
 
@@ -299,6 +299,7 @@ public final class PreparedInput implements Closeable {
     long groupBytes = 0;
     for (RecordSorter.SortedRecords sorted = sorter.iterateSorted(); sorted.hasNext(); ) {
       Batch batch = readBatch(sorted);
+      watermark.addBatch(batch.records());
       if (!group.isEmpty()
           && (groupBytes + batch.records().getByteCount() > MAX_GROUP_BYTES
               || submittedPanes.getPaneStart(batch.records().getLast().timeMillis())
@@ -362,6 +363,7 @@ public final class PreparedInput implements Closeable {
         return;
       }
       eventTimes.accept(record.timeMillis());
+      watermark.addRecord(record.timeMillis());
       textByteCount += record.textLength() + 1;
       order.addRecord(record);
       if (keepsRecords) {

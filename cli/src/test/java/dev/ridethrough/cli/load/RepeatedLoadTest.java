@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedLoadTest extends LoadFixture {
@@ -252,9 +253,23 @@ class RepeatedLoadTest extends LoadFixture {
     assertThat(watermark).isNull();
     plan = TestPlans.planJob(JOB_FILE.replace("source:", "source:\n  mode: backfill"));
 
-    loadFiles(writeCsv("b", "2,60000,\n2,5,"));
+    loadFiles(writeCsv("b", "2,60500,\n2,5,\n2,61000,"));
 
     assertThat(watermark).isEqualTo("1970-01-01T00:01:00Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2025-07-01T00:00:00Z", "2204-07-01T00:00:00Z"})
+  void declaresNoWatermarkAtWrongTimes(String wrongTime) throws IOException {
+    plan = TestPlans.planJob(JOB_FILE.replace("source:", "source:\n  mode: backfill"));
+    String wrongRecords =
+        "1,%s,\n".formatted(wrongTime).repeat(wrongTime.startsWith("2204") ? 500 : 10);
+
+    loadFiles(writeCsv("a", wrongRecords + formatRecords(0, 100)));
+
+    assertThat(watermark)
+        .satisfiesAnyOf(
+            text -> assertThat(text).isNull(), text -> assertThat(text).startsWith("1970-01-0"));
   }
 
   @Test

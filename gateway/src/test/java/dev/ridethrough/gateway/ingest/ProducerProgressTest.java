@@ -149,6 +149,16 @@ class ProducerProgressTest {
   }
 
   @Test
+  void holdsOpenWindowsForProducerThatRegistersWithoutWatermark() {
+    fixture.postRows(new ProducerHeaders("a", null, null));
+    fixture.postHeartbeat("b", HISTORY_MILLIS + 60_000);
+    fixture.scheduler.runFor(5_000);
+
+    assertThat(fixture.postHistory(createNextHeaders(), 21, 22)).isEmpty();
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "the record is indistinguishable from that of a producer with one record in 6 s",
       withExceptions = AssertionError.class)

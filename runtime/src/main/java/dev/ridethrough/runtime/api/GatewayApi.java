@@ -32,6 +32,7 @@ public record GatewayApi(
       ResultApi.StreamLimits streamLimits) {
     AgentCaller caller = new AgentCaller(runtime);
     NodeEnvironment environment = runtime.getEnvironment();
+    TokenApi tokens = new TokenApi(caller, gateway, config.credentials());
     return new GatewayApi(
         new JobApi(
             caller,
@@ -40,10 +41,10 @@ public record GatewayApi(
         new StatusApi(caller, gateway),
         new ResultApi(caller, gateway, environment.memory(), streamLimits),
         new ClusterApi(config, runtime, gateway),
-        new TokenApi(caller, gateway, config.credentials() != null),
+        tokens,
         new Authenticator(
             config.credentials(),
-            gateway.getMember().getControlClient().getState()::getTokens,
+            tokens.startRevocationSynchronizer(),
             () ->
                 caller.callAgent(
                     Duration.ofMillis(ResultService.BARRIER_TIMEOUT_MILLIS),

@@ -104,6 +104,7 @@ public final class JobApi {
     Definition definition = caller.readState(() -> Definition.fromJob(job));
     int expectedVersion = requireNonNullElse(request.expectedVersion, definition.plan.getVersion());
     JobUpdate update = planUpdate(definition, request);
+    submitter.checkAccess(principal, update.plan(), definition.plan);
     if (!request.sourceText.equals(definition.sourceText) || !update.changes().isEmpty()) {
       if (expectedVersion != definition.plan.getVersion()) {
         throw ServingException.ofUpdateConflict(definition.plan, expectedVersion);

@@ -11,6 +11,9 @@ public interface JobIdentityCheck {
   /** Returns the job ID that the request names, if it names one. */
   @Nullable UUID expectedId();
 
+  /** Returns the text that all attempts at a submission share, if the request has one. */
+  @Nullable String submissionId();
+
   /**
    * Throws if the request names no ID, {@code isNameReused} is true, and the client has
    * disconnected. It follows the resolution of the name: a client that is still connected then was

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.api;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Log;
@@ -42,7 +43,7 @@ record JobSubmitter(
   JobApi.Submission submitJob(
       Principal principal, String sourceText, JobIdentityCheck identityCheck) {
     JobPlan plan = planJob(sourceText);
-    principal.checkJobRight(AccessRight.ADMIN, plan.name());
+    checkAccess(principal, plan, null);
     if (identityCheck.expectedId() instanceof UUID jobId) {
       // The retry of a submission must not create its job again after a deletion.
       if (!jobId.equals(findSubmittedJobId(plan, sourceText))) {
@@ -56,7 +57,36 @@ record JobSubmitter(
     identityCheck.checkConnection(
         caller.callAndRead(
             gateway::readClusterState, (ClusterState state) -> state.hasDeletedJob(plan.name())));
-    return createJob(sourceText, plan);
+    return createJob(sourceText, plan, chooseIdPrefix(plan, identityCheck.submissionId()));
+  }
+
+  /**
+   * All attempts at one submission get the same upper half of their job IDs. So the IDs of deleted
+   * jobs show whether another attempt has succeeded, and its job has been deleted since.
+   */
+  private long chooseIdPrefix(JobPlan plan, @Nullable String submissionId) {
+    String key = plan.name() + "\n" + (submissionId == null ? UUID.randomUUID() : submissionId);
+    long prefix = Hashing.xxh3_64().hashCharsToLong(key);
+    boolean isDeleted =
+        caller.callAndRead(
+            gateway::readClusterState,
+            (ClusterState state) ->
+                state.findJob(plan.name()) == null
+                    && state.listRetiredJobIds().stream()
+                        .anyMatch(jobId -> jobId.getMostSignificantBits() == prefix));
+    if (isDeleted) {
+      throw new ServingException(
+          ErrorCode.JOB_NOT_FOUND,
+          "job=%s with Submission-Id=%s has been deleted; use another ID to create it again"
+              .formatted(plan.name(), submissionId));
+    }
+    return prefix;
+  }
+
+  /** {@code currentPlan} is null for a new job. */
+  void checkAccess(Principal principal, JobPlan plan, @Nullable JobPlan currentPlan) {
+    principal.checkJobRight(AccessRight.ADMIN, plan.name());
+    new KafkaAccessCheck(endpointSettings).checkPlan(principal, plan, currentPlan);
   }
 
   static List<String> listWarnings(String sourceText, JobPlan plan) {
@@ -89,12 +119,13 @@ record JobSubmitter(
     }
   }
 
-  private JobApi.Submission createJob(String sourceText, JobPlan plan) {
+  private JobApi.Submission createJob(String sourceText, JobPlan plan, long idPrefix) {
     UUID jobId;
     try {
       jobId =
           caller.callAgent(
-              TOPIC_CHANGE_TIMEOUT, callback -> gateway.submitJob(sourceText, plan, callback));
+              TOPIC_CHANGE_TIMEOUT,
+              callback -> gateway.submitJob(sourceText, plan, idPrefix, callback));
     } catch (ServingException e) {
       // A client that repeats an unanswered submission treats the conflict as success.
       if (e.getCode() == ErrorCode.JOB_EXISTS

@@ -62,8 +62,11 @@ public final class ResultStream {
                 requireNonNullElse(idleInterval, RecordLoader.READ_TIMEOUT),
                 idleAction)
             .dropRecords();
-    // The token may have been revoked during the wait.
+    // The token may have been revoked during the wait, and this gateway may not have read that yet.
     context.principal().checkRight(AccessRight.READ);
+    if (!batch.results().isEmpty()) {
+      context.principal().confirmToken();
+    }
     return batch;
   }
 

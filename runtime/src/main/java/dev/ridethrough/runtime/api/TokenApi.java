@@ -10,22 +10,28 @@ import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.security.AccessRight;
+import dev.ridethrough.runtime.security.Credentials;
+import dev.ridethrough.runtime.security.RevocationDirectory;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes named tokens. See {@link GatewayApi}. */
 public final class TokenApi {
   private static final int SECRET_BYTES = 32;
+  private static final int ID_LENGTH = 16;
   private static final String NAME_PATTERN = "\\w[\\w.-]{0,63}";
 
   /** A token. Only the response to its creation has {@code token}, the secret. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record TokenView(
       String name,
+      String id,
       List<String> rights,
       String jobPrefix,
       Instant createdAt,
@@ -33,6 +39,7 @@ public final class TokenApi {
     private static TokenView fromToken(TokenTable.Token token, @Nullable String secret) {
       return new TokenView(
           token.name(),
+          token.secretHash().substring(0, ID_LENGTH),
           token.rights(),
           token.jobPrefix(),
           Instant.ofEpochMilli(token.createdAtMillis()),
@@ -42,13 +49,16 @@ public final class TokenApi {
 
   private final AgentCaller caller;
   private final GatewayNode gateway;
-  private final boolean hasCredentials;
+
+  /** Null if the cluster has no credentials. */
+  private final @Nullable RevocationDirectory revocations;
+
   private final SecureRandom random = new SecureRandom();
 
-  TokenApi(AgentCaller caller, GatewayNode gateway, boolean hasCredentials) {
+  TokenApi(AgentCaller caller, GatewayNode gateway, @Nullable Credentials credentials) {
     this.caller = caller;
     this.gateway = gateway;
-    this.hasCredentials = hasCredentials;
+    revocations = credentials == null ? null : new RevocationDirectory(credentials.getDirectory());
   }
 
   /** An empty {@code jobPrefix} permits all jobs. */
@@ -90,16 +100,36 @@ public final class TokenApi {
     return readTokens().tokens().stream().map(token -> TokenView.fromToken(token, null)).toList();
   }
 
-  public void revokeToken(Principal principal, String name) {
+  /** {@code precondition} keeps a delayed request from revoking a later token of that name. */
+  public void revokeToken(Principal principal, String name, Predicate<TokenView> precondition) {
     checkAdministrator(principal);
     TokenTable.Token token =
         readTokens()
             .findByName(name)
+            .filter(found -> precondition.test(TokenView.fromToken(found, null)))
             .orElseThrow(
                 () ->
                     new ServingException(
                         ErrorCode.TOKEN_NOT_FOUND, "token=%s does not exist".formatted(name)));
-    appendRecord(new ControlRecord.TokenRevoked(token.secretHash()));
+    appendRevocation(token.secretHash());
+    if (revocations != null) {
+      revocations.addHash(token.secretHash());
+    }
+  }
+
+  /** Returns the tokens that are valid on this gateway, and keeps them so through a restore. */
+  Supplier<TokenTable> startRevocationSynchronizer() {
+    Supplier<TokenTable> tokens = gateway.getMember().getControlClient().getState()::getTokens;
+    if (revocations == null) {
+      return tokens;
+    }
+    var synchronizer = new RevocationSynchronizer(revocations, tokens, this::appendRevocation);
+    synchronizer.startSynchronization();
+    return synchronizer::getValidTokens;
+  }
+
+  private void appendRevocation(String secretHash) {
+    appendRecord(new ControlRecord.TokenRevoked(secretHash));
   }
 
   /** A named token could otherwise create one that outlasts its own revocation. */
@@ -112,7 +142,7 @@ public final class TokenApi {
   }
 
   private void checkArguments(String name, List<String> rights, String jobPrefix) {
-    if (!hasCredentials) {
+    if (revocations == null) {
       throw new ServingException(
           ErrorCode.CONFLICT,
           "the cluster has no credentials, so it checks no token; start it with --credentials");

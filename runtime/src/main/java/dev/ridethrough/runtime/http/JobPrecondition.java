@@ -26,6 +26,11 @@ public record JobPrecondition(ServerRequest request, @Nullable UUID expectedId)
   }
 
   @Override
+  public @Nullable String submissionId() {
+    return request.findHeader("Submission-Id");
+  }
+
+  @Override
   public void checkConnection(boolean isNameReused) {
     if (expectedId == null && isNameReused && request.hasClientClosed()) {
       throw new ProblemException(

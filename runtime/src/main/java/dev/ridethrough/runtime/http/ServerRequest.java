@@ -155,6 +155,13 @@ public final class ServerRequest {
     return isCompressed() ? decompressBody(body) : body;
   }
 
+  /** Returns the body's first {@code maxBytes}, unless the token was revoked during the upload. */
+  public byte[] readAuthorizedBody(int maxBytes) throws IOException {
+    byte[] body = openBody().readNBytes(maxBytes);
+    getPrincipal().confirmToken();
+    return body;
+  }
+
   /**
    * Fills {@code target}, which has {@link #findContentLength} bytes remaining, with the whole
    * body. A direct buffer is filled without a copy.

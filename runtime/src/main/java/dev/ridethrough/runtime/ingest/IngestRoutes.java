@@ -112,7 +112,7 @@ public final class IngestRoutes {
   }
 
   private void closeWindows(ServerRequest request, ServerResponse response) throws IOException {
-    long timeMillis = parseWatermark(request.openBody().readNBytes(MAX_WATERMARK_BODY_BYTES));
+    long timeMillis = parseWatermark(request.readAuthorizedBody(MAX_WATERMARK_BODY_BYTES));
     UUID jobId = resolveJobId(request);
     // A time in the future acts as the present, which the delay of a request would move.
     request.checkClientConnected();

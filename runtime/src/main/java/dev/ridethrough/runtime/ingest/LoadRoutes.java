@@ -68,7 +68,7 @@ record LoadRoutes(
 
   private static LedgerCommand.RegisterLoad parseRegistration(ServerRequest request)
       throws IOException {
-    byte[] body = request.openBody().readNBytes(LoadSummary.MAX_ENCODED_BYTES);
+    byte[] body = request.readAuthorizedBody(LoadSummary.MAX_ENCODED_BYTES);
     try {
       LoadSummary summary = LoadSummary.readFrom(new ByteReader(body));
       ProducerHeaderParser.checkId(summary.producerId());

@@ -101,8 +101,8 @@ final class RecordsHandler implements Handler {
             holds.trackRequest(() -> renewProducer(target, producer));
         RequestBody body = new RequestBody(bodyBuffers, bodyBudget.createReservation());
         MemoryBudget.Reservation rowMemory = rowBudget.createReservation()) {
-      Authentication.getPrincipal(request).confirmToken();
       readBody(request, target, hold, body);
+      Authentication.getPrincipal(request).confirmToken();
       BatchRequest batch = new BatchRequest(producer, body.computeHash());
       if (!rejectionStatus.equals(HttpResponseStatus.OK)) {
         batch = batch.deduplicatePartialAcceptance();

@@ -44,7 +44,7 @@ final class SourceResetHandler implements Handler {
   @Override
   public void handle(ServerRequest request, ServerResponse response) throws IOException {
     SourceResetRequest resetRequest =
-        SourceResetRequest.parseBody(request.openBody().readNBytes(MAX_BODY_BYTES));
+        SourceResetRequest.parseBody(request.readAuthorizedBody(MAX_BODY_BYTES));
     JobState job = jobFinder.apply(request.getPathParameter("job"));
     JobPrecondition.fromRequest(request).checkJob(job);
     if (job.getPlan().source().kafka() == null) {

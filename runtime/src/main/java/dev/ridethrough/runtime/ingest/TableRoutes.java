@@ -20,6 +20,7 @@ import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.runtime.http.Authentication;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
@@ -104,6 +105,7 @@ final class TableRoutes {
           request.hasBody()
               ? BodyReader.readBody(request::openBody, request.findContentLength(), bodyMemory)
               : new byte[0];
+      Authentication.getPrincipal(request).confirmToken();
       RowBatch rows =
           parseRows(request, body, InputSchema.fromTable(target.getTable(), deletes), rowMemory);
       List<ColumnVector> columns =

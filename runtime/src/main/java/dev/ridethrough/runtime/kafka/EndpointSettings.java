@@ -98,6 +98,18 @@ public final class EndpointSettings {
     return new SchemaRegistry(source, urls, connection, schemaBinder, System::nanoTime);
   }
 
+  /** Returns whether a job that names {@code servers} connects only to configured ones. */
+  public boolean isConfiguredCluster(String servers) {
+    return namesOurBrokers(servers)
+        || clusters.stream()
+            .anyMatch(cluster -> cluster.servers.containsAll(parseServers(servers)));
+  }
+
+  public boolean isConfiguredRegistry(String urls) {
+    return clusters.stream()
+        .anyMatch(cluster -> cluster.registry.appliesTo(RegistryConnection.parseUrls(urls)));
+  }
+
   /** The brokers of release 0.1.0 were Kafka, so a job may name them. */
   private boolean namesOurBrokers(String servers) {
     return brokers.containsAll(parseServers(servers));

@@ -12,8 +12,11 @@ import dev.ridethrough.verification.cluster.StockKafka;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.ApiResponse;
 import dev.ridethrough.verification.http.EventStream;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +34,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Three machines, each with a broker, a gateway and a small worker, under TLS. */
 class SecureClusterIT {
@@ -157,6 +161,14 @@ class SecureClusterIT {
                 team.submitJob(ENDPOINT_JOB.formatted("south-new", "", "")),
                 team.updateJob("south-grid", "", ENDPOINT_JOB.formatted("south-grid", "", "")),
                 team.postRecords("south-grid", "text/csv", "id,ts\n1,1000\n"),
+                team.updateJob(
+                    "north-grid",
+                    "",
+                    ENDPOINT_JOB.formatted(
+                        "north-grid",
+                        "",
+                        "results: {kafka: {topic: south-results, bootstrap_servers: '%s'}}"
+                            .formatted(kafka.getBootstrapServers()))),
                 team.deleteJob("south-grid"),
                 team.sendGet("/v1/jobs/south-grid/rejected"),
                 team.sendGet("/v1/jobs/south-missing"),
@@ -214,9 +226,15 @@ class SecureClusterIT {
     }
 
     List<CompletableFuture<ApiResponse>> responses;
+    EventStream stream =
+        new ApiClient(machines.getLast().getUrl("gateway"), token)
+            .openEventStream(ApiClient.getResultsPath("east-grid", "totals") + "/stream");
     machines.getLast().signalNode("gateway", "-STOP");
     try {
       admin.sendDelete("/v1/tokens/east").requireStatus(204);
+      admin.postRecords("east-grid", "text/csv", "id,ts\n1,1000\n").requireStatus(200);
+      admin.postWatermark("east-grid", 2_000).requireStatus(200);
+      admin.waitForExactResult("east-grid", "totals", 1_000);
       responses =
           calls.stream()
               .map(call -> CompletableFuture.supplyAsync(call, Thread::startVirtualThread))
@@ -227,7 +245,62 @@ class SecureClusterIT {
     }
 
     responses.forEach(response -> response.join().requireStatus(401));
+    try (stream) {
+      assertThatThrownBy(() -> stream.pollEvent(Duration.ofSeconds(30)))
+          .hasMessageContaining("has ended");
+    }
     admin.deleteJob("east-grid").requireStatus(204);
+  }
+
+  @Test
+  void refusesUploadWhoseTokenIsRevokedByItsIdBeforeTheEndOfTheBody() throws IOException {
+    URI url = machines.getFirst().getUrl("gateway");
+    ApiClient admin = createClient(url, "admin");
+    admin.submitJob(ENDPOINT_JOB.formatted("west-grid", "", "")).requireStatus(201);
+    JsonNode token =
+        admin
+            .sendPost(
+                "/v1/tokens",
+                "application/json",
+                """
+                {"name": "west", "rights": ["ingest"], "job_prefix": "west-"}\
+                """)
+            .requireStatus(201)
+            .parseJson();
+    String body = "id,ts\n1,1000\n";
+    var authority = new Credentials(null, credentials.resolve("ca.pem"));
+    try (Socket socket =
+        authority
+            .createHttpClient()
+            .sslContext()
+            .getSocketFactory()
+            .createSocket(url.getHost(), url.getPort())) {
+      socket.setSoTimeout(30_000);
+      socket
+          .getOutputStream()
+          .write(
+              String.join(
+                      "\r\n",
+                      "POST /v1/jobs/west-grid/records HTTP/1.1",
+                      "Host: " + url.getAuthority(),
+                      "Authorization: Bearer " + token.get("token").asString(),
+                      "Content-Type: text/csv",
+                      "Content-Length: " + body.length(),
+                      "Expect: 100-continue",
+                      "\r\n")
+                  .getBytes(UTF_8));
+      var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertThat(reader.readLine() + reader.readLine()).contains(" 100 ");
+
+      admin.sendDelete("/v1/tokens/west", "Token-Id", "of-an-earlier-token").requireStatus(404);
+      admin
+          .sendDelete("/v1/tokens/west", "Token-Id", token.get("id").asString())
+          .requireStatus(204);
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+
+      assertThat(reader.readLine()).contains(" 401 ");
+    }
+    admin.deleteJob("west-grid").requireStatus(204);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -140,6 +141,27 @@ class ProducerRequestsIT {
             job.gateway().getJobStatus(job.name()).get("producers").findValuesAsString("watermark"))
         .contains("1970-01-01T00:00:02Z")
         .doesNotContain("1970-01-01T00:00:01Z");
+  }
+
+  @Test
+  void createsNoJobForSubmissionThatIsDelayedPastItsDeletion() {
+    String name = SharedCluster.createJobName("delayed");
+    String jobFile =
+        job.gateway()
+            .sendGet(job.getPath("/definition"))
+            .parseJson()
+            .get("definition")
+            .asString()
+            .replace(job.name(), name);
+    Function<String, ApiResponse> attempt =
+        id -> job.gateway().sendPost("/v1/jobs", "application/yaml", jobFile, "Submission-Id", id);
+    attempt.apply("first").requireStatus(201);
+    attempt.apply("first").requireStatus(409);
+    job.gateway().deleteJob(name).requireStatus(204);
+
+    attempt.apply("first").requireStatus(404);
+    attempt.apply("second").requireStatus(201);
+    job.gateway().deleteJob(name).requireStatus(204);
   }
 
   @Test

@@ -37,6 +37,7 @@ public record ClusterRoutes(ClusterApi api) {
 
   private void removeBroker(ServerRequest request, ServerResponse response) {
     String brokerId = request.getPathParameter("broker");
+    request.checkClientConnected();
     if ("true".equals(request.parseParameters().findText("accept_data_loss"))) {
       api.removeLostBroker(getPrincipal(request), brokerId);
     } else {
@@ -47,6 +48,7 @@ public record ClusterRoutes(ClusterApi api) {
 
   private Handler createStateHandler(BrokerState state) {
     return (request, response) -> {
+      request.checkClientConnected();
       api.setBrokerState(getPrincipal(request), request.getPathParameter("broker"), state);
       response.sendNoContent();
     };

@@ -166,7 +166,7 @@ public record JobRoutes(JobApi jobs, StatusApi status) {
 
   private static String readJobFile(ServerRequest request, ServerResponse response)
       throws IOException {
-    byte[] body = request.openBody().readNBytes(MAX_JOB_FILE_BYTES + 1);
+    byte[] body = request.readAuthorizedBody(MAX_JOB_FILE_BYTES + 1);
     if (body.length > MAX_JOB_FILE_BYTES) {
       response.closeConnection();
       throw new ProblemException(

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import dev.ridethrough.runtime.api.Principal;
 import dev.ridethrough.runtime.api.TokenApi;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
@@ -35,13 +36,14 @@ public record TokenRoutes(TokenApi api) {
   }
 
   private void createToken(ServerRequest request, ServerResponse response) throws IOException {
-    CreationBody body = parseBody(request.openBody().readNBytes(MAX_BODY_BYTES));
+    CreationBody body = parseBody(request.readAuthorizedBody(MAX_BODY_BYTES));
     if (body == null || body.name == null || body.rights == null || body.jobPrefix == null) {
       throw new ProblemException(
           HttpResponseStatus.BAD_REQUEST,
           "the body must be a JSON object with exactly name, rights and job_prefix, which is empty"
               + " for all jobs");
     }
+    request.checkClientConnected();
     TokenApi.TokenView token =
         api.createToken(getPrincipal(request), body.name, body.rights, body.jobPrefix);
     response.setHeader("Location", "/v1/tokens/" + token.name());
@@ -54,7 +56,18 @@ public record TokenRoutes(TokenApi api) {
   }
 
   private void revokeToken(ServerRequest request, ServerResponse response) {
-    api.revokeToken(getPrincipal(request), request.getPathParameter("token"));
+    Principal principal = getPrincipal(request);
+    String expectedId = request.findHeader("Token-Id");
+    api.revokeToken(
+        principal,
+        request.getPathParameter("token"),
+        token -> {
+          // A client that is still connected was waiting for its response while this token existed.
+          if (expectedId == null) {
+            request.checkClientConnected();
+          }
+          return expectedId == null || expectedId.equals(token.id());
+        });
     response.sendNoContent();
   }
 

@@ -1,0 +1,23 @@
+# A revoked token kept working over HTTP, and a revocation hit the wrong token
+
+**Found by** a model that tested access control, and by the review of [named tokens](../team-tokens.md).
+
+| case | cause | fix |
+| --- | --- | --- |
+| An upload that was open at the revocation stored records that it sent 30 s later. | The token was confirmed before the body was read. | Every route confirms it after its body. The route for records moved its one barrier there, and the others pass a second. |
+| A paused gateway sent further results on an open stream. | A stream checked only what its gateway had read of the control topic. | A batch with results passes a barrier first. Only named tokens pay for it, and concurrent streams share one read. |
+| A delayed `DELETE` revoked the next token of that name. | The name was resolved when the request ran. | A token has an `id`, which the Java client and the CLI send as `Token-Id`. Without it, a request whose client has disconnected gets 408. So do creations of tokens and changes of brokers. |
+| `token revoke` confirmed a misspelled name after a lost reply. | Any 404 after an unknown attempt counted as success. | The client finds the token's ID first. |
+| The restore of a backup made revoked tokens valid again. | Revocations were only in the log. | See below. |
+
+## The restore
+
+| option | verdict |
+| --- | --- |
+| Suspend all named tokens after a restore | Restored brokers look exactly like brokers after a reboot: the same disks, and no witness. Every power cut would suspend all tokens. |
+| A restore step that revokes all tokens | One more step to forget. |
+| **Note each revoked hash outside the brokers' directories** | Chosen. Each gateway creates an empty file in `revoked/` of its credentials directory. After a restore it refuses those tokens at once, and appends their revocations again, for the gateways that have no note. |
+
+**Open.** If no gateway can write that directory, as with a Kubernetes secret, or a restore also replaces it, nothing records the revocation. A gateway logs a warning in the first case.
+
+**Tests.** `SecureClusterIT`, `RevocationSynchronizerTest`, `JobIdentityTest`.

@@ -1,0 +1,56 @@
+package dev.ridethrough.runtime.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.control.TokenTable;
+import dev.ridethrough.runtime.security.RevocationDirectory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RevocationSynchronizerTest {
+  private static final TokenTable.Token NORTH = createToken("north", "0a");
+  private static final TokenTable.Token SOUTH = createToken("south", "0b");
+  private static final TokenTable BACKUP = new TokenTable(List.of(NORTH, SOUTH), 0);
+
+  private final List<String> revokedHashes = new ArrayList<>();
+  private TokenTable loggedTokens = BACKUP;
+
+  @TempDir Path credentialsDirectory;
+
+  @Test
+  void repeatsRevocationThatARestoreHasDiscarded() {
+    RevocationSynchronizer restored = restoreBackupAfter(new TokenTable(List.of(SOUTH), 1));
+
+    assertThat(restored.getValidTokens().tokens()).containsExactly(SOUTH);
+    restored.synchronizeRevocations();
+    assertThat(revokedHashes).containsExactly(NORTH.secretHash());
+  }
+
+  @Test
+  void keepsTokenThatIsMissingWithoutARevocation() {
+    RevocationSynchronizer restored = restoreBackupAfter(TokenTable.EMPTY);
+
+    assertThat(restored.getValidTokens()).isEqualTo(BACKUP);
+  }
+
+  private RevocationSynchronizer restoreBackupAfter(TokenTable laterTokens) {
+    RevocationSynchronizer synchronizer = createSynchronizer();
+    synchronizer.synchronizeRevocations();
+    loggedTokens = laterTokens;
+    synchronizer.synchronizeRevocations();
+    loggedTokens = BACKUP;
+    return createSynchronizer();
+  }
+
+  private RevocationSynchronizer createSynchronizer() {
+    return new RevocationSynchronizer(
+        new RevocationDirectory(credentialsDirectory), () -> loggedTokens, revokedHashes::add);
+  }
+
+  private static TokenTable.Token createToken(String name, String secretHash) {
+    return new TokenTable.Token(name, List.of("read"), "", secretHash, 0);
+  }
+}
