@@ -55,16 +55,22 @@ queries:
       FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '15' MINUTE)) AS r
       JOIN meters AS m ON r.meter_id = m.meter_id
       GROUP BY window_start, window_end, feeder_id
-  # The energy between each meter's first and last reading, which a lost reading does not change.
+  # The energy of the 15 minutes from window_start: how far each meter's register has risen from its
+  # first reading in them to its first in the next 15. It omits a meter that lacks one of the two.
   register_energy:
     sql: |
-      SELECT window_start, window_end, feeder_id, SUM(meter_wh) AS energy_wh
-      FROM (
-        SELECT window_start, window_end, feeder_id, r.meter_id,
-               LAST_VALUE(register_wh) - FIRST_VALUE(register_wh) AS meter_wh
+      WITH registers AS (
+        SELECT window_time, feeder_id, r.meter_id, FIRST_VALUE(register_wh) AS register_wh
         FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '15' MINUTE)) AS r
         JOIN meters AS m ON r.meter_id = m.meter_id
-        GROUP BY window_start, window_end, feeder_id, r.meter_id)
+        GROUP BY window_start, window_end, window_time, feeder_id, r.meter_id)
+      SELECT window_start, window_end, feeder_id, SUM(meter_wh) AS energy_wh, COUNT(*) AS meter_count
+      FROM (
+        SELECT window_start, window_end, feeder_id, meter_id,
+               LAST_VALUE(register_wh) - FIRST_VALUE(register_wh) AS meter_wh
+        FROM TABLE(HOP(TABLE registers, DESCRIPTOR(window_time), INTERVAL '15' MINUTE, INTERVAL '30' MINUTE))
+        GROUP BY window_start, window_end, feeder_id, meter_id
+        HAVING COUNT(register_wh) = 2)
       GROUP BY window_start, window_end, feeder_id
   # The highest 10-second load in 15 minutes.
   peak_load:

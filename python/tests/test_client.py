@@ -1,5 +1,6 @@
 """Runs against the cluster at RIDETHROUGH_URL; PythonPackageIT starts one."""
 
+import contextlib
 import csv
 import http.server
 import io
@@ -89,6 +90,17 @@ class LossyProxy(http.server.BaseHTTPRequestHandler):
         pass
 
 
+class SlowProxy(LossyProxy):
+    """Takes 1.5 s to forward records."""
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        time.sleep(1.5)
+        headers = {name: value for name, value in self.headers.items() if name != "Host"}
+        with contextlib.suppress(ConnectionError):
+            self.send_content(200, send_request("POST", self.path, body, headers))
+
+
 class ClusterTest(unittest.TestCase):
     def setUp(self):
         self.job = f"python-{uuid.uuid4()}"
@@ -96,8 +108,9 @@ class ClusterTest(unittest.TestCase):
         self.addCleanup(send_request, "DELETE", f"/v1/jobs/{self.job}")
         self.client = self.enterContext(ridethrough.Client(URL))
 
-    def submit_job(self):
-        body = JOB_FILE.format(name=self.job).encode()
+    def submit_job(self, settings=""):
+        text = JOB_FILE.format(name=self.job)
+        body = text.replace("  partitions:", settings + "  partitions:").encode()
         send_request("POST", "/v1/jobs", body, {"Content-Type": "application/yaml"})
 
     def wait_for_results(self, window_count):
@@ -149,6 +162,72 @@ class ClusterTest(unittest.TestCase):
         )
         (result,) = self.wait_for_results(1)
         self.assertEqual((int(result["row_count"]), float(result["volts"])), (3, 3.0))
+
+    def read_row_count(self, end_time):
+        self.client.close_windows(self.job, end_time)
+        text = send_request("GET", f"/v1/jobs/{self.job}/queries/totals/results?format=csv")
+        return sum(int(row["row_count"]) for row in csv.DictReader(io.StringIO(text.decode())))
+
+    def test_has_every_result_once_it_has_closed_the_windows(self):
+        times = pandas.date_range(START, periods=2_000, freq="10s")
+        with self.client.create_producer(self.job, event_time="ts") as producer:
+            producer.send_frame({"meter": ["a"] * 2_000, "ts": times, "volts": [1.0] * 2_000})
+
+        self.assertEqual(self.read_row_count(times[-1] + pandas.Timedelta(seconds=10)), 2_000)
+
+    def test_sorts_text_times_by_their_instant(self):
+        # The clock goes back at 01:00 UTC, and the next month starts a week later.
+        instants = pandas.to_datetime(
+            ["2025-10-26T00:59Z", "2025-10-26T01:01Z", "2025-11-02T01:00Z"]
+        )
+        times = instants.tz_convert("Europe/Berlin")[::-1].repeat(30_000)
+        for settings, texts in [
+            ("", times.map(pandas.Timestamp.isoformat)),
+            ("  timestamp_format: dd/MM/yyyy 'at' HH:mmZ\n", times.strftime("%d/%m/%Y at %H:%M%z")),
+        ]:
+            send_request("DELETE", f"/v1/jobs/{self.job}")
+            self.submit_job(settings)
+            with self.client.create_producer(self.job, event_time="ts") as producer:
+                producer.send_frame(pandas.DataFrame({"meter": "a", "ts": texts, "volts": 1.0}))
+
+            self.assertEqual(self.read_row_count(instants[-1] + pandas.Timedelta("1min")), 90_000)
+
+    def test_refuses_a_large_frame_whose_order_is_unknown(self):
+        readings = create_readings(90_000).assign(ts="soon")
+
+        with self.client.create_producer(self.job, event_time="ts") as producer:
+            with self.assertRaisesRegex(ValueError, "event_time=ts.*soon"):
+                producer.send_frame(readings)
+            with self.assertRaises(ridethrough.RejectedRowsError):
+                producer.send_frame(readings[:1])
+
+    def test_reads_a_named_index_and_ignores_undeclared_nested_columns(self):
+        readings = create_readings(2).drop(columns="meter").rename_axis("meter")
+        tags = pyarrow.array([["a"], ["b"]], pyarrow.large_list(pyarrow.string_view()))
+
+        with self.client.create_producer(self.job, event_time="ts") as producer:
+            self.assertEqual(producer.send_frame(readings), 2)
+            table = pyarrow.table(create_readings(2)).append_column("tags", tags)
+            self.assertEqual(producer.send_frame(table), 2)
+
+    def test_refuses_a_declared_column_of_another_type_by_name(self):
+        periods = pandas.period_range("2024-06", periods=2, freq="M")
+        for values in [periods, [["a"], ["b"]]]:
+            producer = self.client.create_producer(self.job, event_time="ts")
+            with self.assertRaisesRegex(ridethrough.RidethroughError, "column meter has the Arrow"):
+                producer.send_frame(create_readings(2).assign(meter=values))
+
+    def test_finishes_a_request_that_takes_longer_than_the_timeout(self):
+        proxy = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), SlowProxy))
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        self.addCleanup(proxy.shutdown)
+        url = f"http://127.0.0.1:{proxy.server_port}"
+
+        with ridethrough.Client(
+            url, request_timeout_seconds=0.5, retry_timeout_seconds=30
+        ) as client:
+            with client.create_producer(self.job, event_time="ts") as producer:
+                self.assertEqual(producer.send_frame(create_readings(3)), 3)
 
     def test_sends_nothing_to_a_later_job_of_the_same_name(self):
         producer = self.client.create_producer(self.job, event_time="ts")

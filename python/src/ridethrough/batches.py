@@ -14,10 +14,19 @@ MAX_BATCH_BYTES = 960 << 10
 
 def convert_frame(frame: Any) -> pyarrow.Table:
     """Expands dictionaries and string views, since each slice of those repeats all values."""
-    table = pyarrow.table(frame)
+    # A named RangeIndex would otherwise be stored only as metadata.
+    has_named_index = any(getattr(getattr(frame, "index", None), "names", []))
+    table = (
+        pyarrow.Table.from_pandas(frame, preserve_index=True)
+        if has_named_index
+        else pyarrow.table(frame)
+    )
     for index, field in enumerate(table.schema):
         column = table.column(index)
-        if pyarrow.types.is_dictionary(field.type):
+        if pyarrow.types.is_nested(field.type) or pyarrow.types.is_binary_view(field.type):
+            # A gateway ignores this type unless the job declares the column, and then names it.
+            column = pyarrow.nulls(len(column), pyarrow.list_(pyarrow.int8()))
+        elif pyarrow.types.is_dictionary(field.type):
             value_type = _expand_type(field.type.value_type)
             column = pyarrow.chunked_array(
                 [chunk.dictionary.cast(value_type).take(chunk.indices) for chunk in column.chunks],
@@ -60,6 +69,7 @@ class BatchSender:
         self._next_sequence = 0
         definition = transport.send_request("GET", format_path("jobs", job, "definition"), {})
         self._job_headers = {"Job-Id": definition["id"]}
+        self.timestamp_format: str | None = definition.get("timestamp_format")
 
     def send_batch(self, path_segments: list[str], body: bytes) -> Any:
         headers = {

@@ -1,6 +1,7 @@
 """The connection to a cluster."""
 
 import json
+import time
 import warnings
 from collections.abc import Sequence
 from datetime import datetime, timezone
@@ -9,6 +10,8 @@ from typing import Any
 from ridethrough.batches import BatchSender, convert_frame, encode_batches
 from ridethrough.producer import Producer
 from ridethrough.transport import RidethroughError, Transport, format_path
+
+POLL_INTERVAL_SECONDS = 0.2
 
 
 class Client:
@@ -27,6 +30,7 @@ class Client:
         retry_timeout_seconds: float = 540,
     ) -> None:
         """A gateway recognizes a repeated batch for at least 10 minutes."""
+        self._retry_timeout_seconds = retry_timeout_seconds
         self._transport = Transport(
             urls.split(",") if isinstance(urls, str) else urls,
             token,
@@ -55,7 +59,7 @@ class Client:
         return row_count
 
     def close_windows(self, job: str, end_time: datetime) -> None:
-        """Closes the windows that end by `end_time`, as a backfill needs for its last ones."""
+        """Closes the windows that end by `end_time`, and returns once their results are exact."""
         if end_time.utcoffset() is None:
             raise ValueError(f"end_time={end_time} has no time zone")
         definition = self._transport.send_request("GET", format_path("jobs", job, "definition"), {})
@@ -65,6 +69,7 @@ class Client:
             {"Content-Type": "application/json", "Job-Id": definition["id"]},
             json.dumps({"timestamp": end_time.astimezone(timezone.utc).isoformat()}).encode(),
         )
+        self._wait_until_exact(job, definition["id"])
 
     def close(self) -> None:
         self._transport.close()
@@ -74,3 +79,24 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _wait_until_exact(self, job: str, job_id: str) -> None:
+        def read_time(key: str) -> datetime:
+            status = self._transport.send_request("GET", format_path("jobs", job), {})
+            if status["id"] != job_id:
+                raise RidethroughError(
+                    f"job={job} was cancelled before its results were exact", 404
+                )
+            return datetime.fromisoformat((status[key] or "0001-01-01T00:00:00").rstrip("Z"))
+
+        closed_until = read_time("closed_until")
+        progress_seconds, previous_time = time.monotonic(), None
+        while (exact_until := read_time("exact_until")) < closed_until:
+            if exact_until != previous_time:
+                progress_seconds, previous_time = time.monotonic(), exact_until
+            elif time.monotonic() - progress_seconds > self._retry_timeout_seconds:
+                raise RidethroughError(
+                    f"the windows of job={job} are closed, but none has become exact for"
+                    f" retry_timeout_seconds={self._retry_timeout_seconds}; see its status"
+                )
+            time.sleep(POLL_INTERVAL_SECONDS)

@@ -4,9 +4,10 @@ import warnings
 from dataclasses import dataclass
 from typing import Any
 
-import pyarrow.compute
+import pyarrow
 
 from ridethrough.batches import BatchSender, convert_frame, encode_batches
+from ridethrough.ordering import sort_indexes
 from ridethrough.transport import RidethroughError
 
 
@@ -50,8 +51,7 @@ class Producer:
         table = convert_frame(frame)
         if self._event_time not in table.column_names:
             raise ValueError(f"event_time={self._event_time} is not in {table.column_names}")
-        # In another order, a batch could close the windows of the next.
-        row_indexes = pyarrow.compute.sort_indices(table.column(self._event_time))
+        row_indexes = self._sort_rows(table)
         accepted_count = 0
         rejections = []
         self._is_usable = False
@@ -71,6 +71,18 @@ class Producer:
         if rejections:
             raise RejectedRowsError(accepted_count, sorted(rejections, key=lambda row: row.index))
         return accepted_count
+
+    def _sort_rows(self, table: pyarrow.Table) -> pyarrow.Array:
+        """In another order, a batch could close the windows of the next."""
+        try:
+            return sort_indexes(table.column(self._event_time), self._sender.timestamp_format)
+        except ValueError as error:
+            if any(first_index > 0 for first_index, _ in encode_batches(table)):
+                raise ValueError(
+                    f"the frame cannot be sorted by event_time={self._event_time}, and nothing was"
+                    f" sent: {error}; convert that column to timestamps"
+                ) from error
+            return pyarrow.array(range(table.num_rows), pyarrow.int64())
 
     def close(self) -> None:
         """Stops holding windows open. After a failure, `source.producer_timeout` does that."""

@@ -44,6 +44,8 @@ class Transport:
         ]
         self._headers = {} if token is None else {"Authorization": "Bearer " + _check_token(token)}
         self._retry_timeout_seconds = retry_timeout_seconds
+        self._min_timeout_seconds = request_timeout_seconds
+        self._timeout_seconds = request_timeout_seconds
         self._gateway_index = 0
 
     def send_request(
@@ -55,7 +57,15 @@ class Transport:
         while True:
             connection, path_prefix = self._gateways[self._gateway_index]
             delay_seconds = RETRY_DELAY_SECONDS
+            start_seconds = time.monotonic()
+            timeout_seconds = max(
+                self._min_timeout_seconds,
+                min(self._timeout_seconds, deadline_seconds - start_seconds),
+            )
+            connection.timeout = timeout_seconds
             try:
+                if connection.sock is not None:
+                    connection.sock.settimeout(timeout_seconds)
                 connection.request(method, path_prefix + path, body, {**self._headers, **headers})
                 response = connection.getresponse()
                 content = response.read()
@@ -65,7 +75,13 @@ class Transport:
                     raise RidethroughError(f"host={connection.host}: {error}") from error
                 has_unknown_attempt = True
                 cause = f"{connection.host}:{connection.port}: {error!r}"
+                if isinstance(error, TimeoutError):
+                    # The timeout covers the upload, which a slow link needs longer for.
+                    self._timeout_seconds = 2 * timeout_seconds
+                elif isinstance(error, http.client.BadStatusLine) and connection.default_port == 80:
+                    cause += "; if the gateway has credentials, its URL starts with https://"
             else:
+                self._timeout_seconds = 2 * (time.monotonic() - start_seconds)
                 if response.status < 300 or response.status == 422:
                     return json.loads(content) if content else None
                 cause = f"status={response.status}: {_read_detail(content)}"

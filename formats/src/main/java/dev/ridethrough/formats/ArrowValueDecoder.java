@@ -1,5 +1,7 @@
 package dev.ridethrough.formats;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.formats.ArrowBatchCursor.ArrowArray;
@@ -12,10 +14,12 @@ import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.FloatingPoint;
 import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.Precision;
 import org.apache.arrow.flatbuf.TimeUnit;
 import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the values of one Arrow field to the type of its column. */
 final class ArrowValueDecoder {
@@ -26,6 +30,8 @@ final class ArrowValueDecoder {
   interface ValueReader {
     void appendValue(int index) throws InvalidRecordException;
   }
+
+  private static final ByteBuffer EXTENSION_KEY = US_ASCII.encode("ARROW:extension:name");
 
   private final Field field;
   private final ValueParser parser;
@@ -39,10 +45,14 @@ final class ArrowValueDecoder {
     this.parser = parser;
     this.textByteCounter = textByteCounter;
     kind = parser.getColumn().type().kind();
-    if (!isSupported()) {
+    String encodingName = findIntegerExtension();
+    if (encodingName != null || !isSupported()) {
       throw new MalformedBatchException(
           "column %s has the Arrow type %s, which cannot be read as %s; cast it before sending"
-              .formatted(parser.getColumn().name(), Type.name(field.typeType()), kind));
+              .formatted(
+                  parser.getColumn().name(),
+                  Objects.requireNonNullElse(encodingName, Type.name(field.typeType())),
+                  kind));
     }
   }
 
@@ -95,6 +105,21 @@ final class ArrowValueDecoder {
       case Type.Utf8View -> index -> appendView(array, index, target);
       default -> createStringReader(values, array.buffers().get(2), target);
     };
+  }
+
+  /** Names an extension type whose integers only encode its values, such as pandas' Period. */
+  private @Nullable String findIntegerExtension() {
+    for (int index = 0;
+        field.typeType() == Type.Int && index < field.customMetadataLength();
+        index++) {
+      KeyValue entry = field.customMetadata(index);
+      if (EXTENSION_KEY.equals(entry.keyAsByteBuffer())) {
+        return kind == Kind.BOOLEAN && "arrow.bool8".equals(entry.value())
+            ? null
+            : "%.100s".formatted(entry.value());
+      }
+    }
+    return null;
   }
 
   private boolean isSupported() {

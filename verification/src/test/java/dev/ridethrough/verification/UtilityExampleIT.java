@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -26,15 +25,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs examples/utility.yaml on its sample data, with a late reading and across an update. */
 class UtilityExampleIT {
-  private record Reading(
-      String meter, long timeMillis, long energyWh, long registerWh, BigDecimal voltage) {
+  private record Reading(String meter, long timeMillis, long energyWh, BigDecimal voltage) {
     static Reading parseLine(String line) {
       String[] fields = line.split(",");
       return new Reading(
           fields[0],
           Instant.parse(fields[1]).toEpochMilli(),
           Long.parseLong(fields[2]),
-          Long.parseLong(fields[3]),
           new BigDecimal(fields[4]));
     }
   }
@@ -84,6 +81,35 @@ class UtilityExampleIT {
     gateway.deleteJob(job);
   }
 
+  @Test
+  void reportsRegisterEnergyOfMeterWithOneReadingInEachQuarterHour() throws IOException {
+    gateway
+        .submitJob(readExample("utility.yaml").replace("\nname: utility", "\nname: " + job))
+        .requireStatus(201);
+    gateway
+        .sendPost(
+            "/v1/jobs/%s/tables/meters/rows".formatted(job),
+            "text/csv",
+            readExample("utility-meters.csv"))
+        .requireStatus(200);
+
+    postLines(
+        "meter_id,ts,energy_wh,register_wh,voltage",
+        List.of(
+            "M-7,%d,,1000,230".formatted(START_MILLIS),
+            "M-8,%d,,50,230".formatted(START_MILLIS + 1_000),
+            "M-8,%d,,70,230".formatted(START_MILLIS + 60_000),
+            "M-7,%d,,1250,230".formatted(END_MILLIS),
+            "M-8,%d,,90,230".formatted(END_MILLIS + 1_000),
+            "M-7,%d,,1750,230".formatted(END_MILLIS + 900_000)));
+    gateway.postWatermark(job, END_MILLIS + 1_800_000);
+
+    assertThat(readValue("register_energy", END_MILLIS + 900_000, 0, "energy_wh")).isEqualTo(290);
+    assertThat(readValue("register_energy", END_MILLIS + 1_800_000, 0, "energy_wh")).isEqualTo(500);
+    assertThat(readValue("register_energy", END_MILLIS + 1_800_000, 0, "meter_count")).isEqualTo(1);
+    gateway.deleteJob(job);
+  }
+
   private void checkResults(List<Reading> all, int revision) {
     List<Reading> readings =
         all.stream().filter(reading -> METERS.contains(reading.meter)).toList();
@@ -101,8 +127,6 @@ class UtilityExampleIT {
     double median =
         voltages.get((voltages.size() - 1) / 2).add(voltages.get(voltages.size() / 2)).doubleValue()
             / 2;
-    long registerWh =
-        METERS.stream().mapToLong(meter -> computeRegisterEnergy(readings, meter)).sum();
     long firstMinuteWh =
         sumEnergy(
             readings.stream().distinct().toList(),
@@ -113,8 +137,6 @@ class UtilityExampleIT {
     assertThat(readValue("peak_load", END_MILLIS, revision, "peak_kw"))
         .isCloseTo(Collections.max(energyByStep.values()) * 0.36, within(1e-9));
     assertThat(readValue("voltage_quality", END_MILLIS, revision, "p50")).isEqualTo(median);
-    assertThat(readValue("register_energy", END_MILLIS, revision, "energy_wh"))
-        .isEqualTo((double) registerWh);
     assertThat(readValue("deduplicated_energy", START_MILLIS + 60_000, revision, "energy_wh"))
         .isEqualTo((double) firstMinuteWh);
     assertThat(readValue("energy_today", START_MILLIS + 450_000, revision, "energy_wh"))
@@ -167,15 +189,6 @@ class UtilityExampleIT {
     gateway
         .postRecords(job, "text/csv", header + "\n" + String.join("\n", lines))
         .requireStatus(200);
-  }
-
-  private static long computeRegisterEnergy(List<Reading> readings, String meter) {
-    List<Reading> sorted =
-        readings.stream()
-            .filter(reading -> reading.meter.equals(meter))
-            .sorted(Comparator.comparingLong(Reading::timeMillis))
-            .toList();
-    return sorted.getLast().registerWh - sorted.getFirst().registerWh;
   }
 
   private static long sumEnergy(List<Reading> readings, Predicate<Reading> filter) {

@@ -137,6 +137,9 @@ public record JobRoutes(JobApi jobs, StatusApi status) {
     body.put("version", job.plan().getVersion());
     body.put("definition", job.sourceText());
     body.put("submitted_definition", job.submittedText());
+    if (job.plan().source().textFormat().timestampFormat() instanceof String timestampFormat) {
+      body.put("timestamp_format", timestampFormat);
+    }
     if (request.parseParameters().findText("plans") instanceof String formatVersion) {
       if (!formatVersion.equals(Integer.toString(InputPlans.FORMAT_VERSION))) {
         throw new ProblemException(
