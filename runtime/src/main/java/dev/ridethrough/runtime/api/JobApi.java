@@ -15,6 +15,7 @@ import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.security.AccessRight;
 import dev.ridethrough.sql.JobDefinition;
 import dev.ridethrough.sql.JobFileException;
+import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.PlanExplainer;
 import dev.ridethrough.sql.UpdatePlanner;
 import java.time.Duration;
@@ -120,7 +121,7 @@ public final class JobApi {
         definition.id,
         definition.plan.getVersion(),
         updates,
-        JobDefinition.parseText(request.sourceText).warnings());
+        JobPlanner.listUpdateWarnings(JobDefinition.parseText(request.sourceText), update.plan()));
   }
 
   public void deleteJob(Principal principal, String jobName, JobIdentityCheck identityCheck) {
