@@ -111,6 +111,19 @@ class ClientToolsTest {
     }
   }
 
+  /**
+   * asyncpg quotes its encoding, and its pool sends these statements when it takes a session back.
+   */
+  @Test
+  void acceptsStartupAndResetOfAsyncpg() throws IOException {
+    assertThat(
+            SERVER.runPsql(
+                "SET client_encoding = '''utf-8'''; SELECT pg_advisory_unlock_all(); CLOSE ALL;"
+                    + " UNLISTEN *; RESET ALL"))
+        .contains("UNLISTEN")
+        .doesNotContain("ERROR");
+  }
+
   @Test
   void servesPsycopg() throws IOException {
     String script =

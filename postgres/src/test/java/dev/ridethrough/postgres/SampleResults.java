@@ -21,34 +21,39 @@ import java.util.stream.LongStream;
 /** Versions of the query {@code grid.feeder_load}, whose windows of 10 s follow {@link #START}. */
 final class SampleResults {
   static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
-  static final QueryHandle QUERY =
-      new QueryHandle(
-          new UUID(0, 1),
-          JobPlanner.planJob(
-              """
-              name: grid
-              source:
-                name: readings
-                columns: {feeder_id: INT, district: VARCHAR, ts: TIMESTAMP, energy_wh: BIGINT}
-                partition_key: feeder_id
-                event_time: ts
-              error_budget: 1%
-              queries:
-                feeder_load:
-                  sql: >
-                    SELECT window_start, window_end, feeder_id, district, SUM(energy_wh) AS energy_wh
-                    FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
-                    GROUP BY window_start, window_end, feeder_id, district
-                total_load:
-                  sql: >
-                    SELECT window_start, window_end, SUM(energy_wh) AS energy_wh
-                    FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
-                    GROUP BY window_start, window_end
-              """,
-              new ClusterSize(1, 1)),
-          0);
+  static final QueryHandle QUERY = createQuery("");
 
   private SampleResults() {}
+
+  static QueryHandle createQuery(String sourceSetting) {
+    return new QueryHandle(
+        new UUID(sourceSetting.hashCode(), 1),
+        JobPlanner.planJob(
+            """
+            name: grid
+            source:
+              name: readings
+              columns: {feeder_id: INT, district: VARCHAR, ts: TIMESTAMP, energy_wh: BIGINT}
+              partition_key: feeder_id
+              event_time: ts
+              %s
+            error_budget: 1%%
+            queries:
+              feeder_load:
+                sql: >
+                  SELECT window_start, window_end, feeder_id, district, SUM(energy_wh) AS energy_wh
+                  FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+                  GROUP BY window_start, window_end, feeder_id, district
+              total_load:
+                sql: >
+                  SELECT window_start, window_end, SUM(energy_wh) AS energy_wh
+                  FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+                  GROUP BY window_start, window_end
+            """
+                .formatted(sourceSetting),
+            new ClusterSize(1, 1)),
+        0);
+  }
 
   /** Feeder f has the energy {@code 1000 * windowIndex + f}. */
   static ServedResult createExactVersion(int windowIndex, int feederCount) {

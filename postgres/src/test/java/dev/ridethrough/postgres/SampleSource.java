@@ -8,6 +8,7 @@ import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.gateway.serving.StreamPosition;
 import dev.ridethrough.gateway.serving.Subscription;
 import dev.ridethrough.runtime.api.ResultSource;
+import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -26,6 +27,7 @@ final class SampleSource implements ResultSource {
   final AtomicInteger readVersionCount = new AtomicInteger();
 
   volatile boolean isRevoked;
+  volatile Instant pendingEnd;
   volatile ServingException barrierFailure;
   volatile List<QueryHandle> queries = List.of(SampleResults.QUERY);
 
@@ -73,6 +75,13 @@ final class SampleSource implements ResultSource {
   }
 
   @Override
+  public boolean hasPendingWindows(QueryHandle query, long fromEndMillis, long toEndMillis) {
+    return pendingEnd != null
+        && pendingEnd.toEpochMilli() >= fromEndMillis
+        && pendingEnd.toEpochMilli() < toEndMillis;
+  }
+
+  @Override
   public Page readLatest(QueryHandle query) {
     return new Page(List.of(resultsByEnd.lastEntry().getValue()), true);
   }
@@ -85,6 +94,9 @@ final class SampleSource implements ResultSource {
 
   @Override
   public Subscription.Batch pollBatch(Subscription subscription) {
+    if (barrierFailure != null) {
+      throw barrierFailure;
+    }
     var entry = resultsByEnd.ceilingEntry(subscription.minWindowEndMillis());
     if (entry == null) {
       LockSupport.parkNanos(10_000_000);

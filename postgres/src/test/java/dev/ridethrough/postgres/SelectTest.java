@@ -13,6 +13,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.time.OffsetDateTime;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -33,6 +34,7 @@ class SelectTest {
     connection = SERVER.openConnection("");
     SERVER.source().readVersionCount.set(0);
     SERVER.source().pageFailure = null;
+    SERVER.source().pendingEnd = null;
   }
 
   @Test
@@ -59,10 +61,10 @@ class SelectTest {
       delimiter = '|',
       textBlock =
           """
-          avg(energy_wh)                       | numeric | 499.5
+          avg(energy_wh)                       | numeric | 499.5000000000000000
           round(avg(feeder_id) / 7, 2)         | numeric | 71.36
-          sum(energy_wh) / count(*)            | numeric | 499.5
-          0.3 / 0.1                            | numeric | 3
+          sum(energy_wh) / count(*)            | numeric | 499.5000000000000000
+          0.3 / 0.1                            | numeric | 3.0000000000000000
           avg(energy_wh::float8)               | float8  | 499.5
           7 / 2                                | int4    | 3
           NULL::int / 0                        | int4    |
@@ -128,12 +130,12 @@ class SelectTest {
     assertThat(
             SampleServer.queryRows(
                 connection,
-                "SELECT g::smallint, g::smallint, ARRAY[true, NULL], ARRAY[ARRAY['a b', 'c']],"
+                "SELECT g::smallint, g::smallint, ARRAY[true, NULL], ARRAY['a b', 'c'],"
                     + " ARRAY[12345678901234567890.5], NULL, DATE '2027-01-02' FROM"
                     + " generate_series(1, 2) AS g ORDER BY g DESC"))
         .containsExactly(
-            "2|2|{t,NULL}|{{\"a b\",c}}|{12345678901234567890.5}|null|2027-01-02",
-            "1|1|{t,NULL}|{{\"a b\",c}}|{12345678901234567890.5}|null|2027-01-02");
+            "2|2|{t,NULL}|{\"a b\",c}|{12345678901234567890.5}|null|2027-01-02",
+            "1|1|{t,NULL}|{\"a b\",c}|{12345678901234567890.5}|null|2027-01-02");
   }
 
   /** An interval is cast before it is read from the engine. */
@@ -206,6 +208,8 @@ class SelectTest {
           SELECT * FROM (SELECT * FROM feeder_load) t WHERE feeder_id = 7 | true
           SELECT sum(energy_wh) FROM feeder_load WHERE window_end < '2027-01-01 00:01:50Z' | false
           SELECT sum(energy_wh) FROM feeder_load_latest | false
+          SELECT * FROM feeder_load ORDER BY energy_wh DESC NULLS LAST LIMIT 1 | true
+          SELECT * FROM feeder_load ORDER BY energy_wh OFFSET 1 | true
           SELECT * FROM feeder_load WHERE status = 'exact' ORDER BY energy_wh LIMIT 1 | false
           SELECT sum(energy_wh) FROM feeder_load WHERE status = 'exact' | false
           """)
@@ -226,13 +230,15 @@ class SelectTest {
           SELECT district, max(energy_wh) FROM feeder_load_latest GROUP BY 1 ORDER BY 2 DESC LIMIT 1 => d0|12999
           WITH l AS (SELECT * FROM feeder_load_latest) SELECT l.energy_wh - a.energy_wh FROM l LEFT JOIN feeder_load a USING (feeder_id) WHERE a.feeder_id = 3 AND a.window_start = date '2027-01-01' => 12000
           SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY energy_wh) FROM feeder_load_latest => 12499
-          SELECT floor(extract(epoch from window_start)/60)*60 AS "time", avg(energy_wh) FROM grid.feeder_load WHERE window_start BETWEEN '2027-01-01T00:00:00Z' AND '2027-01-01T00:00:59.5Z' GROUP BY 1 ORDER BY 1 => 1798761600|2999.5
+          SELECT floor(extract(epoch from window_start)/60)*60 AS "time", avg(energy_wh) FROM grid.feeder_load WHERE window_start BETWEEN '2027-01-01T00:00:00Z' AND '2027-01-01T00:00:59.5Z' GROUP BY 1 ORDER BY 1 => 1798761600|2999.5000000000000000
           SELECT "grid"."feeder_load_latest"."energy_wh" FROM grid.feeder_load_latest WHERE grid.feeder_load_latest.feeder_id = 5 => 12005
           SELECT timestamptz '1969-12-31 23:59:59.5Z', NULL::timestamptz => 1969-12-31 23:59:59.5+00|null
-          SELECT 7 / 2, 7 / 2.0, 0.12345::numeric = 0.12345, 16777217::float => 3|3.5|t|16777217
+          SELECT 7 / 2, 7 / 2.0, 0.12345::numeric = 0.12345, 16777217::float => 3|3.5000000000000000|t|16777217
           SELECT 'abc' ~ 'b', 'abc' !~* 'B', 'a%' LIKE 'a_', E'a\\'b', $x$;'$x$ /* a /* b */ */ => t|f|t|a'b|;'
           SELECT x FROM (VALUES (1), (NULL)) v(x) ORDER BY x DESC LIMIT 1 => null
           SELECT date_trunc('hour', window_end), window_end - window_start, ARRAY['a b', NULL] FROM feeder_load_latest LIMIT 1 => 2027-01-01 00:00:00+00|00:00:10|{"a b",NULL}
+          SELECT arg_max(feeder_id, energy_wh), arg_min(district, energy_wh), median(energy_wh), any_value(status) FROM feeder_load_latest => 999|d0|12499.5|exact
+          SELECT count(*) FROM generate_series(-200000, 200000) g WHERE g % 2 <> 0 AND 600000 / (g % 2) > 1 => 100000
           SELECT current_user, current_schema, current_setting('server_version_num')::int/100 => tester|grid|1400
           """)
   void followsPostgresSemantics(String sql, String expectedRow) throws SQLException {
@@ -250,6 +256,14 @@ class SelectTest {
           SELECT * FROM grid.missing | 42P01
           SELECT missing FROM grid.feeder_load | 42703
           SELECT district, count(*) FROM grid.feeder_load | 42803
+          SELECT energy_wh AS wh FROM grid.feeder_load WHERE wh > 0 | 42703
+          SELECT other.feeder_load.energy_wh FROM grid.feeder_load | 42P01
+          SELECT count(t.*) FROM grid.feeder_load t | 0A000
+          SELECT ARRAY[ARRAY[1]] | 0A000
+          SELECT now()::time | 0A000
+          SELECT now() AT TIME ZONE 'IST' | 22023
+          SELECT regexp_replace('ab', concat('a', chr(124), 'ab'), '') | 0A000
+          SELECT 0x10 | 42601
           SELECT 'x'::int | 22P02
           SELECT 2147483647 + 1 | 22003
           SELECT abs('a', 'b') | 42883
@@ -261,12 +275,12 @@ class SelectTest {
           SELECT 'ab' SIMILAR TO 'a' | 0A000
           SUBSCRIBE grid.feeder_load | 0A000
           SELECT * FROM read_text('pom.xml') | 42883
-          SELECT * FROM 'pom.xml' | 42P01
+          SELECT * FROM 'pom.xml' | 42601
           SELECT * FROM duckdb_settings | 42P01
           SELECT * FROM ridethrough_scan(1) | 42883
           SELECT * FROM (WITH duckdb_tables AS (SELECT 1) SELECT 1) a, duckdb_tables | 42P01
           SELECT 1 ORDER BY (SELECT getenv('HOME')) | 42883
-          SELECT * FROM (DESCRIBE SELECT 1) | 0A000
+          SELECT * FROM (DESCRIBE SELECT 1) | 42601
           COPY (SELECT 1) TO 'output.csv' | 42501
           INSTALL './local.duckdb_extension' | 42601
           SET enable_external_access = true | 42704
@@ -339,6 +353,46 @@ class SelectTest {
                 columns.getColumnTypeName(2),
                 columns.getColumnTypeName(3)))
         .containsExactly("numeric", "int8", "timestamptz");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'<=', true", "'<', false"})
+  void warnsIfRangeHasClosedWindowWithoutResult(String operator, boolean expectsWarning)
+      throws SQLException {
+    SERVER.source().pendingEnd = SampleResults.START.plusSeconds(35);
+    Statement statement = connection.createStatement();
+    statement.executeQuery(
+        "SELECT sum(energy_wh) FROM feeder_load WHERE window_end "
+            + operator
+            + " '2027-01-01 00:00:35Z'");
+
+    assertThat(statement.getWarnings() != null).isEqualTo(expectsWarning);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          district || ?       ; text     ; text    ; x
+          energy_wh * ?       ; numeric  ; numeric ; 0.25
+          energy_wh * ?::numeric ; numeric ; numeric ; 0.25
+          feeder_id + ?       ; int4     ; int4    ; 1
+          feeder_id = ANY(?)  ; _int4    ; bool    ; {1,2}
+          window_end + ?      ; interval ; timestamptz ; 1 hour
+          round(energy_wh, ?) ; int4     ; numeric ; 2
+          sum(energy_wh) OVER (ROWS ? PRECEDING) ; int8 ; numeric ; 2
+          """)
+  void sendsTheTypeThatItHasDescribed(
+      String expression, String parameterType, String columnType, String value)
+      throws SQLException {
+    PreparedStatement statement =
+        connection.prepareStatement("SELECT " + expression + " FROM feeder_load_latest LIMIT 1");
+
+    assertThat(statement.getParameterMetaData().getParameterTypeName(1)).isEqualTo(parameterType);
+    assertThat(statement.getMetaData().getColumnTypeName(1)).isEqualTo(columnType);
+    statement.setObject(1, value, Types.OTHER);
+    assertThat(statement.executeQuery().getMetaData().getColumnTypeName(1)).isEqualTo(columnType);
   }
 
   @Test

@@ -12,11 +12,13 @@ import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.security.Credentials;
 import dev.ridethrough.runtime.security.CredentialsGenerator;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,22 +127,79 @@ class SessionLifetimeTest {
 
   /** The engine's own limit does not count the text that an expression builds. */
   @Test
-  void servesNewSessionAfterQueryExhaustsMemoryOfProcess() throws IOException, SQLException {
+  void endsOnlyTheStatementThatBuildsTooMuchText() throws IOException, SQLException {
     String text = "CAST(i AS text)";
     for (int level = 0; level < 7; level++) {
       text = "replace(" + text + ", '1', '1111111111')";
     }
-    String sql = "SELECT max(length(" + text + ")) FROM generate_series(1, 2048) i";
-    try (SampleServer server = SampleServer.startServer(null)) {
-      try (Connection connection = server.openConnection("")) {
+    String series = " FROM generate_series(1, 2048) i";
+    try (SampleServer server = SampleServer.startServer(null);
+        Connection connection = server.openConnection("");
+        Connection other = server.openConnection("")) {
+      for (String sql :
+          List.of(
+              "SELECT max(length(" + text + "))" + series,
+              "SELECT "
+                  + String.join(", ", Collections.nCopies(20, "x"))
+                  + series
+                  + ", (SELECT '"
+                  + "x".repeat(200_000)
+                  + "' AS x) c",
+              "SELECT (SELECT string_agg(md5(j::text), '') FROM generate_series(1, 100000) j)"
+                  + series,
+              "SELECT ARRAY(SELECT j FROM generate_series(1, 1000000) j)" + series,
+              "SELECT string_agg(md5(j::text), '') FROM generate_series(1, 1000000000) j")) {
         assertThatThrownBy(() -> queryRows(connection, sql))
-            .isInstanceOfSatisfying(
-                SQLException.class, e -> assertThat(e.getSQLState()).isIn("08006", "53200"));
-      }
-      try (Connection connection = server.openConnection("")) {
-        assertThat(queryRows(connection, "SELECT count(*) FROM feeder_load_latest"))
+            .as(sql.substring(0, 40))
+            .hasFieldOrPropertyWithValue("SQLState", "53200");
+        assertThat(queryRows(other, "SELECT count(*) FROM feeder_load_latest"))
             .containsExactly("1000");
       }
+    }
+  }
+
+  @Test
+  void preparesStatementAgainAfterItsColumnsChange() throws IOException, SQLException {
+    try (SampleServer server = SampleServer.startServer(null);
+        Connection connection = server.openConnection("prepareThreshold=1")) {
+      var statement = connection.prepareStatement("SELECT * FROM grid.feeder_load WHERE false");
+      int columnCount = statement.executeQuery().getMetaData().getColumnCount();
+      server.source().queries = List.of(SampleResults.createQuery("allowed_lateness: 1m"));
+
+      assertThat(statement.executeQuery().getMetaData().getColumnCount())
+          .isEqualTo(columnCount + 2);
+    }
+  }
+
+  @Test
+  void keepsSubscriptionAfterFailedWait() throws IOException, SQLException {
+    try (SampleServer server = SampleServer.startServer(null);
+        Connection connection = server.openConnection("")) {
+      connection.createStatement().execute("DECLARE c CURSOR FOR SUBSCRIBE grid.feeder_load");
+      server.source().addVersion(SampleResults.createExactVersion(13, 3));
+      server.source().barrierFailure = new ServingException(ErrorCode.UNAVAILABLE, "no log");
+      assertThatThrownBy(() -> queryRows(connection, "FETCH ALL c")).hasMessageContaining("no log");
+      server.source().barrierFailure = null;
+
+      assertThat(queryRows(connection, "FETCH ALL c")).hasSize(3);
+    }
+  }
+
+  @Test
+  void escapesZeroByteInText() throws IOException {
+    try (SampleServer server = SampleServer.startServer(null)) {
+      server
+          .source()
+          .addVersion(
+              SampleResults.createVersion(
+                  13,
+                  ResultStatus.EXACT,
+                  List.of(SampleResults.createExactGroup(1, "acme\0north", BigDecimal.ONE))));
+
+      assertThat(
+              server.runPsql(
+                  "SELECT district FROM feeder_load_latest WHERE district = 'acme\\x00north'"))
+          .isEqualTo("acme\\x00north\n");
     }
   }
 

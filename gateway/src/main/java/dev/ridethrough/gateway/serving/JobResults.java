@@ -71,6 +71,7 @@ final class JobResults {
   private long polledNextOffset;
   private long forecastBytes;
   private boolean isLive;
+  private long streamedFromMillis;
   private long streamedUntilMillis = Long.MIN_VALUE;
 
   JobResults(
@@ -181,10 +182,7 @@ final class JobResults {
     for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
       WindowSpec window = plan.queries().get(queryIndex).window();
       QueryIndex query = getQuery(queryIndex);
-      TimeRanges ends =
-          WindowEnds.findOverlappingEnds(window, input.panes())
-              .subtractRanges(query.getFinishedEnds())
-              .intersectRanges(plan.getActiveEnds(queryIndex));
+      TimeRanges ends = findUnfinishedEnds(queryIndex, input);
       TimeRanges closedEnds = ends.intersectRanges(TimeRanges.of(0, input.closingMillis() + 1));
       // The panes of a sparse batch are only known by their span.
       long maxCount = input.blockCount() * window.getSliceCount();
@@ -195,6 +193,28 @@ final class JobResults {
     }
     forecastBytes = totalCount * WINDOW_INDEX_BYTES;
     return new IndexForecast(forecastBytes, closedCount * WINDOW_INDEX_BYTES);
+  }
+
+  boolean hasPendingWindows(int queryIndex, UnreleasedInput input, TimeRanges endTimes) {
+    TimeRanges closedTimes = endTimes.intersectRanges(TimeRanges.of(0, input.closingMillis() + 1));
+    for (int index : plan.listDefinitionIndexes(queryIndex)) {
+      WindowSpec window = plan.queries().get(index).window();
+      QueryIndex query = getQuery(index);
+      TimeRanges ends =
+          findUnfinishedEnds(index, input)
+              .intersectRanges(WindowEnds.findContainedEnds(window, closedTimes));
+      if (WindowEnds.countWindows(window, ends)
+          > WindowEnds.selectWindows(query.selectWindows(0, Long.MAX_VALUE), ends).size()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private TimeRanges findUnfinishedEnds(int queryIndex, UnreleasedInput input) {
+    return WindowEnds.findOverlappingEnds(plan.queries().get(queryIndex).window(), input.panes())
+        .subtractRanges(getQuery(queryIndex).getFinishedEnds())
+        .intersectRanges(plan.getActiveEnds(queryIndex));
   }
 
   JobPlan getPlan() {
@@ -292,6 +312,9 @@ final class JobResults {
   /** Calls {@code server} after each change of the index, until it returns true or times out. */
   void addPoll(BooleanSupplier server, Runnable timeoutHandler, Callback<?> callback) {
     long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis >= streamedUntilMillis) {
+      streamedFromMillis = nowMillis;
+    }
     streamedUntilMillis = nowMillis + IDLE_BARRIER_INTERVAL_MILLIS;
     newPolls.add(new Poll(server, timeoutHandler, nowMillis + POLL_TIMEOUT_MILLIS, callback));
   }
@@ -309,7 +332,10 @@ final class JobResults {
             : Math.min(IDLE_BARRIER_INTERVAL_MILLIS, plan.resultRetentionMillis());
     workCount += barrier.doWork(nextOffset, barrierIntervalMillis);
     if (barrier.getStalenessMillis() > MAX_STREAM_STALENESS_MILLIS) {
-      return workCount + failPolls(ReadBarrier.createStaleException());
+      // Barriers are rare without polls, so the first poll waits for the one that it has started.
+      return nowMillis - streamedFromMillis < ReadBarrier.TIMEOUT_MILLIS
+          ? workCount
+          : workCount + failPolls(ReadBarrier.createStaleException());
     }
     if (polledNextOffset != nextOffset) {
       polledNextOffset = nextOffset;

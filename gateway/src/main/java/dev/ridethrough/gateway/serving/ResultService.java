@@ -20,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -293,6 +294,29 @@ public final class ResultService implements Agent {
     if (job != null) {
       job.forecastIndex(isLive, input);
     }
+  }
+
+  /**
+   * Reports whether a closed window of {@code input} that ends within {@code endTimes} has no
+   * result. The index only gains results, so a barrier is needed only if it lacks one.
+   */
+  public void checkPendingWindows(
+      QueryHandle query, UnreleasedInput input, TimeRanges endTimes, Callback<Boolean> callback) {
+    Predicate<JobResults> check = job -> job.hasPendingWindows(query.queryIndex(), input, endTimes);
+    callJob(
+        query.jobId(),
+        callback,
+        job -> {
+          if (check.test(job)) {
+            callAfterBarrier(
+                query,
+                BARRIER_TIMEOUT_MILLIS,
+                callback,
+                current -> callback.handleSuccess(check.test(current)));
+          } else {
+            callback.handleSuccess(false);
+          }
+        });
   }
 
   /** Returns the window ends whose results this gateway serves as final, with allowed lateness. */

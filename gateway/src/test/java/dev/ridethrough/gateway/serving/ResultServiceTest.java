@@ -13,6 +13,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.commit.UnreleasedInput;
 import dev.ridethrough.gateway.ingest.OpenInput;
 import dev.ridethrough.simulator.LinkConditions;
 import dev.ridethrough.simulator.Scheduler;
@@ -38,6 +39,38 @@ class ResultServiceTest {
   private static final String LARGE_TEXT = "x".repeat(200_000);
 
   private ResultFixture fixture = new ResultFixture(1, DAY_MILLIS);
+
+  @ParameterizedTest
+  @CsvSource({"12000", "75000"})
+  void servesFirstPollAfterPause(long pauseMillis) {
+    SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
+    Subscription subscription = openSubscription(gateway, null, null);
+    fixture.publishResult(WINDOW_MILLIS, EXACT, "new");
+    fixture.scheduler.runFor(pauseMillis);
+
+    assertThat(listEnds(pollSubscription(gateway, subscription).results()))
+        .containsExactly(WINDOW_MILLIS);
+  }
+
+  /** Windows 1 to 4 have input, 1 to 3 have closed, and 1 and 3 have a result. */
+  @ParameterizedTest
+  @CsvSource({"0, 100000, true", "20000, 20001, true", "0, 20000, false", "20001, 100000, false"})
+  void findsClosedWindowWithoutResult(long fromEndMillis, long toEndMillis, boolean isExpected) {
+    SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
+    fixture.publishResult(WINDOW_MILLIS, EXACT, "first");
+    fixture.publishResult(3 * WINDOW_MILLIS, APPROXIMATE, "third");
+    UnreleasedInput input =
+        new UnreleasedInput(TimeRanges.of(0, 4 * WINDOW_MILLIS), 3 * WINDOW_MILLIS, 4);
+
+    boolean isPending =
+        fixture.<Boolean>call(
+            gateway,
+            (service, callback) ->
+                service.checkPendingWindows(
+                    fixture.query, input, TimeRanges.of(fromEndMillis, toEndMillis), callback));
+
+    assertThat(isPending).isEqualTo(isExpected);
+  }
 
   @Test
   void refusesReadsWhileTheIndexIsBehind() {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
   /** The columns of {@link #describeColumns}, from which catalog.sql derives its tables. */
-  static final List<Column> DESCRIPTION_COLUMNS =
+  public static final List<Column> DESCRIPTION_COLUMNS =
       Stream.of(
               "schema_oid BIGINT",
               "schema_name VARCHAR",
@@ -97,17 +97,24 @@ public final class Catalog {
     return new RowFeed(source, table.query);
   }
 
-  RowCursor openScan(Table table, RowSelection selection, Runnable cancellationCheck) {
+  /** Returns whether {@code selection} has a closed window whose result is still being computed. */
+  public boolean hasPendingWindows(Table table, RowSelection selection) {
+    return !selection.isLatestOnly()
+        && source.hasPendingWindows(
+            table.query, selection.fromEndMillis(), selection.toEndMillis());
+  }
+
+  public RowCursor openScan(Table table, RowSelection selection, Runnable cancellationCheck) {
     return new RowScan(source, decoder, table.query, selection, cancellationCheck);
   }
 
-  List<String> listSearchedSchemas() {
+  public List<String> listSearchedSchemas() {
     return settings.listSearchedSchemas(
         listTables().stream().map(Table::schema).distinct().toList());
   }
 
   /** Returns a row for each column of each table. */
-  RowCursor describeColumns() {
+  public RowCursor describeColumns() {
     List<String> searchedSchemas = listSearchedSchemas();
     Map<Long, String> namesByOid = new HashMap<>();
     List<@Nullable Object[]> rows = new ArrayList<>();

@@ -1,17 +1,10 @@
 package dev.ridethrough.postgres.engine;
 
-import dev.ridethrough.postgres.type.PostgresType;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.sql.PreparedStatement;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
-import java.util.StringJoiner;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBPreparedStatement;
@@ -23,14 +16,6 @@ import org.jspecify.annotations.Nullable;
  * stream for its end, and makes several calls from native code into the JVM for each text.
  */
 final class ChunkRows {
-  /** The types that a vector can return. A query's other columns are cast. */
-  private static final Pattern READABLE_TYPE =
-      Pattern.compile(
-          "BOOLEAN|INTEGER|BIGINT|HUGEINT|FLOAT|DOUBLE|VARCHAR|DATE|TIMESTAMP( WITH TIME"
-              + " ZONE)?|DECIMAL\\([\\d, ]+\\)");
-
-  private static final Pattern ARRAY_TYPE = Pattern.compile("(?s)(.*?)((?:\\[\\d*])+)");
-
   /** A failed stream ends like a complete one, and the driver checks only its start. */
   private static final Method CHECK_ERROR;
 
@@ -45,33 +30,13 @@ final class ChunkRows {
 
   private final DuckDBChunkedResult result;
   private final DuckDBReadableVector[] vectors;
-  private final BitSet arrayColumns = new BitSet();
   private long rowCount;
   private long nextRowIndex;
 
-  /**
-   * Starts {@code statement}, whose text is {@code sql}. The result is closed with its connection.
-   */
-  ChunkRows(PreparedStatement statement, String sql) throws SQLException {
-    ResultSetMetaData metadata = statement.getMetaData();
-    vectors = new DuckDBReadableVector[metadata.getColumnCount()];
-    StringJoiner columns = new StringJoiner(", ");
-    boolean needsCast = false;
-    for (int index = 0; index < vectors.length; index++) {
-      String typeName = metadata.getColumnTypeName(index + 1);
-      String column = "#" + (index + 1);
-      boolean isReadable = READABLE_TYPE.matcher(typeName).matches();
-      arrayColumns.set(index, ARRAY_TYPE.matcher(typeName).matches());
-      needsCast |= !isReadable;
-      columns.add(isReadable ? column : formatCast(column, typeName));
-    }
-    PreparedStatement readable =
-        needsCast
-            ? statement
-                .getConnection()
-                .prepareStatement("SELECT %s FROM (%s)".formatted(columns, sql))
-            : statement;
-    result = readable.unwrap(DuckDBPreparedStatement.class).query();
+  /** Starts {@code statement}. The result is closed with its connection. */
+  ChunkRows(PreparedStatement statement, int columnCount) throws SQLException {
+    vectors = new DuckDBReadableVector[columnCount];
+    result = statement.unwrap(DuckDBPreparedStatement.class).query();
   }
 
   /** Returns null after the last row. */
@@ -89,44 +54,16 @@ final class ChunkRows {
     @Nullable Object[] row = new Object[vectors.length];
     for (int index = 0; index < row.length; index++) {
       row[index] = vectors[index].isNull(nextRowIndex) ? null : readValue(vectors[index]);
-      if (arrayColumns.get(index) && row[index] instanceof String json) {
-        row[index] = SyntaxNodes.MAPPER.readValue(json, List.class);
-      }
     }
     nextRowIndex++;
     return row;
   }
 
-  /** An array becomes JSON, with its elements as text, so that a decimal keeps its digits. */
-  private static String formatCast(String column, String typeName) {
-    Matcher array = ARRAY_TYPE.matcher(typeName);
-    if (array.matches()) {
-      String elementType = array.group(1).equals("BOOLEAN") ? "BOOLEAN" : "VARCHAR";
-      return "to_json(%s::%s%s)::VARCHAR".formatted(column, elementType, array.group(2));
-    }
-    return column
-        + "::"
-        + switch (PostgresType.fromEngineName(typeName)) {
-          case INT2, INT4 -> "INTEGER";
-          case INT8 -> "BIGINT";
-          case NUMERIC -> "HUGEINT";
-          case TIMESTAMP -> "TIMESTAMP";
-          default -> "VARCHAR";
-        };
-  }
-
   private Object readValue(DuckDBReadableVector vector) {
     return switch (vector.getType()) {
-      case BOOLEAN -> vector.getBoolean(nextRowIndex);
-      case INTEGER -> vector.getInt(nextRowIndex);
       case BIGINT -> vector.getLong(nextRowIndex);
-      case HUGEINT -> vector.getHugeInt(nextRowIndex);
-      case FLOAT -> vector.getFloat(nextRowIndex);
-      case DATE -> vector.getLocalDate(nextRowIndex);
-      case TIMESTAMP -> vector.getLocalDateTime(nextRowIndex);
       case DOUBLE -> vector.getDouble(nextRowIndex);
       case DECIMAL -> vector.getBigDecimal(nextRowIndex);
-      case TIMESTAMP_WITH_TIME_ZONE -> vector.getOffsetDateTime(nextRowIndex).toInstant();
       default -> vector.getString(nextRowIndex);
     };
   }

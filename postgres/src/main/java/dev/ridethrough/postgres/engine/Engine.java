@@ -2,12 +2,17 @@ package dev.ridethrough.postgres.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ridethrough.postgres.type.PostgresType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -17,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
@@ -27,19 +33,28 @@ import org.duckdb.DuckDBDriver;
  * query runs on its session's thread alone. See {@code journal/postgres-protocol.md}.
  *
  * @param permits limit how many queries run at once
+ * @param maxTextLength limits the text that one query's functions hold at once
  */
 public record Engine(
     DuckDBConnection root,
     Semaphore permits,
     Set<EngineConnection> connections,
-    Set<String> builtInFunctionNames,
-    Set<String> aggregateNames,
-    Set<String> tableMacroNames,
-    Set<String> scalarMacroNames) {
-  /** Starts the names of the functions and macros that this module defines. */
-  static final String NAME_PREFIX = "ridethrough_";
+    long maxTextLength,
+    Map<String, List<CatalogColumn>> catalogTables) {
+  /** Starts the names of the functions, macros and aliases that this module defines. */
+  public static final String NAME_PREFIX = "ridethrough_";
 
-  private static final String FUNCTION_NAME = "#.*|(\\S+)";
+  public static final String SCAN_FUNCTION_NAME = NAME_PREFIX + "scan";
+
+  /** The digits of every decimal in the engine. */
+  public static final int MAX_PRECISION = 38;
+
+  /** A column of one of the macros in catalog.sql. */
+  public record CatalogColumn(String name, PostgresType type, boolean isArray) {}
+
+  /** One query's functions may hold this share of the memory limit as characters of text. */
+  private static final int TEXT_SHARE_DIVISOR = 32;
+
   private static final long INTERRUPT_INTERVAL_MILLIS = 25;
 
   /**
@@ -63,27 +78,36 @@ public record Engine(
             "false",
             "autoinstall_known_extensions",
             "false",
-            "integer_division",
-            "true",
-            "default_null_order",
-            "postgres",
             DuckDBDriver.JDBC_STREAM_RESULTS,
             "true"));
     String url = "jdbc:duckdb:" + directory.resolve("catalog.duckdb");
-    String functions = readResource("functions.txt");
+
     String macros = readResource("catalog.sql");
+    Map<String, List<CatalogColumn>> catalogTables = new HashMap<>();
     try (Connection writable = new DuckDBDriver().connect(url, properties);
         Statement statement = writable.createStatement()) {
-      new ScanFunction().registerFunction(writable);
+      // An empty table with the columns of the scan lets the engine describe the macros.
+      statement.execute(
+          Catalog.DESCRIPTION_COLUMNS.stream()
+              .map(column -> "NULL::" + column.type().kind() + " AS " + column.name())
+              .collect(
+                  Collectors.joining(
+                      ", ",
+                      "CREATE MACRO " + SCAN_FUNCTION_NAME + "(scan_id) AS TABLE SELECT ",
+                      "")));
       statement.execute(macros.replace("@types@", SystemTypes.formatRows()));
+      for (MatchResult macro :
+          Pattern.compile("MACRO " + NAME_PREFIX + "(\\w+)").matcher(macros).results().toList()) {
+        catalogTables.put(macro.group(1), describeMacro(statement, macro.group(1)));
+      }
+      statement.execute("DROP MACRO TABLE " + SCAN_FUNCTION_NAME);
     }
     properties.setProperty(DuckDBDriver.DUCKDB_READONLY_PROPERTY, "true");
     DuckDBConnection root = (DuckDBConnection) new DuckDBDriver().connect(url, properties);
     new ScanFunction().registerFunction(root);
+    ScalarFunction.registerFunctions(root);
     try (Statement statement = root.createStatement()) {
-      statement.execute(
-          "SET GLOBAL TimeZone = 'UTC'; SET allowed_configs = ['TimeZone']; SET lock_configuration"
-              + " = true");
+      statement.execute("SET lock_configuration = true");
     }
     Set<EngineConnection> connections = ConcurrentHashMap.newKeySet();
     ScheduledExecutorService interrupter =
@@ -99,19 +123,30 @@ public record Engine(
         root,
         new Semaphore(maxRunningQueryCount, true),
         connections,
-        findNames(functions, FUNCTION_NAME),
-        findNames(functions.substring(functions.indexOf("# Aggregates")), FUNCTION_NAME),
-        findNames(macros, "MACRO " + NAME_PREFIX + "(\\w+)\\(scan_id\\) AS TABLE"),
-        findNames(macros, "MACRO " + NAME_PREFIX + "(\\w+)\\([^)]*\\) AS(?! TABLE)"));
+        memoryLimitBytes / TEXT_SHARE_DIVISOR,
+        catalogTables);
   }
 
-  private static Set<String> findNames(String text, String regex) {
-    return Pattern.compile(regex)
-        .matcher(text)
-        .results()
-        .map(match -> match.group(1))
-        .filter(Objects::nonNull)
-        .collect(Collectors.toSet());
+  private static List<CatalogColumn> describeMacro(Statement statement, String name)
+      throws SQLException {
+    List<CatalogColumn> columns = new ArrayList<>();
+    try (ResultSet rows = statement.executeQuery("DESCRIBE FROM " + NAME_PREFIX + name + "(0)")) {
+      while (rows.next()) {
+        String typeName = rows.getString("column_type");
+        PostgresType type =
+            switch (typeName.replace("[]", "")) {
+              case "BOOLEAN" -> PostgresType.BOOL;
+              case "SMALLINT" -> PostgresType.INT2;
+              case "INTEGER" -> PostgresType.INT4;
+              case "BIGINT" -> PostgresType.INT8;
+              case "DOUBLE" -> PostgresType.FLOAT8;
+              default -> PostgresType.TEXT;
+            };
+        columns.add(
+            new CatalogColumn(rows.getString("column_name"), type, typeName.endsWith("[]")));
+      }
+    }
+    return columns;
   }
 
   private static String readResource(String name) throws IOException {

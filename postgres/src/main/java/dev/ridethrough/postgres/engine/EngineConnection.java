@@ -1,26 +1,11 @@
 package dev.ridethrough.postgres.engine;
 
-import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.postgres.type.PostgresException;
-import dev.ridethrough.postgres.type.SqlState;
-import dev.ridethrough.postgres.type.TextValues;
-import dev.ridethrough.runtime.result.RowCursor;
-import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.sql.Timestamp;
-import java.time.OffsetDateTime;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** One query's use of the {@link Engine}. Closing it frees the query's scans and memory. */
 final class EngineConnection implements AutoCloseable {
@@ -36,25 +21,30 @@ final class EngineConnection implements AutoCloseable {
 
   private static final ScopedValue<EngineConnection> CURRENT = ScopedValue.newInstance();
 
-  private final List<ScanFunction.Scan> scans = new ArrayList<>();
+  private static final String FUNCTION_FAILURE_MESSAGE = Engine.NAME_PREFIX + "function_failure";
+
+  private final QueryPlan plan;
+  private final long[] textLengths;
   private final Engine engine;
   private final Cancellation cancellation;
   private final Connection connection;
 
-  private final Statement control;
-
   private volatile boolean hasPermit;
   private int interruptCount;
+  private long heldTextLength;
+  private @Nullable RuntimeException functionFailure;
   private @Nullable RuntimeException scanFailure;
 
-  EngineConnection(Engine engine, Cancellation cancellation) {
+  EngineConnection(Engine engine, QueryPlan plan, Cancellation cancellation) {
+    this.plan = plan;
+    this.textLengths = new long[plan.functions().size()];
     this.engine = engine;
     this.cancellation = cancellation;
     try {
       connection = engine.root().duplicate();
-      control = connection.createStatement();
+
     } catch (SQLException e) {
-      throw EngineErrors.convertError(e);
+      throw PostgresException.fromCause(e);
     }
     engine.connections().add(this);
   }
@@ -64,69 +54,42 @@ final class EngineConnection implements AutoCloseable {
     return CURRENT.get();
   }
 
-  Engine getEngine() {
-    return engine;
-  }
-
-  void setTimeZone(String zoneName) {
-    if (!zoneName.equals("UTC") && !zoneName.equals("Etc/UTC")) {
-      callEngine(
-          () -> control.execute("SET SESSION TimeZone = " + TextValues.quoteLiteral(zoneName)));
-    }
-  }
-
-  /** Returns the syntax tree of one SELECT statement. */
-  ObjectNode parseQuery(String sql) {
-    JsonNode tree;
-    try {
-      tree = SyntaxNodes.MAPPER.readTree(applyFunction("json_serialize_sql", sql));
-    } catch (JacksonException _) {
-      throw SqlState.LIMIT_EXCEEDED.createError("the query is nested too deeply");
-    }
-    if (tree.path("error").asBoolean()) {
-      throw tree.path("error_type").asString().equals("parser")
-          ? new PostgresException(SqlState.SYNTAX_ERROR, tree.path("error_message").asString())
-          : SqlState.READ_ONLY.createError("results are read-only, so only SELECT is supported");
-    }
-    return (ObjectNode) tree.at("/statements/0/node");
-  }
-
   /** The statement is closed with this connection. */
-  PreparedStatement prepareQuery(String sql) {
-    return callEngine(() -> connection.prepareStatement(sql));
+  PreparedStatement prepareQuery() {
+    return callEngine(() -> connection.prepareStatement(plan.sql()));
   }
 
-  String formatQuery(ObjectNode query) {
-    ObjectNode tree = SyntaxNodes.MAPPER.createObjectNode().put("error", false);
-    tree.putArray("statements").addObject().set("node", query);
-    return applyFunction("json_deserialize_sql", tree.toString());
+  QueryPlan.Scan getScan(long number) {
+    return plan.scans().get(Math.toIntExact(number - 1));
   }
 
-  /** Evaluates expressions that read no column. */
-  List<@Nullable Object> evaluateConstants(List<JsonNode> expressions) {
-    PreparedStatement statement = prepareQuery(formatQuery(SyntaxNodes.createSelect(expressions)));
-    return callEngine(
-        () -> {
-          try (statement;
-              ResultSet row = statement.executeQuery()) {
-            row.next();
-            List<@Nullable Object> values = new ArrayList<>();
-            for (int column = 1; column <= expressions.size(); column++) {
-              values.add(convertValue(row.getObject(column)));
-            }
-            return values;
-          }
-        });
+  ScalarFunction.Implementation getFunction(long number) {
+    return plan.functions().get(Math.toIntExact(number - 1));
   }
 
-  /** Returns the argument with which the engine reads the rows of {@code opener}. */
-  long addScan(List<Column> columns, Supplier<RowCursor> opener) {
-    scans.add(new ScanFunction.Scan(this, columns, opener));
-    return scans.size();
+  long getMaxTextLength() {
+    return engine.maxTextLength();
   }
 
-  ScanFunction.Scan getScan(long number) {
-    return scans.get(Math.toIntExact(number - 1));
+  /**
+   * Forgets the text of a function's previous chunk, and returns how much it may build now. The
+   * engine's limit does not count the text in its vectors.
+   */
+  long releaseText(long functionNumber) {
+    holdText(functionNumber, 0);
+    return engine.maxTextLength() - heldTextLength;
+  }
+
+  void holdText(long functionNumber, long length) {
+    int index = Math.toIntExact(functionNumber - 1);
+    heldTextLength += length - textLengths[index];
+    textLengths[index] = length;
+  }
+
+  /** The engine ignores such a failure while it plans, if it only tries to simplify a call. */
+  RuntimeException recordFunctionFailure(RuntimeException failure) {
+    functionFailure = failure;
+    return new IllegalStateException(FUNCTION_FAILURE_MESSAGE);
   }
 
   /** The engine passes on only the text of an exception in a scan. */
@@ -143,7 +106,10 @@ final class EngineConnection implements AutoCloseable {
       return result;
     } catch (SQLException e) {
       checkFailure();
-      throw EngineErrors.convertError(e);
+      throw functionFailure != null
+              && String.valueOf(e.getMessage()).contains(FUNCTION_FAILURE_MESSAGE)
+          ? functionFailure
+          : EngineErrors.convertError(e, plan.namesByAlias());
     } finally {
       releasePermit();
     }
@@ -175,39 +141,11 @@ final class EngineConnection implements AutoCloseable {
     try {
       connection.close();
     } catch (SQLException e) {
-      throw EngineErrors.convertError(e);
+      throw PostgresException.fromCause(e);
     }
   }
 
-  private static @Nullable Object convertValue(@Nullable Object value) throws SQLException {
-    return switch (value) {
-      case null -> null;
-      case OffsetDateTime time -> time.toInstant();
-      case Timestamp time -> time.toLocalDateTime();
-      case Array array -> {
-        List<@Nullable Object> elements = new ArrayList<>();
-        for (Object element : (Object[]) array.getArray()) {
-          elements.add(convertValue(element));
-        }
-        yield elements;
-      }
-      default -> value;
-    };
-  }
-
-  private String applyFunction(String functionName, String argument) {
-    return callEngine(
-        () -> {
-          try (ResultSet row =
-              control.executeQuery(
-                  "SELECT " + functionName + "(" + TextValues.quoteLiteral(argument) + ")")) {
-            row.next();
-            return row.getString(1);
-          }
-        });
-  }
-
-  private void checkFailure() {
+  void checkFailure() {
     if (scanFailure != null) {
       throw scanFailure;
     }

@@ -15,29 +15,23 @@ final class EngineErrors {
       Pattern.compile(
           "(?s)(?:.*\\nError: |Query failed: )?([\\w ]+) Error: (.*?)(?:\\s+LINE \\d+:.*)?");
 
+  private static final Pattern ALIAS = Pattern.compile(Engine.NAME_PREFIX + "\\d+");
+
   /** The first pattern that occurs in a message decides. */
   private static final List<Map.Entry<Pattern, SqlState>> STATES =
       List.of(
           createRule("expression depth", SqlState.LIMIT_EXCEEDED),
-          createRule("^Invalid Input: division by zero", SqlState.DIVISION_BY_ZERO),
           createRule("^Parser", SqlState.SYNTAX_ERROR),
           createRule("^Out of Range|out of range", SqlState.NUMBER_OUT_OF_RANGE),
-          createRule("^Conversion", SqlState.INVALID_TEXT),
-          createRule("^Not implemented", SqlState.NOT_SUPPORTED),
-          createRule("Referenced column|not have a column", SqlState.COLUMN_NOT_FOUND),
-          createRule("Referenced table", SqlState.TABLE_NOT_FOUND),
-          createRule("Ambiguous reference", SqlState.AMBIGUOUS_COLUMN),
+          createRule("^Conversion", SqlState.NUMBER_OUT_OF_RANGE),
           createRule("GROUP BY|aggregate", SqlState.INVALID_GROUPING),
-          createRule("No function matches|candidate function", SqlState.FUNCTION_NOT_FOUND),
-          createRule("Cannot (compare|mix)", SqlState.TYPE_MISMATCH),
           createRule("More than one row", SqlState.MORE_THAN_ONE_ROW),
-          createRule("^Catalog", SqlState.OBJECT_NOT_FOUND),
           createRule("^Binder", SqlState.INVALID_QUERY),
           createRule("^Invalid Input", SqlState.INVALID_ARGUMENT));
 
   private EngineErrors() {}
 
-  static PostgresException convertError(SQLException cause) {
+  static PostgresException convertError(SQLException cause, Map<String, String> namesByAlias) {
     Matcher message = MESSAGE.matcher(String.valueOf(cause.getMessage()));
     if (!message.matches()) {
       return PostgresException.fromCause(cause);
@@ -47,7 +41,14 @@ final class EngineErrors {
           "the gateway's memory for queries is used up; add a condition on window_end, or increase"
               + " the gateway's heap");
     }
-    String text = message.group(2).replaceAll("(?m)^\\s+at .*|" + Engine.NAME_PREFIX, "").strip();
+    String text =
+        ALIAS
+            .matcher(message.group(2).replaceAll("(?m)^\\s+at .*", "").strip())
+            .replaceAll(
+                alias -> Matcher.quoteReplacement(namesByAlias.getOrDefault(alias.group(), "")));
+    if (message.group(1).equals("Not implemented")) {
+      return SqlState.NOT_SUPPORTED.createError("this form of query is not supported: %s", text);
+    }
     return STATES.stream()
         .filter(rule -> rule.getKey().matcher(message.group(1) + ": " + text).find())
         .map(rule -> new PostgresException(rule.getValue(), text))

@@ -2,16 +2,15 @@ package dev.ridethrough.postgres.engine;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.postgres.engine.QueryPlan.Scan;
 import dev.ridethrough.postgres.type.SqlState;
+import dev.ridethrough.postgres.type.TextValues;
+import dev.ridethrough.postgres.value.Timestamps;
 import dev.ridethrough.runtime.result.RowCursor;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
-import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkWriter;
@@ -29,12 +28,7 @@ import org.jspecify.annotations.Nullable;
  * of the calling query, so no text can name the scan of another session.
  */
 final class ScanFunction
-    implements DuckDBTableFunction<ScanFunction.Scan, ScanFunction.State, Object> {
-  static final String NAME = Engine.NAME_PREFIX + "scan";
-
-  /** The engine may open it several times. */
-  record Scan(EngineConnection connection, List<Column> columns, Supplier<RowCursor> opener) {}
-
+    implements DuckDBTableFunction<QueryPlan.Scan, ScanFunction.State, Object> {
   /** One pass over a scan. */
   static final class State {
     private final int[] columnIndexes;
@@ -49,7 +43,7 @@ final class ScanFunction
   void registerFunction(Connection connection) throws SQLException {
     try (var builder = DuckDBFunctions.tableFunction()) {
       builder
-          .withName(NAME)
+          .withName(Engine.SCAN_FUNCTION_NAME)
           .withParameter(DuckDBColumnType.BIGINT)
           .withProjectionPushdown()
           .withFunction(this)
@@ -60,7 +54,7 @@ final class ScanFunction
   @Override
   public Scan bind(DuckDBTableFunctionBindInfo info) throws SQLException {
     Scan scan = EngineConnection.getCurrent().getScan(info.getParameter(0).getLong());
-    for (Column column : scan.columns) {
+    for (Column column : scan.columns()) {
       try (DuckDBLogicalType type = createType(column.type())) {
         info.addResultColumn(column.name(), type);
       }
@@ -79,18 +73,19 @@ final class ScanFunction
   @Override
   public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter output) {
     Scan scan = info.getBindData();
+    EngineConnection connection = EngineConnection.getCurrent();
     try {
-      scan.connection.yieldPermit();
+      connection.yieldPermit();
       return fillChunk(scan, info.getInitData(), output);
     } catch (RuntimeException e) {
-      scan.connection.recordFailure(e);
+      connection.recordFailure(e);
       throw e;
     }
   }
 
   private static int fillChunk(Scan scan, State state, DuckDBDataChunkWriter output) {
     if (state.cursor == null) {
-      state.cursor = scan.opener.get();
+      state.cursor = scan.opener().get();
     }
     @Nullable Object[][] rows = new Object[(int) output.capacity()][];
     int rowCount = 0;
@@ -107,7 +102,11 @@ final class ScanFunction
       // A negative index is the row ID that the engine requests if it needs no column.
       if (columnIndex >= 0) {
         fillVector(
-            output.vector(vectorIndex), scan.columns.get(columnIndex), rows, rowCount, columnIndex);
+            output.vector(vectorIndex),
+            scan.columns().get(columnIndex),
+            rows,
+            rowCount,
+            columnIndex);
       }
     }
     return rowCount;
@@ -122,19 +121,16 @@ final class ScanFunction
     if (column.type().kind() == ColumnType.Kind.VARCHAR) {
       @Nullable String[] texts = new String[rowCount];
       for (int index = 0; index < rowCount; index++) {
-        texts[index] = (String) rows[index][columnIndex];
+        texts[index] =
+            rows[index][columnIndex] instanceof String text ? TextValues.escapeNul(text) : null;
       }
       vector.setStrings(0, texts);
       return;
     }
-    OffsetDateTime time = null;
     for (int index = 0; index < rowCount; index++) {
       Object value = rows[index][columnIndex];
       if (value instanceof Instant instant) {
-        if (time == null || instant != rows[index - 1][columnIndex]) {
-          time = instant.atOffset(ZoneOffset.UTC);
-        }
-        vector.setOffsetDateTime(index, time);
+        vector.setLong(index, Timestamps.convertToMicros(instant));
       } else if (value instanceof Number number) {
         setNumber(vector, index, column, number);
       } else if (value instanceof Boolean flag) {
@@ -167,12 +163,11 @@ final class ScanFunction
   private static DuckDBLogicalType createType(ColumnType type) throws SQLException {
     return switch (type.kind()) {
       case INT -> DuckDBLogicalType.of(DuckDBColumnType.INTEGER);
-      case BIGINT -> DuckDBLogicalType.of(DuckDBColumnType.BIGINT);
-      case DECIMAL -> DuckDBLogicalType.decimal(type.precision(), type.scale());
+      case BIGINT, TIMESTAMP -> DuckDBLogicalType.of(DuckDBColumnType.BIGINT);
+      case DECIMAL -> DuckDBLogicalType.decimal(Engine.MAX_PRECISION, type.scale());
       case DOUBLE -> DuckDBLogicalType.of(DuckDBColumnType.DOUBLE);
       case VARCHAR -> DuckDBLogicalType.of(DuckDBColumnType.VARCHAR);
       case BOOLEAN -> DuckDBLogicalType.of(DuckDBColumnType.BOOLEAN);
-      case TIMESTAMP -> DuckDBLogicalType.of(DuckDBColumnType.TIMESTAMP_WITH_TIME_ZONE);
     };
   }
 }

@@ -70,7 +70,7 @@ public record Settings(SortedMap<String, String> values) {
           "TimeZone", "UTC",
           "statement_timeout", "30s");
 
-  private static final Set<String> UTF8_NAMES = Set.of("utf8", "utf-8", "unicode", "sql_ascii");
+  private static final Set<String> UTF8_NAMES = Set.of("utf8", "unicode", "sqlascii");
   private static final String ALL_SCHEMAS = "*";
 
   /** By default the search path has every job, so that psql's {@code \dt} lists all tables. */
@@ -103,7 +103,8 @@ public record Settings(SortedMap<String, String> values) {
           }
           case "search_path" -> value;
           case String inertName when INERT_DEFAULTS.containsKey(inertName) -> value;
-          case "client_encoding" -> UTF8_NAMES.contains(lowerCaseValue) ? currentValue : null;
+          case "client_encoding" ->
+              UTF8_NAMES.contains(lowerCaseValue.replaceAll("[^a-z0-9]", "")) ? currentValue : null;
           case "datestyle" -> lowerCaseValue.startsWith("iso") ? currentValue : null;
           default -> value.equalsIgnoreCase(currentValue) ? currentValue : null;
         };

@@ -86,6 +86,15 @@ public final class RemoteResultSource implements ResultSource, AutoCloseable {
   }
 
   @Override
+  public boolean hasPendingWindows(QueryHandle query, long fromEndMillis, long toEndMillis) {
+    return sendRequest(
+            createRequest(Operation.CHECK_PENDING_WINDOWS, query)
+                .writeLong(fromEndMillis)
+                .writeLong(toEndMillis))
+        .readBoolean();
+  }
+
+  @Override
   public Page readLatest(QueryHandle query) {
     return new Page(
         readResults(sendRequest(createRequest(Operation.READ_LATEST, query)), query), true);

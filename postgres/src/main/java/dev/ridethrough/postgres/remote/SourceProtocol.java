@@ -31,6 +31,7 @@ final class SourceProtocol {
     LIST_QUERIES,
     READ_PLAN,
     READ_PAGE,
+    CHECK_PENDING_WINDOWS,
     READ_LATEST,
     OPEN_SUBSCRIPTION,
     POLL_BATCH,

@@ -95,6 +95,9 @@ public final class SourceServer {
           writePage(
               response,
               source.readPage(readQuery(request), request.readLong(), request.readLong()));
+      case CHECK_PENDING_WINDOWS ->
+          response.writeBoolean(
+              source.hasPendingWindows(readQuery(request), request.readLong(), request.readLong()));
       case READ_LATEST -> writePage(response, source.readLatest(readQuery(request)));
       case OPEN_SUBSCRIPTION ->
           SourceProtocol.writeSubscription(response, source.openSubscription(readQuery(request)));

@@ -2,18 +2,19 @@ package dev.ridethrough.postgres.session;
 
 import static dev.ridethrough.postgres.transport.Messages.readString;
 
-import dev.ridethrough.postgres.engine.EngineQuery;
+import dev.ridethrough.postgres.compiler.QueryCompiler;
 import dev.ridethrough.postgres.session.SessionState.PreparedStatement;
 import dev.ridethrough.postgres.statement.Statement;
 import dev.ridethrough.postgres.statement.StatementParser;
 import dev.ridethrough.postgres.statement.Token;
 import dev.ridethrough.postgres.transport.MessageWriter;
 import dev.ridethrough.postgres.type.Field;
-import dev.ridethrough.postgres.type.ParameterLiterals;
+import dev.ridethrough.postgres.type.Parameter;
 import dev.ridethrough.postgres.type.PostgresType;
 import dev.ridethrough.postgres.type.SqlState;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -37,7 +38,7 @@ record ExtendedProtocol(StatementRunner runner, SessionState state, MessageWrite
     while (typeOids.size() < Math.min(parameterCount, MAX_PARAMETER_COUNT)) {
       typeOids.add(UNSPECIFIED_OID);
     }
-    state.addStatement(name, new PreparedStatement(sql, typeOids));
+    state.addStatement(name, new PreparedStatement(sql, typeOids, null));
     writer.writeMessage('1');
   }
 
@@ -53,7 +54,7 @@ record ExtendedProtocol(StatementRunner runner, SessionState state, MessageWrite
           parameterCount, prepared.parameterTypeOids().size());
     }
     checkFlagCount(binaryFlags, parameterCount);
-    List<String> parameters = new ArrayList<>();
+    List<Parameter> parameters = new ArrayList<>();
     for (int index = 0; index < parameterCount; index++) {
       boolean isBinary =
           !binaryFlags.isEmpty() && binaryFlags.get(binaryFlags.size() == 1 ? 0 : index);
@@ -62,7 +63,7 @@ record ExtendedProtocol(StatementRunner runner, SessionState state, MessageWrite
         prepared = inferParameterTypes(statementName);
       }
       parameters.add(
-          ParameterLiterals.formatLiteral(
+          Parameter.readParameter(
               prepared.parameterTypeOids().get(index),
               isBinary,
               length < 0 ? null : body.readSlice(length)));
@@ -70,6 +71,9 @@ record ExtendedProtocol(StatementRunner runner, SessionState state, MessageWrite
     List<Boolean> resultFlags = readBinaryFlags(body);
     Portal portal = runner.openPortal(portalName, parseStatement(prepared.sql()), parameters);
     if (portal.fields != null) {
+      if (portal.statement instanceof Statement.Select) {
+        state.checkColumns(statementName, portal.fields);
+      }
       checkFlagCount(resultFlags, portal.fields.size());
       portal.binaryFlags = resultFlags;
     }
@@ -86,10 +90,11 @@ record ExtendedProtocol(StatementRunner runner, SessionState state, MessageWrite
     }
     PreparedStatement prepared = inferParameterTypes(name);
     List<Integer> typeOids = prepared.parameterTypeOids();
-    List<Field> fields =
-        runner.describeStatement(
-            parseStatement(prepared.sql()),
-            typeOids.stream().map(ExtendedProtocol::formatPlaceholder).toList());
+    Statement statement = parseStatement(prepared.sql());
+    List<Field> fields = runner.describeStatement(statement, createPlaceholders(typeOids));
+    if (fields != null && statement instanceof Statement.Select) {
+      state.checkColumns(name, fields);
+    }
     writer.writeMessage(
         't', output -> typeOids.forEach(output.writeShort(typeOids.size())::writeInt));
     writeDescription(fields, _ -> false);
@@ -115,32 +120,20 @@ record ExtendedProtocol(StatementRunner runner, SessionState state, MessageWrite
     PreparedStatement prepared = state.getStatement(statementName);
     Statement statement = parseStatement(prepared.sql());
     List<Integer> typeOids = new ArrayList<>(prepared.parameterTypeOids());
-    List<Integer> untypedNumbers =
-        listParameterNumbers(statement).stream()
-            .filter(
-                number ->
-                    number >= 1
-                        && number <= typeOids.size()
-                        && typeOids.get(number - 1) == UNSPECIFIED_OID)
-            .toList();
-    if (!untypedNumbers.isEmpty()) {
-      List<String> parameters =
-          IntStream.range(0, typeOids.size())
-              .mapToObj(
-                  index ->
-                      untypedNumbers.contains(index + 1)
-                          ? "$" + (untypedNumbers.indexOf(index + 1) + 1)
-                          : formatPlaceholder(typeOids.get(index)))
-              .toList();
-      try (EngineQuery query = runner.planQuery(listQueryTokens(statement), parameters)) {
-        List<PostgresType> types = query.inferParameterTypes();
-        for (int index = 0; index < types.size(); index++) {
-          typeOids.set(untypedNumbers.get(index) - 1, types.get(index).getOid());
+    if (typeOids.contains(UNSPECIFIED_OID)) {
+      List<Token> tokens = listQueryTokens(statement);
+      List<Integer> inferredOids =
+          tokens.isEmpty()
+              ? Collections.nCopies(typeOids.size(), PostgresType.TEXT.getOid())
+              : QueryCompiler.inferParameterTypes(
+                  runner.createContext(), tokens, createPlaceholders(typeOids));
+      for (int index = 0; index < typeOids.size(); index++) {
+        if (typeOids.get(index) == UNSPECIFIED_OID) {
+          typeOids.set(index, inferredOids.get(index));
         }
       }
     }
-    typeOids.replaceAll(oid -> oid == UNSPECIFIED_OID ? PostgresType.TEXT.getOid() : oid);
-    PreparedStatement typed = new PreparedStatement(prepared.sql(), typeOids);
+    PreparedStatement typed = new PreparedStatement(prepared.sql(), typeOids, prepared.fields());
     state.replaceStatement(statementName, typed);
     return typed;
   }
@@ -153,8 +146,8 @@ record ExtendedProtocol(StatementRunner runner, SessionState state, MessageWrite
     }
   }
 
-  private static String formatPlaceholder(int typeOid) {
-    return ParameterLiterals.formatLiteral(typeOid, false, null);
+  private static List<Parameter> createPlaceholders(List<Integer> typeOids) {
+    return typeOids.stream().map(oid -> Parameter.readParameter(oid, false, null)).toList();
   }
 
   private static Statement parseStatement(String sql) {

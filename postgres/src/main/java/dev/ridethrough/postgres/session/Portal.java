@@ -4,6 +4,7 @@ import dev.ridethrough.postgres.engine.EngineQuery;
 import dev.ridethrough.postgres.engine.RowFeed;
 import dev.ridethrough.postgres.statement.Statement;
 import dev.ridethrough.postgres.type.Field;
+import dev.ridethrough.postgres.type.Parameter;
 import dev.ridethrough.runtime.result.RowCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement with its parameters, and a query's position in its rows. A cursor is a portal. */
 final class Portal {
   final Statement statement;
-  final List<String> parameters;
+  final List<Parameter> parameters;
 
   /** Null if the statement returns no rows. */
   @Nullable List<Field> fields;
@@ -23,10 +24,10 @@ final class Portal {
   boolean isHeld;
 
   private @Nullable RowCursor rows;
-  private boolean hasPendingWarning;
+  private @Nullable String warning;
   private boolean hasWarned;
 
-  Portal(Statement statement, List<String> parameters) {
+  Portal(Statement statement, List<Parameter> parameters) {
     this.statement = statement;
     this.parameters = parameters;
   }
@@ -57,12 +58,12 @@ final class Portal {
     return row;
   }
 
-  /** Returns true once, if the rows so far may hide that their input is inexact. */
-  boolean takeWarning() {
+  /** Returns at most once why the rows so far may be inexact without showing it. */
+  @Nullable String takeWarning() {
     updateWarning();
-    boolean isNew = hasPendingWarning && !hasWarned;
-    hasWarned |= isNew;
-    return isNew;
+    String newWarning = hasWarned ? null : warning;
+    hasWarned = warning != null;
+    return newWarning;
   }
 
   void closeRows() {
@@ -74,6 +75,8 @@ final class Portal {
   }
 
   private void updateWarning() {
-    hasPendingWarning |= rows instanceof EngineQuery query && query.hasHiddenInexactRows();
+    if (warning == null && rows instanceof EngineQuery query) {
+      warning = query.findWarning();
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.ridethrough.postgres.session;
 import dev.ridethrough.postgres.engine.Settings;
 import dev.ridethrough.postgres.statement.Statement;
 import dev.ridethrough.postgres.statement.Statement.Transaction.Action;
+import dev.ridethrough.postgres.type.Field;
 import dev.ridethrough.postgres.type.SqlState;
 import java.time.Instant;
 import java.util.HashMap;
@@ -35,8 +36,12 @@ final class SessionState {
     }
   }
 
-  /** It keeps the text, which is far smaller than its tokens. A type of 0 is not specified. */
-  record PreparedStatement(String sql, List<Integer> parameterTypeOids) {
+  /**
+   * It keeps the text, which is far smaller than its tokens. A type of 0 is not specified. {@code
+   * fields} are null until the statement is first described or bound.
+   */
+  record PreparedStatement(
+      String sql, List<Integer> parameterTypeOids, @Nullable List<Field> fields) {
     private int computeLength() {
       return PREPARED_OVERHEAD_LENGTH + sql.length() + parameterTypeOids.size();
     }
@@ -147,6 +152,17 @@ final class SessionState {
           "prepared statement \"%s\" does not exist", name);
     }
     return statement;
+  }
+
+  /** A client decodes rows by the first description, but an update of a job may change columns. */
+  void checkColumns(String statementName, List<Field> fields) {
+    PreparedStatement statement = getStatement(statementName);
+    if (statement.fields == null) {
+      replaceStatement(
+          statementName, new PreparedStatement(statement.sql, statement.parameterTypeOids, fields));
+    } else if (!statement.fields.equals(fields)) {
+      throw SqlState.STALE_STATEMENT.createError("cached plan must not change result type");
+    }
   }
 
   void replaceStatement(String name, PreparedStatement statement) {

@@ -1,14 +1,18 @@
 package dev.ridethrough.postgres.session;
 
+import dev.ridethrough.postgres.compiler.QueryCompiler;
 import dev.ridethrough.postgres.engine.Catalog;
 import dev.ridethrough.postgres.engine.Engine;
 import dev.ridethrough.postgres.engine.EngineQuery;
+import dev.ridethrough.postgres.engine.QueryPlan;
 import dev.ridethrough.postgres.engine.RowFeed;
 import dev.ridethrough.postgres.engine.StatementContext;
 import dev.ridethrough.postgres.statement.Statement;
 import dev.ridethrough.postgres.statement.Token;
 import dev.ridethrough.postgres.transport.MessageWriter;
 import dev.ridethrough.postgres.type.Field;
+import dev.ridethrough.postgres.type.Parameter;
+import dev.ridethrough.postgres.type.PostgresException;
 import dev.ridethrough.postgres.type.PostgresType;
 import dev.ridethrough.postgres.type.SqlState;
 import dev.ridethrough.runtime.api.ResultSource;
@@ -29,7 +33,7 @@ record StatementRunner(
     SessionState state,
     MessageWriter writer) {
   /** Plans a query, and adds its portal to the session. */
-  Portal openPortal(String name, Statement statement, List<String> parameters) {
+  Portal openPortal(String name, Statement statement, List<Parameter> parameters) {
     state.checkStatementAllowed(statement);
     Portal portal = new Portal(statement, parameters);
     state.addPortal(name, portal);
@@ -43,23 +47,23 @@ record StatementRunner(
   }
 
   /** Returns null if {@code statement} has no rows. */
-  @Nullable List<Field> describeStatement(Statement statement, List<String> parameters) {
+  @Nullable List<Field> describeStatement(Statement statement, List<Parameter> parameters) {
+    if (statement instanceof Statement.Select(List<Token> tokens)) {
+      return QueryCompiler.compileStatement(createContext(), tokens, parameters).fields();
+    }
     Portal portal = new Portal(statement, parameters);
     openRows(portal);
     portal.closeRows();
     return portal.fields;
   }
 
-  EngineQuery planQuery(List<Token> tokens, List<String> parameters) {
-    return new EngineQuery(
-        engine,
-        new StatementContext(
-            createCatalog(),
-            state.getSettings(),
-            login.cancellation(),
-            state.readTransactionTime()),
-        tokens,
-        parameters);
+  StatementContext createContext() {
+    return new StatementContext(
+        createCatalog(),
+        state.getSettings(),
+        login.cancellation(),
+        state.readTransactionTime(),
+        engine.catalogTables());
   }
 
   /** {@code maxRowCount} suspends a query's portal. */
@@ -108,6 +112,7 @@ record StatementRunner(
         state.removeStatements(name);
         writer.writeCommandComplete(name == null ? "DEALLOCATE ALL" : "DEALLOCATE");
       }
+      case Statement.Unlisten _ -> writer.writeCommandComplete("UNLISTEN");
       case Statement.Discard _ -> {
         state.closePortals(null);
         state.removeStatements(null);
@@ -120,8 +125,8 @@ record StatementRunner(
   private void openRows(Portal portal) {
     switch (portal.statement) {
       case Statement.Select(List<Token> tokens) -> {
-        EngineQuery query = planQuery(tokens, portal.parameters);
-        portal.setRows(query.getFields(), query);
+        QueryPlan plan = QueryCompiler.compileStatement(createContext(), tokens, portal.parameters);
+        portal.setRows(plan.fields(), new EngineQuery(engine, plan, login.cancellation()));
       }
       case Statement.Subscribe subscribe -> {
         Catalog catalog = createCatalog();
@@ -150,7 +155,7 @@ record StatementRunner(
         writer.writeMessage('D', body -> encoder.writeDataRow(body, row, portal::isBinaryColumn));
   }
 
-  private void copyRows(Statement.Copy copy, List<String> parameters) {
+  private void copyRows(Statement.Copy copy, List<Parameter> parameters) {
     Portal portal = openPortal("", copy.query(), parameters);
     List<Field> fields = Objects.requireNonNull(portal.fields);
     RowEncoder encoder = new RowEncoder(fields, state.getSettings().getZone());
@@ -178,11 +183,14 @@ record StatementRunner(
       @Nullable Duration timeout,
       Consumer<@Nullable Object[]> rowWriter) {
     long rowCount = 0;
+    boolean isWaiting = false;
     try {
       while (rowCount < maxRowCount) {
         @Nullable Object[] row = portal.readRow();
         if (row == null && rowCount == 0 && portal.findFeed() instanceof RowFeed feed) {
+          isWaiting = true;
           awaitRows(feed, timeout);
+          isWaiting = false;
           row = portal.readRow();
         }
         if (row == null) {
@@ -192,15 +200,14 @@ record StatementRunner(
         rowCount++;
       }
     } catch (RuntimeException e) {
-      state.discardPortal(portal);
+      // A subscription that fails while it waits keeps its position.
+      if (!isWaiting) {
+        state.discardPortal(portal);
+      }
       throw e;
     }
-    if (portal.takeWarning()) {
-      writer.writeReport(
-          "WARNING",
-          SqlState.WARNING.createError(
-              "the statement has read approximate or unavailable rows, so its result may be inexact"
-                  + " or incomplete; see the column status"));
+    if (portal.takeWarning() instanceof String warning) {
+      writer.writeReport("WARNING", new PostgresException(SqlState.WARNING, warning));
     }
     return rowCount;
   }

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A parsed statement. The engine parses the inside of a {@link Select}. */
+/** A parsed statement. The inside of a {@link Select} is parsed when it is compiled. */
 public sealed interface Statement {
   /** A statement that has rows of its own. */
   sealed interface Query extends Statement {}
@@ -36,6 +36,9 @@ public sealed interface Statement {
 
   /** A null {@code name} stands for all settings, and a null {@code value} for the default. */
   record Set(@Nullable String name, @Nullable String value, boolean isLocal) implements Statement {}
+
+  /** UNLISTEN, with which pools reset a session. No session can listen. */
+  record Unlisten() implements Statement {}
 
   /** DISCARD ALL. */
   record Discard() implements Statement {}

@@ -3,7 +3,6 @@ package dev.ridethrough.postgres.statement;
 import dev.ridethrough.postgres.statement.Statement.Transaction;
 import dev.ridethrough.postgres.statement.Statement.Transaction.Action;
 import dev.ridethrough.postgres.statement.Token.Kind;
-import dev.ridethrough.postgres.type.PostgresException;
 import dev.ridethrough.postgres.type.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Parses the statements around queries: transactions, settings, cursors, COPY and SUBSCRIBE. */
 public final class StatementParser {
@@ -33,13 +31,16 @@ public final class StatementParser {
           "analyze",
           "lock");
   private static final Set<String> UNSUPPORTED_KEYWORDS =
-      Set.of("explain", "prepare", "execute", "listen", "unlisten", "notify", "call", "do");
+      Set.of("explain", "prepare", "execute", "listen", "notify", "call", "do");
 
-  private final List<Token> tokens;
-  private int index;
+  private static final String[] COMMAND_KEYWORDS =
+      "begin start commit end rollback abort savepoint release set reset show discard deallocate declare fetch move close copy unlisten subscribe"
+          .split(" ");
+
+  private final TokenReader tokens;
 
   private StatementParser(List<Token> tokens) {
-    this.tokens = tokens;
+    this.tokens = new TokenReader(tokens);
   }
 
   /** Text without a statement gives one {@link Statement.Empty}. */
@@ -48,13 +49,28 @@ public final class StatementParser {
     for (List<Token> tokens : Lexer.splitStatements(sql)) {
       StatementParser parser = new StatementParser(tokens);
       statements.add(parser.parseStatement());
-      parser.expectEnd();
+      parser.tokens.expectEnd();
     }
     return statements.isEmpty() ? List.of(new Statement.Empty()) : statements;
   }
 
+  /** Returns the parts of a name such as {@code grid."Load"}. */
+  public static List<String> parseQualifiedName(String text) {
+    TokenReader tokens =
+        new TokenReader(Lexer.splitStatements(text).stream().flatMap(List::stream).toList());
+    List<String> parts = new ArrayList<>();
+    do {
+      parts.add(tokens.readName());
+    } while (tokens.acceptText("."));
+    tokens.expectEnd();
+    return parts;
+  }
+
   private Statement parseStatement() {
-    String keyword = readToken().text();
+    if (!tokens.hasText(COMMAND_KEYWORDS)) {
+      return parseQuery();
+    }
+    String keyword = tokens.readToken().text();
     return switch (keyword) {
       case "begin", "start" -> parseTransaction(Action.BEGIN);
       case "commit", "end" -> parseTransaction(Action.COMMIT);
@@ -62,38 +78,38 @@ public final class StatementParser {
       case "savepoint" -> parseSavepoint(Action.SAVEPOINT);
       case "release" -> parseSavepoint(Action.RELEASE);
       case "set" -> parseSet();
-      case "reset" -> new Statement.Set(acceptText("all") ? null : readSettingName(), null, false);
+      case "reset" ->
+          new Statement.Set(tokens.acceptText("all") ? null : readSettingName(), null, false);
       case "show" -> new Statement.Show(readSettingName());
       case "discard" -> {
-        expectText("all");
+        tokens.expectText("all");
         yield new Statement.Discard();
       }
       case "deallocate" -> {
-        acceptText("prepare");
-        yield new Statement.Deallocate(acceptText("all") ? null : readName());
+        tokens.acceptText("prepare");
+        yield new Statement.Deallocate(tokens.acceptText("all") ? null : tokens.readName());
       }
       case "declare" -> parseDeclare();
       case "fetch", "move" -> parseFetch(keyword.equals("move"));
-      case "close" -> new Statement.Close(acceptText("all") ? null : readName());
+      case "close" -> new Statement.Close(tokens.acceptText("all") ? null : tokens.readName());
       case "copy" -> parseCopy();
-      case "subscribe" ->
+      case "unlisten" -> {
+        tokens.readToken();
+        yield new Statement.Unlisten();
+      }
+      default ->
           throw SqlState.NOT_SUPPORTED.createError(
               "SUBSCRIBE never ends; use COPY (SUBSCRIBE ...) TO STDOUT, or DECLARE c CURSOR FOR"
                   + " SUBSCRIBE ... with FETCH");
-      default -> parseQuery(tokens);
     };
   }
 
-  /** Parses {@code queryTokens}, and consumes the rest of the statement if they end it. */
-  private Statement.Query parseQuery(List<Token> queryTokens) {
-    if (!queryTokens.isEmpty() && queryTokens.getLast() == tokens.getLast()) {
-      index = tokens.size();
+  /** Consumes all tokens. */
+  private Statement.Query parseQuery() {
+    if (tokens.hasText("select", "with", "values", "table", "(")) {
+      return new Statement.Select(tokens.readRest());
     }
-    StatementParser parser = new StatementParser(queryTokens);
-    if (parser.acceptText("select", "with", "values", "table", "(")) {
-      return new Statement.Select(List.copyOf(queryTokens));
-    }
-    String keyword = parser.readToken().text();
+    String keyword = tokens.peekToken(0).text();
     if (WRITE_KEYWORDS.contains(keyword)) {
       throw SqlState.READ_ONLY.createError(
           "cannot execute %s, because results are read-only", keyword.toUpperCase(Locale.ROOT));
@@ -102,21 +118,20 @@ public final class StatementParser {
       throw SqlState.NOT_SUPPORTED.createError(
           "%s is not supported", keyword.toUpperCase(Locale.ROOT));
     }
-    parser.index = 0;
-    parser.expectText("subscribe");
-    parser.acceptText("to");
-    String name = parser.readName();
+    tokens.expectText("subscribe");
+    tokens.acceptText("to");
+    String name = tokens.readName();
     Statement.Query query =
-        parser.acceptText(".")
-            ? new Statement.Subscribe(name, parser.readName())
+        tokens.acceptText(".")
+            ? new Statement.Subscribe(name, tokens.readName())
             : new Statement.Subscribe(null, name);
-    parser.expectEnd();
+    tokens.expectEnd();
     return query;
   }
 
   private Statement parseTransaction(Action action) {
-    acceptText("work", "transaction");
-    if (action == Action.ROLLBACK && acceptText("to")) {
+    tokens.acceptText("work", "transaction");
+    if (action == Action.ROLLBACK && tokens.acceptText("to")) {
       return parseSavepoint(Action.ROLLBACK_TO_SAVEPOINT);
     }
     if (action == Action.BEGIN) {
@@ -126,18 +141,18 @@ public final class StatementParser {
   }
 
   private Statement parseSavepoint(Action action) {
-    acceptText("savepoint");
-    readName();
+    tokens.acceptText("savepoint");
+    tokens.readName();
     return new Transaction(action);
   }
 
   private void parseTransactionModes() {
-    while (index < tokens.size()) {
-      if (acceptText("repeatable", "serializable")) {
+    while (tokens.hasMore()) {
+      if (tokens.acceptText("repeatable", "serializable")) {
         throw SqlState.NOT_SUPPORTED.createError(
             "each statement reads the current results, so the isolation level is READ COMMITTED");
       }
-      expectText(
+      tokens.expectText(
           "isolation",
           "level",
           "read",
@@ -152,38 +167,38 @@ public final class StatementParser {
   }
 
   private Statement parseSet() {
-    boolean isLocal = acceptText("local");
-    acceptText("session");
-    if (acceptText("characteristics")) {
-      expectText("as");
+    boolean isLocal = tokens.acceptText("local");
+    tokens.acceptText("session");
+    if (tokens.acceptText("characteristics")) {
+      tokens.expectText("as");
     }
-    if (acceptText("transaction")) {
+    if (tokens.acceptText("transaction")) {
       parseTransactionModes();
       return new Statement.Set("transaction_isolation", null, isLocal);
     }
     String name = readSettingName();
-    acceptText("to", "=");
-    if (acceptText("default", "local")) {
+    tokens.acceptText("to", "=");
+    if (tokens.acceptText("default", "local")) {
       return new Statement.Set(name, null, isLocal);
     }
     List<String> values = new ArrayList<>();
     do {
-      values.add((acceptText("-") ? "-" : "") + readToken().text());
-    } while (acceptText(","));
+      values.add((tokens.acceptText("-") ? "-" : "") + tokens.readToken().text());
+    } while (tokens.acceptText(","));
     return new Statement.Set(name, String.join(", ", values), isLocal);
   }
 
   private String readSettingName() {
-    if (acceptText("time")) {
-      expectText("zone");
+    if (tokens.acceptText("time")) {
+      tokens.expectText("zone");
       return "timezone";
     }
-    if (acceptText("transaction")) {
-      expectText("isolation");
-      expectText("level");
+    if (tokens.acceptText("transaction")) {
+      tokens.expectText("isolation");
+      tokens.expectText("level");
       return "transaction_isolation";
     }
-    String name = readName().toLowerCase(Locale.ROOT);
+    String name = tokens.readName().toLowerCase(Locale.ROOT);
     return switch (name) {
       case "names" -> "client_encoding";
       case "schema" -> "search_path";
@@ -192,78 +207,79 @@ public final class StatementParser {
   }
 
   private Statement parseDeclare() {
-    String name = readName();
-    acceptText("asensitive", "insensitive");
-    if (acceptText("no")) {
-      expectText("scroll");
+    String name = tokens.readName();
+    tokens.acceptText("asensitive", "insensitive");
+    if (tokens.acceptText("no")) {
+      tokens.expectText("scroll");
     }
-    if (acceptText("scroll", "binary")) {
+    if (tokens.acceptText("scroll", "binary")) {
       throw SqlState.NOT_SUPPORTED.createError("a cursor cannot be SCROLL or BINARY");
     }
-    expectText("cursor");
-    boolean isHeld = acceptText("with");
-    if (isHeld || acceptText("without")) {
-      expectText("hold");
+    tokens.expectText("cursor");
+    boolean isHeld = tokens.acceptText("with");
+    if (isHeld || tokens.acceptText("without")) {
+      tokens.expectText("hold");
     }
-    expectText("for");
-    return new Statement.Declare(name, parseQuery(tokens.subList(index, tokens.size())), isHeld);
+    tokens.expectText("for");
+    return new Statement.Declare(name, parseQuery(), isHeld);
   }
 
   private Statement parseFetch(boolean isMove) {
-    if (acceptText("prior", "first", "last", "absolute", "relative", "backward", "-")) {
+    if (tokens.acceptText("prior", "first", "last", "absolute", "relative", "backward", "-")) {
       throw SqlState.NOT_SUPPORTED.createError("a cursor can only move forward");
     }
-    acceptText("forward", "next");
+    tokens.acceptText("forward", "next");
     long maxRowCount = 1;
-    if (acceptText("all")) {
+    if (tokens.acceptText("all")) {
       maxRowCount = Long.MAX_VALUE;
-    } else if (index < tokens.size() && tokens.get(index).text().matches("\\d{1,18}")) {
-      maxRowCount = Long.parseLong(readToken().text());
+    } else if (tokens.peekToken(0).text().matches("\\d{1,18}")) {
+      maxRowCount = Long.parseLong(tokens.readToken().text());
     }
-    acceptText("from", "in");
-    String name = readName();
+    tokens.acceptText("from", "in");
+    String name = tokens.readName();
     Duration timeout = null;
-    if (acceptText("with")) {
-      expectText("(");
-      expectText("timeout");
-      acceptText("=");
-      timeout = Durations.parseDuration("timeout", readToken().text());
-      expectText(")");
+    if (tokens.acceptText("with")) {
+      tokens.expectText("(");
+      tokens.expectText("timeout");
+      tokens.acceptText("=");
+      timeout = Durations.parseDuration("timeout", tokens.readToken().text());
+      tokens.expectText(")");
     }
     return new Statement.Fetch(name, maxRowCount, timeout, isMove);
   }
 
   private Statement parseCopy() {
-    int startIndex = index;
+    List<Token> source = new ArrayList<>();
     int depth = 0;
-    while (depth > 0 || !acceptText("to")) {
-      if (depth == 0 && acceptText("from")) {
+    while (depth > 0 || !tokens.acceptText("to")) {
+      if (depth == 0 && tokens.acceptText("from")) {
         throw SqlState.READ_ONLY.createError(
             "cannot execute COPY FROM, because results are read-only");
       }
-      Token token = readToken();
+      Token token = tokens.readToken();
+      source.add(token);
       depth += token.matchesText("(") ? 1 : token.matchesText(")") ? -1 : 0;
     }
-    List<Token> source = tokens.subList(startIndex, index - 1);
+
     Statement.Query query =
         source.size() > 1 && source.getFirst().matchesText("(")
-            ? parseQuery(source.subList(1, source.size() - 1))
+            ? new StatementParser(source.subList(1, source.size() - 1)).parseQuery()
             : new Statement.Select(
                 Stream.concat(Stream.of(new Token(Kind.WORD, "table")), source.stream()).toList());
-    if (!acceptText("stdout")) {
+    if (!tokens.acceptText("stdout")) {
       throw SqlState.PERMISSION_DENIED.createError(
           "COPY writes only to STDOUT; psql's \\copy saves that in a file");
     }
     boolean isCsv = false;
     boolean hasHeader = false;
-    while (index < tokens.size()) {
-      String option = readToken().text().toLowerCase(Locale.ROOT);
+    while (tokens.hasMore()) {
+      String option = tokens.readToken().text().toLowerCase(Locale.ROOT);
       switch (option) {
         case "with", "(", ")", ",", "format", "text" -> {}
         case "csv" -> isCsv = true;
         case "header" -> {
-          hasHeader = !acceptText("false", "off");
-          acceptText("true", "on");
+          hasHeader = !tokens.acceptText("false", "off");
+          tokens.acceptText("true", "on");
         }
         default ->
             throw SqlState.NOT_SUPPORTED.createError(
@@ -271,48 +287,5 @@ public final class StatementParser {
       }
     }
     return new Statement.Copy(query, isCsv, hasHeader);
-  }
-
-  private String readName() {
-    @Nullable Kind kind = index < tokens.size() ? tokens.get(index).kind() : null;
-    if (kind != Kind.WORD && kind != Kind.QUOTED_IDENTIFIER) {
-      throw createSyntaxError();
-    }
-    return readToken().text();
-  }
-
-  private Token readToken() {
-    if (index == tokens.size()) {
-      throw createSyntaxError();
-    }
-    return tokens.get(index++);
-  }
-
-  /** Consumes the next token if it is one of {@code alternatives}. */
-  private boolean acceptText(String... alternatives) {
-    if (index < tokens.size() && Stream.of(alternatives).anyMatch(tokens.get(index)::matchesText)) {
-      index++;
-      return true;
-    }
-    return false;
-  }
-
-  private void expectText(String... alternatives) {
-    if (!acceptText(alternatives)) {
-      throw createSyntaxError();
-    }
-  }
-
-  private void expectEnd() {
-    if (index < tokens.size()) {
-      throw createSyntaxError();
-    }
-  }
-
-  private PostgresException createSyntaxError() {
-    return index == tokens.size()
-        ? SqlState.SYNTAX_ERROR.createError("syntax error at end of input")
-        : SqlState.SYNTAX_ERROR.createError(
-            "syntax error at or near \"%s\"", tokens.get(index).formatSql());
   }
 }

@@ -1,6 +1,7 @@
 package dev.ridethrough.postgres.statement;
 
 import dev.ridethrough.postgres.type.TextValues;
+import java.util.List;
 
 /** A lexical element. {@code text} is unquoted, and in lower case for a word. */
 public record Token(Kind kind, String text) {
@@ -13,6 +14,14 @@ public record Token(Kind kind, String text) {
     /** Its text is the parameter's number. */
     PARAMETER,
     SYMBOL
+  }
+
+  /** Returns {@code name} as PostgreSQL's {@code quote_ident} does. */
+  public static String quoteIfNeeded(String name) {
+    return name.matches("[a-z_][a-z0-9_]*")
+            && new TokenReader(List.of(new Token(Kind.WORD, name))).hasIdentifier()
+        ? name
+        : TextValues.quoteIdentifier(name);
   }
 
   /** Returns whether this is the keyword or symbol {@code expectedText}. */

@@ -32,6 +32,11 @@ public final class Messages {
           writeString(body, "S" + severity);
           writeString(body, "V" + severity);
           writeString(body, "C" + report.getState().getCode());
+          if (report.getState() == SqlState.STALE_STATEMENT) {
+            // By this name of PostgreSQL's routine, pgJDBC and asyncpg know to prepare the
+            // statement again.
+            writeString(body, "RRevalidateCachedQuery");
+          }
           writeString(body, "M" + report.getMessage()).writeByte(0);
         });
   }

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.nio.charset.CharacterCodingException;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -15,8 +15,6 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's binary format of values. */
@@ -26,12 +24,6 @@ public final class BinaryValues {
   private static final BigInteger NUMERIC_BASE = BigInteger.valueOf(10_000);
   private static final int NUMERIC_NEGATIVE = 0x4000;
   private static final int MAX_NUMERIC_GROUP_COUNT = 100;
-
-  /** The text of an interval, as the engine writes it. */
-  private static final Pattern INTERVAL =
-      Pattern.compile(
-          "(?:(-?\\d+) years? ?)?(?:(-?\\d+) months? ?)?(?:(-?\\d+) days? ?)?"
-              + "(?:(-?)(\\d+):(\\d+):([\\d.]+))?");
 
   private BinaryValues() {}
 
@@ -51,7 +43,10 @@ public final class BinaryValues {
       case DATE -> output.writeInt((int) EPOCH_DATE.until((LocalDate) value, ChronoUnit.DAYS));
       case TIMESTAMP -> writeTime(output, ((LocalDateTime) value).toInstant(ZoneOffset.UTC));
       case TIMESTAMPTZ -> writeTime(output, (Instant) value);
-      case INTERVAL -> writeInterval(output, value.toString());
+      case INTERVAL -> {
+        Interval interval = (Interval) value;
+        output.writeLong(interval.micros()).writeInt(interval.days()).writeInt(interval.months());
+      }
     }
   }
 
@@ -74,9 +69,11 @@ public final class BinaryValues {
       case DATE -> EPOCH_DATE.plusDays(input.readInt());
       case TIMESTAMP -> EPOCH_DATE.atStartOfDay().plus(input.readLong(), ChronoUnit.MICROS);
       case TIMESTAMPTZ -> EPOCH.plus(input.readLong(), ChronoUnit.MICROS);
-      case INTERVAL ->
-          "%d microseconds %d days %d months"
-              .formatted(input.readLong(), input.readInt(), input.readInt());
+      case INTERVAL -> {
+        long micros = input.readLong();
+        int days = input.readInt();
+        yield new Interval(input.readInt(), days, micros);
+      }
     };
   }
 
@@ -133,9 +130,9 @@ public final class BinaryValues {
     int groupCount = input.readUnsignedShort();
     int weight = input.readShort();
     int sign = input.readUnsignedShort();
-    input.skipBytes(Short.BYTES);
+    int scale = input.readUnsignedShort();
     if ((sign != 0 && sign != NUMERIC_NEGATIVE)
-        || Math.max(groupCount, Math.abs(weight)) > MAX_NUMERIC_GROUP_COUNT) {
+        || Math.max(Math.max(groupCount, Math.abs(weight)), scale / 4) > MAX_NUMERIC_GROUP_COUNT) {
       throw SqlState.NUMBER_OUT_OF_RANGE.createError(
           "a numeric parameter is too long or not finite");
     }
@@ -144,26 +141,6 @@ public final class BinaryValues {
       digits = digits.multiply(NUMERIC_BASE).add(BigInteger.valueOf(input.readUnsignedShort()));
     }
     return new BigDecimal(sign == 0 ? digits : digits.negate(), 4 * (groupCount - weight - 1))
-        .stripTrailingZeros();
-  }
-
-  private static void writeInterval(ByteBuf output, String text) {
-    Matcher parts = INTERVAL.matcher(text);
-    if (!parts.matches()) {
-      throw SqlState.NOT_SUPPORTED.createError("interval=%s has no binary form", text);
-    }
-    Duration time =
-        parts.group(5) == null
-            ? Duration.ZERO
-            : Duration.parse(
-                "%sPT%sH%sM%sS"
-                    .formatted(parts.group(4), parts.group(5), parts.group(6), parts.group(7)));
-    output.writeLong(time.dividedBy(ChronoUnit.MICROS.getDuration()));
-    output.writeInt(parseCount(parts.group(3)));
-    output.writeInt(12 * parseCount(parts.group(1)) + parseCount(parts.group(2)));
-  }
-
-  private static int parseCount(@Nullable String text) {
-    return text == null ? 0 : Integer.parseInt(text);
+        .setScale(scale, RoundingMode.DOWN);
   }
 }

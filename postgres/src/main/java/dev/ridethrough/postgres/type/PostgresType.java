@@ -53,22 +53,8 @@ public enum PostgresType {
     };
   }
 
-  /** Maps the name of one of the engine's types. Those without an equivalent are sent as text. */
-  public static PostgresType fromEngineName(String name) {
-    return switch (name.replaceFirst("\\(\\d+, ?\\d+\\)$", "")) {
-      case "BOOLEAN" -> BOOL;
-      case "TINYINT", "UTINYINT", "SMALLINT" -> INT2;
-      case "INTEGER", "USMALLINT" -> INT4;
-      case "BIGINT", "UINTEGER" -> INT8;
-      case "FLOAT" -> FLOAT4;
-      case "DOUBLE" -> FLOAT8;
-      case "DECIMAL", "HUGEINT", "UBIGINT", "UHUGEINT" -> NUMERIC;
-      case "DATE" -> DATE;
-      case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS" -> TIMESTAMP;
-      case "TIMESTAMP WITH TIME ZONE" -> TIMESTAMPTZ;
-      case "INTERVAL" -> INTERVAL;
-      default -> TEXT;
-    };
+  public boolean isText() {
+    return this == TEXT || this == VARCHAR;
   }
 
   public int getOid() {

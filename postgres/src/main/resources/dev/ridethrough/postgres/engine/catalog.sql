@@ -1,43 +1,9 @@
--- PostgreSQL's catalog tables and functions. A query names them without the prefix.
+-- PostgreSQL's catalog tables. A query names them without the prefix.
 -- ridethrough_scan(scan_id) has a row for each column of each table; see Catalog.
 
 CREATE TABLE ridethrough_types AS
   SELECT oid::BIGINT AS oid, name, size::SMALLINT AS size, array_oid::BIGINT AS array_oid, sql_name
   FROM (VALUES @types@) AS t(oid, name, size, array_oid, sql_name);
-
-CREATE MACRO ridethrough_format_type(type_oid, modifier) AS
-  (SELECT ridethrough_types.sql_name FROM ridethrough_types WHERE ridethrough_types.oid = type_oid)
-  || CASE WHEN modifier > 4 THEN '(' || ((modifier - 4) >> 16) || ',' || ((modifier - 4) & 65535) || ')' ELSE '' END;
-CREATE MACRO ridethrough_to_regtype(type_name) AS
-  (SELECT ridethrough_types.oid FROM ridethrough_types WHERE type_name IN (ridethrough_types.name, ridethrough_types.sql_name));
-CREATE MACRO ridethrough_pg_table_is_visible(class_oid, scan_id) AS
-  class_oid IN (SELECT table_oid FROM ridethrough_scan(scan_id) WHERE is_visible);
-CREATE MACRO ridethrough_pg_type_is_visible(type_oid) AS true;
-CREATE MACRO ridethrough_pg_function_is_visible(function_oid) AS true;
-CREATE MACRO ridethrough_pg_get_userbyid(role_oid) AS 'ridethrough';
-CREATE MACRO ridethrough_pg_encoding_to_char(encoding) AS 'UTF8';
-CREATE MACRO ridethrough_pg_is_in_recovery() AS false;
-CREATE MACRO ridethrough_pg_relation_is_publishable(class_oid) AS false;
-CREATE MACRO ridethrough_pg_get_expr(expression, class_oid, pretty := false) AS NULL::VARCHAR;
-CREATE MACRO ridethrough_pg_get_indexdef(index_oid, ordinal := 0, pretty := false) AS NULL::VARCHAR;
-CREATE MACRO ridethrough_pg_get_partkeydef(class_oid) AS NULL::VARCHAR;
-CREATE MACRO ridethrough_pg_get_statisticsobjdef_columns(statistics_oid) AS NULL::VARCHAR;
-CREATE MACRO ridethrough_pg_table_size(class_oid) AS NULL::BIGINT;
-CREATE MACRO ridethrough_pg_size_pretty(size) AS NULL::VARCHAR;
-CREATE MACRO ridethrough_obj_description(object_oid, catalog_name := NULL) AS NULL::VARCHAR;
-CREATE MACRO ridethrough_col_description(class_oid, ordinal) AS NULL::VARCHAR;
-CREATE MACRO ridethrough_has_schema_privilege(a, b, c := NULL) AS true;
-CREATE MACRO ridethrough_has_table_privilege(a, b, c := NULL) AS upper(coalesce(c, b::VARCHAR)) LIKE '%SELECT%';
-CREATE MACRO ridethrough__pg_expandarray(elements) AS {'x': NULL::SMALLINT, 'n': NULL::INTEGER};
-CREATE MACRO ridethrough_check_divisor(dividend, divisor) AS
-  CASE WHEN divisor = 0 AND dividend IS NOT NULL THEN error('division by zero') ELSE divisor END;
-CREATE MACRO ridethrough_differs_ignoring_case(text, pattern) AS NOT regexp_matches(text, pattern, 'i');
-CREATE MACRO ridethrough_array_lower(elements, dimension) AS CASE WHEN len(elements) > 0 THEN 1 END;
-CREATE MACRO ridethrough_array_upper(elements, dimension) AS nullif(len(elements), 0);
-CREATE MACRO ridethrough_date_bin(width, source, origin) AS time_bucket(width::INTERVAL, source::TIMESTAMPTZ, origin::TIMESTAMPTZ);
-CREATE MACRO ridethrough_parse_ident(name) AS string_split(replace(name, '"', ''), '.');
-CREATE MACRO ridethrough_quote_ident(name) AS
-  regexp_replace(replace(name, '"', '""'), '(?s)^([^a-z_].*|.*[^a-z0-9_].*)$', '"\1"');
 
 CREATE MACRO ridethrough_pg_database(scan_id) AS TABLE
   SELECT 1::BIGINT AS oid, 'ridethrough' AS datname, 10::BIGINT AS datdba, 6 AS encoding, 'C' AS datcollate,
@@ -53,7 +19,7 @@ CREATE MACRO ridethrough_pg_class(scan_id) AS TABLE
   SELECT table_oid AS oid, table_name AS relname, schema_oid AS relnamespace, 'r' AS relkind,
     count(*)::SMALLINT AS relnatts, 10::BIGINT AS relowner, 0::BIGINT AS reltype, 0::BIGINT AS reloftype,
     0::BIGINT AS relam, 0::BIGINT AS reltablespace, 0::BIGINT AS reltoastrelid, 0 AS relpages,
-    -1::REAL AS reltuples, 0::SMALLINT AS relchecks, false AS relhasindex, false AS relhasrules,
+    -1::DOUBLE AS reltuples, 0::SMALLINT AS relchecks, false AS relhasindex, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
     false AS relispartition, false AS relisshared, true AS relispopulated, 'p' AS relpersistence,
     'd' AS relreplident, NULL::VARCHAR[] AS relacl, NULL::VARCHAR[] AS reloptions, NULL::VARCHAR AS relpartbound
@@ -96,8 +62,6 @@ CREATE MACRO ridethrough_information_schema_columns(scan_id) AS TABLE
 
 CREATE MACRO ridethrough_pg_settings(scan_id) AS TABLE
   SELECT * FROM (VALUES ('max_index_keys', '32'), ('server_version_num', '140000')) AS t(name, setting);
-
-CREATE MACRO ridethrough_pg_get_keywords(scan_id) AS TABLE SELECT 'subscribe' AS word;
 
 -- The catalogs of what a result never has.
 CREATE MACRO ridethrough_pg_am(scan_id) AS TABLE

@@ -3,7 +3,9 @@ package dev.ridethrough.postgres.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.postgres.type.Field;
 import dev.ridethrough.postgres.type.PostgresException;
+import dev.ridethrough.postgres.type.PostgresType;
 import dev.ridethrough.runtime.result.RowCursor;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,18 +54,28 @@ class EngineIsolationTest {
   @Test
   void hidesScanFromOtherConnections(@TempDir Path directory) throws IOException, SQLException {
     Engine engine = Engine.openEngine(directory, 64 << 20, 1);
+    QueryPlan.Scan scan =
+        new QueryPlan.Scan(Catalog.DESCRIPTION_COLUMNS, () -> RowCursor.fromRows(List.of()));
     try (Connection _ = engine.root();
-        EngineConnection owner = new EngineConnection(engine, new Cancellation());
-        EngineConnection other = new EngineConnection(engine, new Cancellation())) {
-      String sql =
-          "SELECT * FROM %s(%d)"
-              .formatted(
-                  ScanFunction.NAME,
-                  owner.addScan(Catalog.DESCRIPTION_COLUMNS, () -> RowCursor.fromRows(List.of())));
-
-      assertThat(owner.prepareQuery(sql).getMetaData().getColumnCount())
-          .isEqualTo(Catalog.DESCRIPTION_COLUMNS.size());
-      assertThatThrownBy(() -> other.prepareQuery(sql)).isInstanceOf(PostgresException.class);
+        EngineQuery owner = openFirstScan(engine, List.of(scan))) {
+      assertThatThrownBy(() -> openFirstScan(engine, List.of()))
+          .isInstanceOf(PostgresException.class);
+      assertThat(owner.readRow()).isNull();
     }
+  }
+
+  private static EngineQuery openFirstScan(Engine engine, List<QueryPlan.Scan> scans) {
+    String sql = "SELECT table_name FROM " + Engine.SCAN_FUNCTION_NAME + "(1)";
+    return new EngineQuery(
+        engine,
+        new QueryPlan(
+            sql,
+            List.of(new Field("name", PostgresType.TEXT)),
+            List.of(value -> value),
+            scans,
+            List.of(),
+            Map.of(),
+            () -> null),
+        new Cancellation());
   }
 }

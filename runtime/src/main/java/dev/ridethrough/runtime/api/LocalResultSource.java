@@ -3,7 +3,10 @@ package dev.ridethrough.runtime.api;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.commit.UnreleasedInput;
+import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultPage;
 import dev.ridethrough.gateway.serving.ResultService;
@@ -14,6 +17,7 @@ import dev.ridethrough.runtime.result.RecordLoader;
 import dev.ridethrough.runtime.security.AccessRight;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -53,6 +57,26 @@ record LocalResultSource(
         new ResultRead(createContext(query))
             .readPageByEnd(fromEndMillis, toEndMillis, WindowSelection.MAX_LIMIT);
     return new Page(page.results(), page.nextEndMillis() == null);
+  }
+
+  @Override
+  public boolean hasPendingWindows(QueryHandle query, long fromEndMillis, long toEndMillis) {
+    principal.checkJobRight(AccessRight.READ, query.plan().name());
+    // This read passes the ledger's barrier, so the input includes every close before the call.
+    Optional<UnreleasedInput> input =
+        caller.<RejectionTable, Optional<UnreleasedInput>>callAndRead(
+            callback -> gateway.getIngestService().readRejections(query.jobId(), callback),
+            _ -> gateway.getIngestService().findUnreleasedInput(query.jobId()));
+    return input.isPresent()
+        && caller.<Boolean>callAgent(
+            callback ->
+                gateway
+                    .getResultService()
+                    .checkPendingWindows(
+                        query,
+                        input.get(),
+                        TimeRanges.of(Math.max(0, fromEndMillis), toEndMillis),
+                        callback));
   }
 
   @Override

@@ -23,6 +23,9 @@ public interface ResultSource {
   /** Returns the first windows with {@code fromEndMillis <= end < toEndMillis}. */
   Page readPage(QueryHandle query, long fromEndMillis, long toEndMillis);
 
+  /** Returns whether a closed window in that range has input, but no result yet. */
+  boolean hasPendingWindows(QueryHandle query, long fromEndMillis, long toEndMillis);
+
   /** Returns the newest window, if there is one. */
   Page readLatest(QueryHandle query);
 

@@ -1,0 +1,23 @@
+-- Statements that once had another answer than PostgreSQL's, or were refused. One on each line.
+SELECT count(*), sum(units) FROM (SELECT DISTINCT window_end FROM east.usage) w CROSS JOIN (SELECT DISTINCT item FROM east.usage) c NATURAL LEFT JOIN east.usage
+SELECT count(*), sum(units) FROM (VALUES (1), (2)) n(i) CROSS JOIN (VALUES ('a')) c(name) RIGHT JOIN east.usage ON item = name
+SELECT count(*) * 1. / 4, count(*) FILTER (WHERE item <> ALL ('{a,NULL}'::text[])), count(*) FILTER (WHERE item = ANY ('{x\\y}')) FROM east.usage
+SELECT count(*) FROM east.usage WHERE item IN (SELECT unnest(ARRAY['a', 'axb']) LIMIT 1)
+SELECT code, (SELECT sum(units) FROM west.usage WHERE west.usage.item = east.usage.item) FROM east.usage
+SELECT CASE WHEN active THEN units * 0.001 ELSE units END, coalesce(nullif(units, 2), 0.4), least(units, 0.4), units > '1.6' FROM east.usage
+SELECT revenue FROM east.usage UNION ALL SELECT units FROM east.usage
+SELECT count(*), percentile_cont(0.5) WITHIN GROUP (ORDER BY feeder::numeric) FROM east.usage WHERE revenue NOT IN (SELECT coalesce(units, 0) FROM east.usage)
+SELECT count(*) / sum(count(*)) OVER (), sum(code) / count(*), avg(units), stddev(revenue) FROM east.usage GROUP BY item
+SELECT extract(hour FROM last_order) + extract(minute FROM last_order) / 60, extract(second FROM last_order) FROM east.usage
+SELECT round(units / 1000, 2), (units / 2)::bigint, floor(revenue / 0.1), round(feeder::float8 / 2), floor(0.30 / 0.1) FROM east.usage
+SELECT item LIKE 'a\_%', item NOT ILIKE 'A\_B', item::varchar(1), substr(item, -1, 3) FROM east.usage
+SELECT date_trunc('hour', window_start), sum(units) FROM east.usage GROUP BY 1 ORDER BY 1 -- ordered
+SELECT date_trunc('day', window_end + INTERVAL '1 day') - date_trunc('day', window_end), date_trunc('day', window_end, 'Asia/Tokyo') FROM east.usage
+SELECT last_order AT TIME ZONE 'BST', last_order AT TIME ZONE 'PST', last_order AT TIME ZONE 'UTC+2', last_order >= '2024-03-31 02:00:00 BST' FROM east.usage
+SELECT timestamptz '2026-10-25 04:00Z', timestamptz '2026-07-25 00:00+02', INTERVAL '1 day' - INTERVAL '1 hour' = INTERVAL '23 hours'
+SELECT t."x", t."X" FROM (SELECT 1 AS "x", 2 AS "X") t
+SELECT floor(extract(epoch from window_end)/300)*300 AS "time", avg(units) FROM east.usage WHERE window_end BETWEEN '2024-03-31T00:00:00Z' AND '2024-10-27T01:00:00.5Z' GROUP BY 1 ORDER BY 1 -- ordered
+SELECT 1e15::float8, 1.5e-5::float8, 1e6::real, 123456.7::real, -0::float8, -2147483648, - 2 ^ 2, 2 ^ 3 ^ 2, NOT 1 = 2 IS NULL
+SELECT percentile_disc(0) WITHIN GROUP (ORDER BY window_end DESC), 38645550::real, 1e23::float8 FROM east.usage
+SELECT sum(units / feeder) FILTER (WHERE feeder <> 0), sum(CASE WHEN feeder <> 0 THEN code / feeder END), sum(revenue / nullif(feeder, 0)) FROM east.usage
+SELECT q FROM (SELECT units / feeder AS q FROM east.usage WHERE feeder <> 0) t WHERE q > 1
