@@ -190,6 +190,21 @@ class HeldWindowTest {
     assertThat(findResult(30)).isPresent();
   }
 
+  @Test
+  void publishesWindowWhoseOnlyRowCameAfterTheCloseOfAShorterWindow() {
+    String jobFile =
+        JOB_FILE.formatted(0).replace("partitions: 1", "partitions: 1\n  mode: live\n  allowed_lateness: 1m");
+    String shortQuery = jobFile.substring(jobFile.indexOf("  counts:")).replace("counts", "short").replace("'10'", "'2'");
+    job = CountingJob.submitJobFile(scheduler, gateway.getAgent(), jobFile + shortQuery);
+    runUntilSecond(25);
+    assertThat(postRow(21).acceptedCount()).isOne();
+
+    runUntilSecond(30 + 15);
+
+    assertThat(findResult(30).orElseThrow().version().status()).isEqualTo(ResultStatus.UNAVAILABLE);
+    assertThat(findResult(20)).isEmpty();
+  }
+
   /** The producer sends a current row each second, and stops after second 25. */
   private SimulatedProcess<WorkerNode> startJob(int watermarkDelaySeconds) {
     SimulatedProcess<WorkerNode> worker =

@@ -89,6 +89,21 @@ final class PartitionGrowthTest {
   }
 
   @Test
+  void listsARecoveryThatBeganBeforeTheChange() {
+    CheckpointFixture fixture = new CheckpointFixture(EAGER_POLICY, TUMBLING_WINDOW, "partitions: 2");
+    fixture.runUntilMinute(1, ITEM_COUNT);
+    fixture.killWorkers();
+    fixture.scheduler.runFor(30_000);
+
+    fixture.updateJob("  partitions: 2", "  partitions: 4");
+    assertThat(fixture.job.listRecoveriesOfAllLayouts()).anyMatch(each -> each.endMillis() == null);
+    fixture.startWorkers();
+    fixture.scheduler.runFor(30_000);
+
+    assertThat(fixture.job.listRecoveriesOfAllLayouts()).noneMatch(each -> each.endMillis() == null);
+  }
+
+  @Test
   void refusesASecondChangeUntilTheFirstHasEnded() {
     CheckpointFixture fixture =
         new CheckpointFixture(EAGER_POLICY, TUMBLING_WINDOW, "partitions: 2");

@@ -258,6 +258,16 @@ class RepeatedLoadTest extends LoadFixture {
     assertThat(watermark).isEqualTo("1970-01-01T00:01:00Z");
   }
 
+  @Test
+  @ExpectedToFail(value = "so many records look like later input", withExceptions = AssertionError.class)
+  void declaresNoWatermarkAtWrongTimeOfAFifthOfTheRecords() throws IOException {
+    plan = TestPlans.planJob(JOB_FILE.replace("source:", "source:\n  mode: backfill"));
+
+    loadFiles(writeCsv("a", "1,2025-07-01T00:00:00Z,\n".repeat(25) + formatRecords(0, 100)));
+
+    assertThat(String.valueOf(watermark)).doesNotStartWith("2025");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"2025-07-01T00:00:00Z", "2204-07-01T00:00:00Z"})
   void declaresNoWatermarkAtWrongTimes(String wrongTime) throws IOException {

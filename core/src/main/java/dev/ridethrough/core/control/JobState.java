@@ -222,6 +222,14 @@ public final class JobState {
     return getRecoveryHistory().listRecoveries();
   }
 
+  /** Includes the recovery that the previous layout had in progress when it was replaced. */
+  public List<Recovery> listRecoveriesOfAllLayouts() {
+    return listLayouts().stream()
+        .flatMap(layout -> layout.listRecoveries().stream())
+        .distinct()
+        .toList();
+  }
+
   int getPartitionCount() {
     return getPlan().layout().partitionCount();
   }

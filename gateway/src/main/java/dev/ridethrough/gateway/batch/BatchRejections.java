@@ -39,7 +39,8 @@ public record BatchRejections(List<Long> recordCounts, LatePanes latePanes) {
     for (RejectionRuns.Run run : reply.listRuns()) {
       recordCounts[getCounterIndex(run.reason(), reply.isUnconfirmed())] +=
           run.toRow() - run.fromRow();
-      if (run.reason() == Rejection.Reason.LATE) {
+      // The window of an unconfirmed record may lack nothing.
+      if (run.reason() == Rejection.Reason.LATE && !reply.isUnconfirmed()) {
         countByPane(run, Objects.requireNonNull(rows), panes, countsByPaneStart);
       }
     }

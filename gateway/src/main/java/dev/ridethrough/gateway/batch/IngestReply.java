@@ -16,7 +16,9 @@ public record IngestReply(int acceptedCount, List<Rejection> rejections, boolean
   // Those of late rows are short, because a producer that is behind gets one for every row.
   private static final String LATE_MESSAGE = "its window has closed";
   private static final String BEYOND_LATENESS_MESSAGE = "later than allowed_lateness";
-  private static final String UNCONFIRMED_MESSAGE =
+
+  /** It is stored in the rejected list, where it marks the record as unconfirmed. */
+  static final String UNCONFIRMED_MESSAGE =
       "its window is final; an earlier attempt at this batch may have counted it";
   private static final String FUTURE_MESSAGE =
       "the record's event time is more than 1 minute ahead of the clock";

@@ -134,9 +134,7 @@ public record PreparedBatch(
 
   /** A retry may accept the future rows of an attempt that is never committed. */
   private boolean listsAfterCommit() {
-    BatchRequest request = admission.request();
-    return request.batchId() != null
-        && request.producer() != null
+    return admission.request().sourceAdvance() == null
         && admission.range().untilMillis() != Long.MAX_VALUE;
   }
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.batch;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.block.Rejection;
@@ -86,7 +87,12 @@ public final class RejectedCodec {
     return readPrefix(new ByteReader(record.value())).precondition;
   }
 
-  public static List<RejectedRecord> decodeRecord(LogRecord record) {
+  /**
+   * Decodes a record. The messages of a Kafka source are unconfirmed unless they have a label that
+   * {@code isCommitted}, since those of a failed attempt were read again.
+   */
+  public static List<RejectedRecord> decodeRecord(LogRecord record, Predicate<ListingLabel> isCommitted) {
+    boolean isConfirmed = findLabel(record) instanceof ListingLabel label && isCommitted.test(label);
     ByteReader reader = new ByteReader(record.value());
     ProducerHeaders producer = readProducer(reader);
     Instant rejectedAt = Instant.ofEpochMilli(record.timestampMillis());
@@ -94,16 +100,18 @@ public final class RejectedCodec {
     String message = "";
     while (reader.getRemainingBytes() > 0) {
       message = Objects.requireNonNullElse(reader.readOptional(reader::readString), message);
+      int index = reader.readVarInt();
+      String origin = reader.readOptional(reader::readString);
       rows.add(
           new RejectedRecord(
               rejectedAt,
               producer == null ? null : producer.id(),
               producer == null ? null : producer.sequence(),
-              reader.readVarInt(),
-              reader.readOptional(reader::readString),
+index, origin,
               Rejection.Reason.values()[reader.readByte()],
               message,
-              reader.readString()));
+              reader.readString(),
+              (origin != null && !isConfirmed) || message.equals(IngestReply.UNCONFIRMED_MESSAGE)));
     }
     return rows;
   }

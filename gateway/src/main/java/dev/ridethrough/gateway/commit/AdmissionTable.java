@@ -248,10 +248,18 @@ public final class AdmissionTable {
         response,
         response == null ? null : findFirstPlan(plan, response),
         response == null
-            ? newRange.fromMillis() > 0 && state.getResponses().mayBeRepeat(request, extent, plan)
+            ? mayRepeatRejections(plan, request, extent, newRange)
             : response.isUnconfirmed(),
         // A Kafka producer gets no response, so the list is the only record of its rejections.
         request.sourceAdvance() == null ? rejectionLimit : null);
+  }
+
+  /** Returns whether a batch without a response may have had its rejections counted before. */
+  private boolean mayRepeatRejections(JobPlan plan, BatchRequest request, BatchExtent extent, AcceptedRange range) {
+    ResponseTable responses = reader.getState().getResponses();
+    return extent.minTimeMillis() > extent.maxTimeMillis()
+        ? responses.mayRepeatSequence(request)
+        : range.fromMillis() > 0 && responses.mayBeRepeat(request, extent, plan);
   }
 
   /** Returns null if {@code plan} parses like the plan of {@code response}. */

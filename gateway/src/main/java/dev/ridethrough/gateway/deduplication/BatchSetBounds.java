@@ -88,9 +88,13 @@ final class BatchSetBounds {
     requiredUntilMillis = Math.max(requiredUntilMillis, other.requiredUntilMillis);
   }
 
+  boolean containsSequence(long sequence) {
+    return sequences.containsRange(sequence, sequence + 1);
+  }
+
   /** {@code extent} is that of the batch's parse with {@code plan}. */
   boolean mayContainBatch(long sequence, BatchExtent extent, JobPlan plan) {
-    return sequences.containsRange(sequence, sequence + 1)
+    return containsSequence(sequence)
         && extent.minTimeMillis() < rowsEndMillis
         && (extent.medianTimeMillis() <= maxMedianTimeMillis || mayParseDifferently(plan));
   }

@@ -24,6 +24,14 @@ final class ResponseIndex {
     return getShard(batchId).get(batchId);
   }
 
+  int countBatches() {
+    int batchCount = 0;
+    for (Long2ObjectMap<ResponseGroup> shard : shards) {
+      batchCount += shard.size();
+    }
+    return batchCount;
+  }
+
   void putBatch(long batchId, ResponseGroup group) {
     getShard(batchId).put(batchId, group);
   }

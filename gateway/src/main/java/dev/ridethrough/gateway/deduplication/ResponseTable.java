@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li><em>Recent</em>, for {@link #RETENTION_MILLIS} and while it is among the {@link
  *       #MIN_BATCH_COUNT} latest.
- *   <li><em>Required</em>, after that and until its panes are final, unless admitting the repeat as
+ *   <li><em>Required</em>, after that and until its windows are final, unless admitting the repeat as
  *       a new batch gives the same response and results. That holds for a fully accepted batch of
  *       one pane in a job without late blocks: it yields the same blocks, which workers count once.
  *       Such batches therefore cost no memory, however long their pane is.
@@ -59,6 +59,12 @@ public final class ResponseTable {
 
   /** This many of the latest responses are kept, whatever their age. */
   public static final int MIN_BATCH_COUNT = 4_096;
+
+  /**
+   * With more responses, a new one is required only until the first of its windows is final. No
+   * result depends on it after that, and every snapshot would have to include it.
+   */
+  static final int MAX_EXTENDED_BATCH_COUNT = 250_000;
 
   /** Bounds a snapshot at about 90 MB, however large the memory pool is. */
   private static final long MAX_REQUIRED_BYTES = 320L << 20;
@@ -153,6 +159,13 @@ public final class ResponseTable {
   public boolean mayBeRepeat(BatchRequest request, BatchExtent extent, JobPlan plan) {
     return mayContainBatch(expiredBatches, request, extent, plan, _ -> true)
         || mayContainBatch(evictedBatches, request, extent, plan, _ -> true);
+  }
+
+  /** The same for a batch without a valid row, which only its sequence can tell from others. */
+  public boolean mayRepeatSequence(BatchRequest request) {
+    return request.producer() instanceof ProducerHeaders producer
+        && producer.sequence() instanceof Long sequence
+        && expiredBatches.matchesAnyBounds(producer.id(), bounds -> bounds.containsSequence(sequence));
   }
 
   /**
@@ -334,9 +347,16 @@ public final class ResponseTable {
     (bounds.getRequiredUntilMillis() > 0 ? evictedBatches : expiredBatches).addBounds("", bounds);
   }
 
-  private static long computeRequiredUntil(
+  private long computeRequiredUntil(
       LedgerCommand.Commit commit, BatchResponse response, JobPlan plan) {
     long endMillis = commit.getPanesEndMillis();
+    // A repeat would be late once its first window is final, although a later one is not.
+    long lastEndMillis = endMillis == 0 ? 0 : plan.findLastActiveEnd(endMillis - 1);
+    if (lastEndMillis > endMillis
+        && plan.getLastWindowEnd(lastEndMillis - 1) >= endMillis
+        && index.countBatches() < MAX_EXTENDED_BATCH_COUNT) {
+      return lastEndMillis;
+    }
     boolean isReproducible =
         endMillis == 0
             || (response.acceptsAllRows()

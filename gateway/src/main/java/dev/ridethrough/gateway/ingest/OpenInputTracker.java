@@ -1,5 +1,7 @@
 package dev.ridethrough.gateway.ingest;
 
+import dev.ridethrough.gateway.ledger.LateInputTable;
+import java.util.List;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.watermark.JobWatermark;
@@ -34,6 +36,7 @@ final class OpenInputTracker {
     return new OpenInput(
         hasBacklog ? panes.addRanges(TimeRanges.of(watermarkMillis, ledgerTimeMillis)) : panes,
         ledgerTimeMillis,
-        watermark.findHolderName(ledgerTimeMillis));
+        watermark.findHolderName(ledgerTimeMillis),
+ state.findLateInput() instanceof LateInputTable lateInput ? lateInput.listArrivals() : List.of());
   }
 }

@@ -123,6 +123,11 @@ public final class LateInputTable {
     return duePosition;
   }
 
+  /** Returns the late records that have not been released, oldest first. */
+  public List<LateArrival> listArrivals() {
+    return List.copyOf(arrivals.values());
+  }
+
   /** Returns the sealed late records from {@code position} on, oldest first. */
   public Collection<LateArrival> listSealedArrivals(LatePosition position) {
     return arrivals.subMap(position.selectEarlier(sealedPosition), sealedPosition).values();

@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reads pages of a job's rejected topic, and keeps the topic within its size limit. */
@@ -133,7 +133,7 @@ public final class RejectedLog {
         record ->
             duplicateIndex.addRecord(record)
                 && record.offset() >= pageOffset
-                && filter.acceptRecord(record),
+                && filter.acceptRecord(record) ? filter.decodeRecord(record) : List.of(),
         filter::hasWithheldRecord,
         callback);
   }
@@ -157,7 +157,7 @@ public final class RejectedLog {
         startOffset,
         endOffset,
         MIN_SCAN_PAGE_BYTES,
-        _ -> true,
+        record -> RejectedCodec.decodeRecord(record, _ -> true),
         () -> false,
         Callback.of(pageHandler, callback::handleFailure));
   }
@@ -181,7 +181,7 @@ public final class RejectedLog {
       long startOffset,
       long endOffset,
       int minPageBytes,
-      Predicate<LogRecord> filter,
+      Function<LogRecord, List<RejectedRecord>> decoder,
       BooleanSupplier stopCondition,
       Callback<RejectedPage> callback) {
     if (startOffset >= endOffset) {
@@ -195,7 +195,7 @@ public final class RejectedLog {
               "%d reads of the rejected list are in progress".formatted(MAX_READ_COUNT)));
       return;
     }
-    PageRead read = new PageRead(startOffset, endOffset, minPageBytes, filter, stopCondition);
+    PageRead read = new PageRead(startOffset, endOffset, minPageBytes, decoder, stopCondition);
     conditions.awaitCondition(
         "the rejected topic",
         read::pollRecords,
@@ -209,7 +209,7 @@ public final class RejectedLog {
   private final class PageRead {
     private final LogCursor cursor;
     private final long endOffset;
-    private final Predicate<LogRecord> filter;
+    private final Function<LogRecord, List<RejectedRecord>> decoder;
     private final BooleanSupplier stopCondition;
     private final List<RejectedRecord> rows = new ArrayList<>();
     private long nextOffset;
@@ -219,10 +219,10 @@ public final class RejectedLog {
         long startOffset,
         long endOffset,
         int minPageBytes,
-        Predicate<LogRecord> filter,
+        Function<LogRecord, List<RejectedRecord>> decoder,
         BooleanSupplier stopCondition) {
       this.missingBytes = minPageBytes;
-      this.filter = filter;
+      this.decoder = decoder;
       this.stopCondition = stopCondition;
       this.cursor = environment.log().openCursor(partition, startOffset, Log.ReadClass.REPLAY);
       this.endOffset = endOffset;
@@ -239,9 +239,7 @@ public final class RejectedLog {
         if (record == null) {
           return false;
         }
-        if (filter.test(record)) {
-          rows.addAll(RejectedCodec.decodeRecord(record));
-        }
+        rows.addAll(decoder.apply(record));
         missingBytes -= record.value().length;
         nextOffset = record.offset() + 1;
       }

@@ -1,5 +1,7 @@
 package dev.ridethrough.gateway.rejection;
 
+import dev.ridethrough.gateway.batch.RejectedRecord;
+import java.util.List;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.gateway.batch.CommitPrecondition;
 import dev.ridethrough.gateway.batch.ListingLabel;
@@ -35,6 +37,10 @@ final class RejectedPageFilter {
       pendingOffset = record.offset();
     }
     return false;
+  }
+
+  List<RejectedRecord> decodeRecord(LogRecord record) {
+    return RejectedCodec.decodeRecord(record, stateSupplier.get().getListings()::containsCommit);
   }
 
   /** Returns whether a committed record follows the one at {@link #getPendingOffset}. */

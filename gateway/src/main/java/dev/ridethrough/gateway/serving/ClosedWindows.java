@@ -29,6 +29,6 @@ public record ClosedWindows(
         new OpenInput(
             openInput.times().intersectRanges(populatedTimes),
             openInput.ledgerTimeMillis(),
-            openInput.holderName()));
+            openInput.holderName(), openInput.lateArrivals()));
   }
 }

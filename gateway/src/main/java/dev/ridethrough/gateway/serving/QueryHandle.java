@@ -1,5 +1,7 @@
 package dev.ridethrough.gateway.serving;
 
+import org.jspecify.annotations.Nullable;
+import dev.ridethrough.gateway.batch.LatePanes;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.WindowSpec;
@@ -63,6 +65,18 @@ public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
             .filter(index -> endMillis <= getLastEndMillis(index))
             .findFirst()
             .orElse(indexes.getLast()));
+  }
+
+  /** Returns the first window that contains the newest late record, if the query has one. */
+  public LatePanes.@Nullable Window findNewestLateWindow(LatePanes panes) {
+    for (int index : listDefinitionIndexes().reversed()) {
+      LatePanes.Window window = panes.findNewestWindow(getWindow(index));
+      if (window != null
+          && window.windowEnd().toEpochMilli() > plan.history().lifetimes().get(index).afterEndMillis()) {
+        return window;
+      }
+    }
+    return null;
   }
 
   /** Returns the last definition, and before it the earlier ones that have a window. */

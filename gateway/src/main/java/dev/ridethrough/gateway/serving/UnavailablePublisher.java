@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.serving;
 
+import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Log;
@@ -155,11 +156,13 @@ final class UnavailablePublisher {
       QueryIndex query = job.getQuery(queryIndex);
       int maxSize = overdueWindows.size() + MAX_ROUND_WINDOWS_PER_QUERY;
       TimeRanges lostEnds = WindowEnds.findOverlappingEnds(window, closedWindows.lostPanes());
+      TimeRanges lateEnds = findEndsWithLateRows(window, closedWindows.openInput());
       TimeRanges unfinishedEnds =
           WindowEnds.findOverlappingEnds(window, closedWindows.populatedTimes())
               .addRanges(lostEnds)
+              .addRanges(lateEnds)
               .subtractRanges(TimeRanges.of(closedWindows.closedTimeMillis() + 1, Long.MAX_VALUE))
-              .addRanges(findOpenEnds(window, closedWindows))
+              .addRanges(findOpenEnds(window, closedWindows, lateEnds))
               .subtractRanges(query.getFinishedEnds())
               .intersectRanges(job.getPlan().getActiveEnds(queryIndex));
       for (TimeRange range : unfinishedEnds.ranges().reversed()) {
@@ -185,15 +188,31 @@ final class UnavailablePublisher {
     return overdueWindows;
   }
 
+  /** Returns the windows that got late rows before their close, so that revision 0 counts them. */
+  private static TimeRanges findEndsWithLateRows(WindowSpec window, OpenInput input) {
+    TimeRanges ends = TimeRanges.EMPTY;
+    for (LateArrival arrival : input.lateArrivals()) {
+      long arrivalMillis = arrival.position().timeMillis();
+      if (arrival.panes().hasAny()
+          && window.getLastEnd(arrival.panes().ranges().getLast().endMillis() - 1) > arrivalMillis) {
+        ends =
+            ends.addRanges(
+                WindowEnds.findOverlappingEnds(window, arrival.panes())
+                    .subtractRanges(TimeRanges.of(0, arrivalMillis + 1)));
+      }
+    }
+    return ends;
+  }
+
   /** Returns the open windows that have or expect rows, and are past their watermark delay. */
-  private TimeRanges findOpenEnds(WindowSpec window, ClosedWindows closedWindows) {
+  private TimeRanges findOpenEnds(WindowSpec window, ClosedWindows closedWindows, TimeRanges lateEnds) {
     OpenInput input = closedWindows.openInput();
     long dueMillis = input.ledgerTimeMillis() - job.getPlan().source().watermarkDelayMillis();
     TimeRanges dueEnds =
         WindowEnds.findContainedEnds(
             window, TimeRanges.of(closedWindows.closedTimeMillis() + 1, dueMillis + 1));
     return dueEnds.hasAny()
-        ? dueEnds.intersectRanges(WindowEnds.findOverlappingEnds(window, input.times()))
+        ? dueEnds.intersectRanges(WindowEnds.findOverlappingEnds(window, input.times()).addRanges(lateEnds))
         : dueEnds;
   }
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.deduplication;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.codec.ByteReader;
@@ -63,6 +64,17 @@ class ResponseTableTest {
     assertThat(table.findResponse(0L)).isNull();
     assertThat(table.findResponse(nextBatchId - ResponseTable.MIN_BATCH_COUNT)).isNotNull();
     assertThat(table.mayBeRepeat(createRequest("a", 0), new BatchExtent(0, 0), PLAN)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a job with many responses keeps one only until its first window is final", withExceptions = AssertionError.class)
+  void keepsResponseOfBusyJobUntilItsLastWindowIsFinal() {
+    String longerQuery = JOB_TEXT.substring(JOB_TEXT.indexOf("  daily:")).replace("daily", "longer").replace("'1'", "'2'");
+    plan = JobPlanner.planJob(JOB_TEXT + longerQuery, new ClusterSize(1, 1));
+    addBatches("a", VALID, ResponseTable.MAX_EXTENDED_BATCH_COUNT + 50_000);
+    advanceMinutes(15, DAY_MILLIS);
+
+    assertThat(table.findResponse((long) ResponseTable.MAX_EXTENDED_BATCH_COUNT)).isNotNull();
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.ridethrough.gateway.ingest;
 
+import dev.ridethrough.gateway.batch.RejectedRecord;
+import dev.ridethrough.gateway.rejection.RejectedPage;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
 import static dev.ridethrough.core.block.Rejection.Reason.LATE;
 import static dev.ridethrough.gateway.ingest.IngestFixture.HISTORY_MILLIS;
 import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
@@ -84,6 +88,20 @@ class ExpiredResponseTest {
             fixture.createBatch(createHeaders("a", 5), HISTORY_MILLIS + 2_000))) {
       assertThat(fixture.postBatch(2, newBatch).isUnconfirmed()).isFalse();
     }
+    assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
+  }
+
+  @Test
+  void repeatsResponseUntilTheLastWindowOfItsBatchHasClosed() {
+    fixture = new IngestFixture(1, JobPlanner.planJob(IngestFixture.formatJobFile("", 10, 20).replace("'20' SECOND", "'1' DAY"), new ClusterSize(3, 3)));
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    sendLaterBatches();
+    expireResponses();
+    startGatewayFromSnapshot();
+
+    assertThat(fixture.postBatch(2, batch)).isEqualTo(firstReply);
     assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
   }
 
@@ -203,6 +221,8 @@ class ExpiredResponseTest {
     closeFirstHour();
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
     fixture.postBatch(0, batch);
+    IngestFixture.Batch invalid = fixture.createBatch(createHeaders("a", 1), -1);
+    fixture.postBatch(0, invalid);
     IntStream.range(0, 4_096)
         .mapToObj(sequence -> fixture.createBatch(createHeaders("other", sequence), -1))
         .map(invalidBatch -> fixture.sendBatch(0, invalidBatch))
@@ -218,6 +238,11 @@ class ExpiredResponseTest {
         .as("late records")
         .isOne();
     assertThat(rejections.orElseThrow().listTotals().getFirst().unconfirmedCount()).isOne();
+    assertThat(rejections.orElseThrow().getLatePanes().findNewestWindow(fixture.plan.queries().getFirst().window()).lateRecordCount()).isOne();
+    RejectedPage page = fixture.awaitResult(fixture.callGateway(0, (gateway, callback) -> gateway.service().readRejectedPage(IngestFixture.JOB_ID, 4_097, callback)));
+    assertThat(page.records()).extracting(RejectedRecord::unconfirmed).containsExactly(false, true);
+    fixture.postBatch(0, invalid);
+    assertThat(rejections.orElseThrow().listTotals().getLast().recordCount()).isEqualTo(4_097);
   }
 
   private void closeFirstHour() {

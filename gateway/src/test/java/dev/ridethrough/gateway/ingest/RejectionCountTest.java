@@ -1,5 +1,9 @@
 package dev.ridethrough.gateway.ingest;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.ridethrough.gateway.batch.RejectedRecord;
+import dev.ridethrough.gateway.rejection.RejectedPage;
+import dev.ridethrough.core.log.LogPartition;
 import static dev.ridethrough.gateway.ingest.IngestFixture.HISTORY_MILLIS;
 import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +40,45 @@ class RejectionCountTest {
       // The 60-second window is still open, but omits these records too.
       assertThat(listLateCounts(fixture, gatewayIndex, 1)).containsExactly(3L);
     }
+  }
+
+  @Test
+  void listsNoFutureRecordOfAFailedAnonymousAttempt() {
+    IngestFixture fixture = new IngestFixture();
+    long timeMillis = fixture.scheduler.getEpochMillis() + 62_000;
+    IngestFixture.Batch batch = fixture.createBatch(null, HISTORY_MILLIS, timeMillis);
+
+    assertThat(listRejectionsAfterRetry(fixture, batch, batch)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "invalid records are listed before their batch's commit", withExceptions = AssertionError.class)
+  void marksInvalidRecordOfAFailedAttemptThatAnUpdateHasMadeValid() {
+    IngestFixture fixture = new IngestFixture();
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("p", 0), HISTORY_MILLIS, -1);
+    var retry = new IngestFixture.Batch(batch.producer(), batch.firstKey(), List.of(HISTORY_MILLIS, HISTORY_MILLIS));
+
+    assertThat(listRejectionsAfterRetry(fixture, batch, retry)).allMatch(RejectedRecord::unconfirmed);
+  }
+
+  /** Kills the gateway of the first attempt between its appends and its commit. */
+  private static List<RejectedRecord> listRejectionsAfterRetry(IngestFixture fixture, IngestFixture.Batch batch, IngestFixture.Batch retry) {
+    var log = fixture.getGateway(0).getLog();
+    LogPartition ledger = Topics.getLedger(IngestFixture.JOB_ID);
+    fixture.cluster.getBroker().addAppendListener(
+        (partition, _) -> {
+          if (!partition.equals(ledger) && !partition.equals(Topics.CONTROL)) {
+            log.setBlockedRequestPartitions(ledger::equals);
+          }
+        });
+    var attempt = fixture.sendBatch(0, batch);
+    fixture.scheduler.runFor(500);
+    fixture.getGateway(0).killProcess();
+    fixture.scheduler.runFor(5_000);
+    if (attempt.isDone() || fixture.postBatch(1, retry).acceptedCount() != 2) {
+      throw new IllegalStateException("the retry is not the first commit of both rows");
+    }
+    return fixture.<RejectedPage>awaitResult(fixture.callGateway(1, (gateway, callback) -> gateway.service().readRejectedPage(IngestFixture.JOB_ID, 0, callback))).records();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.ingest;
 
+import dev.ridethrough.core.codec.ByteWriter;
 import static dev.ridethrough.gateway.ingest.IngestFixture.HISTORY_MILLIS;
 import static dev.ridethrough.gateway.ingest.IngestFixture.JOB_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -132,6 +133,18 @@ class SourceRejectionsTest {
     partition.restoreRecord(new LogRecord(1, record.timestampMillis(), record.value()));
 
     assertRejections(1, Reason.INVALID);
+  }
+
+  @Test
+  void marksAMessageWithoutALabelAsUnconfirmed() {
+    fixture.awaitResult(sendMessage(0, INVALID_TIME_MILLIS));
+    // Version 1, no producer, and one entry: message, index, origin, reason and text.
+    ByteWriter writer = new ByteWriter().writeByte(1).writeBoolean(false);
+    writer.writeBoolean(true).writeString("too early").writeVarLong(0);
+    writer.writeBoolean(true).writeString("input-0@1").writeByte(Reason.FUTURE.ordinal());
+    fixture.cluster.getBroker().findPartition(Topics.getRejected(JOB_ID)).restoreRecord(new LogRecord(1, 0, writer.writeString("{}").toByteArray()));
+
+    assertThat(fixture.awaitResult(readPage(1)).records()).extracting(RejectedRecord::unconfirmed).containsExactly(false, true);
   }
 
   @Test

@@ -125,9 +125,9 @@ class LedgerFormatTest {
   void readsTheRejectedSample() {
     LogRecord record = new LogRecord(0, TIME_MILLIS, HexFormat.of().parseHex(REJECTED_SAMPLE));
     Instant time = Instant.ofEpochMilli(TIME_MILLIS);
-    assertThat(RejectedCodec.decodeRecord(record))
+    assertThat(RejectedCodec.decodeRecord(record, _ -> true))
         .containsExactly(
-            new RejectedRecord(time, "p", 7L, 3, null, Rejection.Reason.INVALID, "bad!", "x"),
-            new RejectedRecord(time, "p", 7L, 4, null, Rejection.Reason.LATE, "bad!", ""));
+            new RejectedRecord(time, "p", 7L, 3, null, Rejection.Reason.INVALID, "bad!", "x", false),
+            new RejectedRecord(time, "p", 7L, 4, null, Rejection.Reason.LATE, "bad!", "", false));
   }
 }

@@ -102,12 +102,12 @@ public final class StatusApi {
         rejections -> selectLateRecords(rejections.getLatePanes(), query, selection));
   }
 
-  private static LateRecordPage selectLateRecords(
+  static LateRecordPage selectLateRecords(
       LatePanes panes, QueryHandle query, WindowSelection selection) {
     int limit = selection.limit();
     List<LatePanes.Window> windows = new ArrayList<>();
     List<Integer> indexes = query.listDefinitionIndexes();
-    long fromEndMillis = selection.findFromEnd(query);
+    long fromEndMillis = Math.max(selection.findFromEnd(query), query.plan().history().lifetimes().get(indexes.getFirst()).afterEndMillis() + 1);
     for (int index : indexes) {
       long toEndMillis =
           index == indexes.getLast()

@@ -19,9 +19,15 @@ import java.util.concurrent.TimeUnit;
 public final class AcceptQueueMonitor {
   private static final int INTERVAL_MILLIS = 750;
 
+  /** After 2 minutes the gateway counts as unreachable, so that dead producers time out again. */
+  static final int MAX_RENEWAL_COUNT = 160;
+
   private final InetSocketAddress address;
   private final int timeoutMillis;
   private final Runnable renewalOfAll;
+
+  /** Since the server last closed a probe. */
+  private int renewalCount;
 
   AcceptQueueMonitor(InetSocketAddress listenAddress, int timeoutMillis, Runnable renewalOfAll) {
     address =
@@ -49,13 +55,21 @@ public final class AcceptQueueMonitor {
       socket.setSoTimeout(timeoutMillis);
       socket.shutdownOutput();
       while (!awaitClose(socket)) {
-        renewalOfAll.run();
+        renewProducers();
       }
+      renewalCount = 0;
     } catch (SocketTimeoutException _) {
       // The kernel drops connection requests while the accept queue is full.
-      renewalOfAll.run();
+      renewProducers();
     } catch (IOException _) {
       // A refused or reset connection has not waited.
+    }
+  }
+
+  private void renewProducers() {
+    if (renewalCount < MAX_RENEWAL_COUNT) {
+      renewalCount++;
+      renewalOfAll.run();
     }
   }
 

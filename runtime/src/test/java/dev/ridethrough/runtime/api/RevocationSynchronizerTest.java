@@ -1,5 +1,8 @@
 package dev.ridethrough.runtime.api;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.TokenTable;
@@ -34,6 +37,17 @@ class RevocationSynchronizerTest {
     RevocationSynchronizer restored = restoreBackupAfter(TokenTable.EMPTY);
 
     assertThat(restored.getValidTokens()).isEqualTo(BACKUP);
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing outside the log has the revocation", withExceptions = AssertionError.class)
+  void keepsRevocationIfCredentialsDirectoryIsNotWritable() throws IOException {
+    // No user can create a directory in a file.
+    credentialsDirectory = Files.createFile(credentialsDirectory.resolve("file"));
+
+    RevocationSynchronizer restored = restoreBackupAfter(new TokenTable(List.of(SOUTH), 1));
+
+    assertThat(restored.getValidTokens().tokens()).containsExactly(SOUTH);
   }
 
   private RevocationSynchronizer restoreBackupAfter(TokenTable laterTokens) {

@@ -45,6 +45,27 @@ class AcceptQueueMonitorTest {
   }
 
   @Test
+  void stopsRenewingProducersIfServerAcceptsNoConnectionForLong() throws Exception {
+    var monitor = new AcceptQueueMonitor(address, 5, renewals::release);
+    Thread probe;
+    try (Socket _ = new Socket(address.getAddress(), address.getPort())) {
+      probe =
+          Thread.ofPlatform()
+              .start(
+                  () -> {
+                    while (!Thread.currentThread().isInterrupted()) {
+                      monitor.probeServer();
+                    }
+                  });
+      assertThat(renewals.tryAcquire(AcceptQueueMonitor.MAX_RENEWAL_COUNT, 30, TimeUnit.SECONDS)).isTrue();
+
+      assertThat(renewals.tryAcquire(200, TimeUnit.MILLISECONDS)).isFalse();
+      probe.interrupt();
+    }
+    assertThat(probe.join(Duration.ofSeconds(20))).isTrue();
+  }
+
+  @Test
   void renewsNoProducerIfServerIsIdleOrStopped() {
     var monitor = new AcceptQueueMonitor(address, 20_000, renewals::release);
 

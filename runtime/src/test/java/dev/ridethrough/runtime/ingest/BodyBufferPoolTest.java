@@ -1,5 +1,9 @@
 package dev.ridethrough.runtime.ingest;
 
+import java.util.Random;
+import java.util.List;
+import java.util.ArrayList;
+import java.lang.foreign.MemorySegment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -16,8 +20,30 @@ class BodyBufferPoolTest {
 
     pool.returnBuffer(first.position(7));
 
-    assertThat(pool.takeBuffer(400_000)).isSameAs(first);
-    assertThat(first.remaining()).isEqualTo(400_000);
+    ByteBuffer next = pool.takeBuffer(400_000);
+    assertThat(next.remaining()).isEqualTo(400_000);
+    assertThat(next.put(0, (byte) 42).isDirect()).isTrue();
+    assertThat(first.get(0)).isEqualTo((byte) 42);
+  }
+
+  @Test
+  void usesTheSameMemoryForBodiesOfAnySizeWithoutOverlap() {
+    Random random = new Random(1);
+    ByteBuffer whole = pool.takeBuffer(1 << 20);
+    pool.returnBuffer(whole);
+    long slabAddress = MemorySegment.ofBuffer(whole).address();
+    List<ByteBuffer> buffers = new ArrayList<>();
+    for (int step = 0; step < 1_000; step++) {
+      ByteBuffer buffer = pool.takeBuffer(random.nextInt(40_000, 400_000));
+      if (buffer.isDirect()) {
+        MemorySegment memory = MemorySegment.ofBuffer(buffer);
+        assertThat(memory.address() - slabAddress).isBetween(0L, (1 << 20) - memory.byteSize());
+        assertThat(buffers).noneMatch(other -> MemorySegment.ofBuffer(other).asOverlappingSlice(memory).isPresent());
+        buffers.add(buffer);
+      } else {
+        pool.returnBuffer(buffers.remove(random.nextInt(buffers.size())));
+      }
+    }
   }
 
   @Test

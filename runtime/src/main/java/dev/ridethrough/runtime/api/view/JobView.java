@@ -193,7 +193,7 @@ public record JobView(
         countUnassignedPartitions(job),
         countUnprotectedPartitions(job),
         plan.recovery().backupMode(),
-        job.listRecoveries().stream().map(RecoveryView::fromRecovery).toList(),
+        job.listRecoveriesOfAllLayouts().stream().map(RecoveryView::fromRecovery).toList(),
         report.operators(),
         CheckpointView.findInputFloor(job),
         CheckpointView.listOperators(job),
@@ -246,7 +246,7 @@ public record JobView(
       return State.DEGRADED;
     }
     boolean recovering =
-        job.listRecoveries().stream().anyMatch(recovery -> recovery.endMillis() == null);
+        job.listRecoveriesOfAllLayouts().stream().anyMatch(recovery -> recovery.endMillis() == null);
     List<JobProblem> problems = listProblems(gateway, job);
     if (recovering
         && problems.stream().noneMatch(problem -> problem.code() == JobProblem.Code.BROKERS_DOWN)) {

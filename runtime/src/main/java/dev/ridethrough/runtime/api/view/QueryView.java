@@ -124,6 +124,6 @@ public record QueryView(
                         .getFirstEnd(latest.windowEndMillis())),
                 latest.status(),
                 Instant.ofEpochMilli(latest.publishedAtMillis())),
-        latePanes == null ? null : latePanes.findNewestWindow(window));
+        latePanes == null ? null : handle.findNewestLateWindow(latePanes));
   }
 }

@@ -1,0 +1,9 @@
+# Costly expressions blocked every request of a gateway
+
+**Found by** a model that tested the limits. Two requests of 800,000 records for an `IN` list of 1,300 IDs left `/healthz` unanswered for over 10 s on 2 processors.
+
+**Cause.** Expressions ran on the requests' virtual threads, which are never preempted, so they occupied all carriers.
+
+**Fix.** A batch of 16,384 rows or more computes them on a pool with one platform thread for each processor. The kernel preempts those, and the evaluator in `core` needs no thread API for a yield.
+
+**Tests.** `ExpressionExecutorTest`.
