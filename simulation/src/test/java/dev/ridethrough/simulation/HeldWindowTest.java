@@ -193,8 +193,14 @@ class HeldWindowTest {
   @Test
   void publishesWindowWhoseOnlyRowCameAfterTheCloseOfAShorterWindow() {
     String jobFile =
-        JOB_FILE.formatted(0).replace("partitions: 1", "partitions: 1\n  mode: live\n  allowed_lateness: 1m");
-    String shortQuery = jobFile.substring(jobFile.indexOf("  counts:")).replace("counts", "short").replace("'10'", "'2'");
+        JOB_FILE
+            .formatted(0)
+            .replace("partitions: 1", "partitions: 1\n  mode: live\n  allowed_lateness: 1m");
+    String shortQuery =
+        jobFile
+            .substring(jobFile.indexOf("  counts:"))
+            .replace("counts", "short")
+            .replace("'10'", "'2'");
     job = CountingJob.submitJobFile(scheduler, gateway.getAgent(), jobFile + shortQuery);
     runUntilSecond(25);
     assertThat(postRow(21).acceptedCount()).isOne();

@@ -90,7 +90,8 @@ final class PartitionGrowthTest {
 
   @Test
   void listsARecoveryThatBeganBeforeTheChange() {
-    CheckpointFixture fixture = new CheckpointFixture(EAGER_POLICY, TUMBLING_WINDOW, "partitions: 2");
+    CheckpointFixture fixture =
+        new CheckpointFixture(EAGER_POLICY, TUMBLING_WINDOW, "partitions: 2");
     fixture.runUntilMinute(1, ITEM_COUNT);
     fixture.killWorkers();
     fixture.scheduler.runFor(30_000);
@@ -100,7 +101,8 @@ final class PartitionGrowthTest {
     fixture.startWorkers();
     fixture.scheduler.runFor(30_000);
 
-    assertThat(fixture.job.listRecoveriesOfAllLayouts()).noneMatch(each -> each.endMillis() == null);
+    assertThat(fixture.job.listRecoveriesOfAllLayouts())
+        .noneMatch(each -> each.endMillis() == null);
   }
 
   @Test

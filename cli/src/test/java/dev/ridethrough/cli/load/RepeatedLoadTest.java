@@ -259,7 +259,9 @@ class RepeatedLoadTest extends LoadFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "so many records look like later input", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "so many records look like later input",
+      withExceptions = AssertionError.class)
   void declaresNoWatermarkAtWrongTimeOfAFifthOfTheRecords() throws IOException {
     plan = TestPlans.planJob(JOB_FILE.replace("source:", "source:\n  mode: backfill"));
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param late null if the attempt stores no row of a closing or closed pane
  * @param response the ledger's response to an earlier attempt; null if it has none
  * @param firstPlan the plan of that attempt; null unless it parses differently from {@code plan}
- * @param isUnconfirmed whether the batch has late rows or no valid one, and may repeat one whose response has been
- *     removed. That one may have acknowledged them.
+ * @param isUnconfirmed whether the batch has late rows or no valid one, and may repeat one whose
+ *     response has been removed. That one may have acknowledged them.
  * @param rejectionLimit null if the rejected list takes all rejections of the batch
  */
 public record Admission(

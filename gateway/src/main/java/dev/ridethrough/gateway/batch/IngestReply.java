@@ -20,6 +20,7 @@ public record IngestReply(int acceptedCount, List<Rejection> rejections, boolean
   /** It is stored in the rejected list, where it marks the record as unconfirmed. */
   static final String UNCONFIRMED_MESSAGE =
       "its window is final; an earlier attempt at this batch may have counted it";
+
   private static final String FUTURE_MESSAGE =
       "the record's event time is more than 1 minute ahead of the clock";
 

@@ -1,6 +1,5 @@
 package dev.ridethrough.gateway.batch;
 
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.block.Rejection;
@@ -14,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,8 +91,10 @@ public final class RejectedCodec {
    * Decodes a record. The messages of a Kafka source are unconfirmed unless they have a label that
    * {@code isCommitted}, since those of a failed attempt were read again.
    */
-  public static List<RejectedRecord> decodeRecord(LogRecord record, Predicate<ListingLabel> isCommitted) {
-    boolean isConfirmed = findLabel(record) instanceof ListingLabel label && isCommitted.test(label);
+  public static List<RejectedRecord> decodeRecord(
+      LogRecord record, Predicate<ListingLabel> isCommitted) {
+    boolean isConfirmed =
+        findLabel(record) instanceof ListingLabel label && isCommitted.test(label);
     ByteReader reader = new ByteReader(record.value());
     ProducerHeaders producer = readProducer(reader);
     Instant rejectedAt = Instant.ofEpochMilli(record.timestampMillis());
@@ -107,7 +109,8 @@ public final class RejectedCodec {
               rejectedAt,
               producer == null ? null : producer.id(),
               producer == null ? null : producer.sequence(),
-index, origin,
+              index,
+              origin,
               Rejection.Reason.values()[reader.readByte()],
               message,
               reader.readString(),

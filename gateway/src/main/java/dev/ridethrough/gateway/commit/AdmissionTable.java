@@ -233,7 +233,6 @@ public final class AdmissionTable {
   /** {@code newRange} applies unless the batch has been committed before. */
   private Admission createAdmission(
       JobPlan plan, BatchRequest request, BatchExtent extent, AcceptedRange newRange) {
-    LedgerState state = reader.getState();
     Long batchId = request.batchId();
     BatchResponse response = findResponse(request);
     return new Admission(
@@ -255,7 +254,8 @@ public final class AdmissionTable {
   }
 
   /** Returns whether a batch without a response may have had its rejections counted before. */
-  private boolean mayRepeatRejections(JobPlan plan, BatchRequest request, BatchExtent extent, AcceptedRange range) {
+  private boolean mayRepeatRejections(
+      JobPlan plan, BatchRequest request, BatchExtent extent, AcceptedRange range) {
     ResponseTable responses = reader.getState().getResponses();
     return extent.minTimeMillis() > extent.maxTimeMillis()
         ? responses.mayRepeatSequence(request)

@@ -36,10 +36,10 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li><em>Recent</em>, for {@link #RETENTION_MILLIS} and while it is among the {@link
  *       #MIN_BATCH_COUNT} latest.
- *   <li><em>Required</em>, after that and until its windows are final, unless admitting the repeat as
- *       a new batch gives the same response and results. That holds for a fully accepted batch of
- *       one pane in a job without late blocks: it yields the same blocks, which workers count once.
- *       Such batches therefore cost no memory, however long their pane is.
+ *   <li><em>Required</em>, after that and until its windows are final, unless admitting the repeat
+ *       as a new batch gives the same response and results. That holds for a fully accepted batch
+ *       of one pane in a job without late blocks: it yields the same blocks, which workers count
+ *       once. Such batches therefore cost no memory, however long their pane is.
  *   <li><em>Expired</em>, after that. Only {@link BatchSetBounds} remain. The late rows of a batch
  *       within them are reported as unconfirmed.
  *   <li><em>Evicted</em>, if it was required but exceeded the memory limit. A batch within those
@@ -165,7 +165,8 @@ public final class ResponseTable {
   public boolean mayRepeatSequence(BatchRequest request) {
     return request.producer() instanceof ProducerHeaders producer
         && producer.sequence() instanceof Long sequence
-        && expiredBatches.matchesAnyBounds(producer.id(), bounds -> bounds.containsSequence(sequence));
+        && expiredBatches.matchesAnyBounds(
+            producer.id(), bounds -> bounds.containsSequence(sequence));
   }
 
   /**

@@ -1,8 +1,8 @@
 package dev.ridethrough.gateway.ingest;
 
 import dev.ridethrough.core.control.LateArrival;
-import java.util.List;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param holderName the producer or source topic that limits the watermark, if any does
  * @param lateArrivals late rows, which also belong to the windows that were open at their arrival
  */
-public record OpenInput(TimeRanges times, long ledgerTimeMillis, @Nullable String holderName, List<LateArrival> lateArrivals) {
+public record OpenInput(
+    TimeRanges times,
+    long ledgerTimeMillis,
+    @Nullable String holderName,
+    List<LateArrival> lateArrivals) {
   public static final OpenInput NONE = new OpenInput(TimeRanges.EMPTY, 0, null, List.of());
 }

@@ -1,10 +1,10 @@
 package dev.ridethrough.gateway.ingest;
 
-import dev.ridethrough.gateway.ledger.LateInputTable;
-import java.util.List;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.ledger.LateInputTable;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.watermark.JobWatermark;
+import java.util.List;
 
 /**
  * Distinguishes a source that holds windows because it has a backlog from one that is idle. The
@@ -37,6 +37,8 @@ final class OpenInputTracker {
         hasBacklog ? panes.addRanges(TimeRanges.of(watermarkMillis, ledgerTimeMillis)) : panes,
         ledgerTimeMillis,
         watermark.findHolderName(ledgerTimeMillis),
- state.findLateInput() instanceof LateInputTable lateInput ? lateInput.listArrivals() : List.of());
+        state.findLateInput() instanceof LateInputTable lateInput
+            ? lateInput.listArrivals()
+            : List.of());
   }
 }

@@ -132,8 +132,10 @@ public final class RejectedLog {
         0,
         record ->
             duplicateIndex.addRecord(record)
-                && record.offset() >= pageOffset
-                && filter.acceptRecord(record) ? filter.decodeRecord(record) : List.of(),
+                    && record.offset() >= pageOffset
+                    && filter.acceptRecord(record)
+                ? filter.decodeRecord(record)
+                : List.of(),
         filter::hasWithheldRecord,
         callback);
   }

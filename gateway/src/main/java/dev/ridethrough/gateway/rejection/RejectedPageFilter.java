@@ -1,12 +1,12 @@
 package dev.ridethrough.gateway.rejection;
 
-import dev.ridethrough.gateway.batch.RejectedRecord;
-import java.util.List;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.gateway.batch.CommitPrecondition;
 import dev.ridethrough.gateway.batch.ListingLabel;
 import dev.ridethrough.gateway.batch.RejectedCodec;
+import dev.ridethrough.gateway.batch.RejectedRecord;
 import dev.ridethrough.gateway.ledger.LedgerState;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

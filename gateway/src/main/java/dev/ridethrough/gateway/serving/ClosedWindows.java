@@ -29,6 +29,7 @@ public record ClosedWindows(
         new OpenInput(
             openInput.times().intersectRanges(populatedTimes),
             openInput.ledgerTimeMillis(),
-            openInput.holderName(), openInput.lateArrivals()));
+            openInput.holderName(),
+            openInput.lateArrivals()));
   }
 }

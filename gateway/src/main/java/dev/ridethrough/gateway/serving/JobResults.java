@@ -401,7 +401,7 @@ final class JobResults {
   private List<ResultVersion> selectNextVersions(Subscription subscription) {
     QueryVersions query = getVersions(subscription.query().queryIndex());
     StreamPosition position = subscription.position();
-    long minEndMillis = subscription.minWindowEndMillis();
+    long minEndMillis = subscription.findMinWindowEnd(plan);
     if (position.replaying()) {
       long fromMillis = Math.max(minEndMillis, position.windowEndMillis() + 1);
       List<ResultVersion> versions =

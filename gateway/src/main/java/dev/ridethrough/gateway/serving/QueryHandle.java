@@ -1,12 +1,12 @@
 package dev.ridethrough.gateway.serving;
 
-import org.jspecify.annotations.Nullable;
-import dev.ridethrough.gateway.batch.LatePanes;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.gateway.batch.LatePanes;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** One query of one submission of a job. A later job of the same name has another ID. */
 public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
@@ -72,7 +72,8 @@ public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
     for (int index : listDefinitionIndexes().reversed()) {
       LatePanes.Window window = panes.findNewestWindow(getWindow(index));
       if (window != null
-          && window.windowEnd().toEpochMilli() > plan.history().lifetimes().get(index).afterEndMillis()) {
+          && window.windowEnd().toEpochMilli()
+              > plan.history().lifetimes().get(index).afterEndMillis()) {
         return window;
       }
     }

@@ -194,7 +194,8 @@ final class UnavailablePublisher {
     for (LateArrival arrival : input.lateArrivals()) {
       long arrivalMillis = arrival.position().timeMillis();
       if (arrival.panes().hasAny()
-          && window.getLastEnd(arrival.panes().ranges().getLast().endMillis() - 1) > arrivalMillis) {
+          && window.getLastEnd(arrival.panes().ranges().getLast().endMillis() - 1)
+              > arrivalMillis) {
         ends =
             ends.addRanges(
                 WindowEnds.findOverlappingEnds(window, arrival.panes())
@@ -205,14 +206,16 @@ final class UnavailablePublisher {
   }
 
   /** Returns the open windows that have or expect rows, and are past their watermark delay. */
-  private TimeRanges findOpenEnds(WindowSpec window, ClosedWindows closedWindows, TimeRanges lateEnds) {
+  private TimeRanges findOpenEnds(
+      WindowSpec window, ClosedWindows closedWindows, TimeRanges lateEnds) {
     OpenInput input = closedWindows.openInput();
     long dueMillis = input.ledgerTimeMillis() - job.getPlan().source().watermarkDelayMillis();
     TimeRanges dueEnds =
         WindowEnds.findContainedEnds(
             window, TimeRanges.of(closedWindows.closedTimeMillis() + 1, dueMillis + 1));
     return dueEnds.hasAny()
-        ? dueEnds.intersectRanges(WindowEnds.findOverlappingEnds(window, input.times()).addRanges(lateEnds))
+        ? dueEnds.intersectRanges(
+            WindowEnds.findOverlappingEnds(window, input.times()).addRanges(lateEnds))
         : dueEnds;
   }
 

@@ -21,7 +21,15 @@ class RejectedCodecTest {
   void detectsListingThatMayEndAtALimit(int entryCount, int textLength, boolean expected) {
     RejectedRecord entry =
         new RejectedRecord(
-            Instant.EPOCH, "a", 0L, 0, null, Rejection.Reason.INVALID, "m", "x".repeat(textLength), false);
+            Instant.EPOCH,
+            "a",
+            0L,
+            0,
+            null,
+            Rejection.Reason.INVALID,
+            "m",
+            "x".repeat(textLength),
+            false);
 
     assertThat(RejectedCodec.mayBeTruncated(Collections.nCopies(entryCount, entry)))
         .isEqualTo(expected);

@@ -1,6 +1,5 @@
 package dev.ridethrough.gateway.deduplication;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.codec.ByteReader;
@@ -22,6 +21,7 @@ import dev.ridethrough.sql.JobPlanner;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResponseTableTest {
   private static final long DAY_MILLIS = 86_400_000;
@@ -67,9 +67,15 @@ class ResponseTableTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a job with many responses keeps one only until its first window is final", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "a job with many responses keeps one only until its first window is final",
+      withExceptions = AssertionError.class)
   void keepsResponseOfBusyJobUntilItsLastWindowIsFinal() {
-    String longerQuery = JOB_TEXT.substring(JOB_TEXT.indexOf("  daily:")).replace("daily", "longer").replace("'1'", "'2'");
+    String longerQuery =
+        JOB_TEXT
+            .substring(JOB_TEXT.indexOf("  daily:"))
+            .replace("daily", "longer")
+            .replace("'1'", "'2'");
     plan = JobPlanner.planJob(JOB_TEXT + longerQuery, new ClusterSize(1, 1));
     addBatches("a", VALID, ResponseTable.MAX_EXTENDED_BATCH_COUNT + 50_000);
     advanceMinutes(15, DAY_MILLIS);

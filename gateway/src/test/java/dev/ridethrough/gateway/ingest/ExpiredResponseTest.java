@@ -1,9 +1,5 @@
 package dev.ridethrough.gateway.ingest;
 
-import dev.ridethrough.gateway.batch.RejectedRecord;
-import dev.ridethrough.gateway.rejection.RejectedPage;
-import dev.ridethrough.sql.ClusterSize;
-import dev.ridethrough.sql.JobPlanner;
 import static dev.ridethrough.core.block.Rejection.Reason.LATE;
 import static dev.ridethrough.gateway.ingest.IngestFixture.HISTORY_MILLIS;
 import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
@@ -18,6 +14,10 @@ import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.IngestReply;
+import dev.ridethrough.gateway.batch.RejectedRecord;
+import dev.ridethrough.gateway.rejection.RejectedPage;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,12 @@ class ExpiredResponseTest {
 
   @Test
   void repeatsResponseUntilTheLastWindowOfItsBatchHasClosed() {
-    fixture = new IngestFixture(1, JobPlanner.planJob(IngestFixture.formatJobFile("", 10, 20).replace("'20' SECOND", "'1' DAY"), new ClusterSize(3, 3)));
+    fixture =
+        new IngestFixture(
+            1,
+            JobPlanner.planJob(
+                IngestFixture.formatJobFile("", 10, 20).replace("'20' SECOND", "'1' DAY"),
+                new ClusterSize(3, 3)));
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
     IngestReply firstReply = fixture.postBatch(0, batch);
     closeFirstHour();
@@ -238,8 +243,19 @@ class ExpiredResponseTest {
         .as("late records")
         .isOne();
     assertThat(rejections.orElseThrow().listTotals().getFirst().unconfirmedCount()).isOne();
-    assertThat(rejections.orElseThrow().getLatePanes().findNewestWindow(fixture.plan.queries().getFirst().window()).lateRecordCount()).isOne();
-    RejectedPage page = fixture.awaitResult(fixture.callGateway(0, (gateway, callback) -> gateway.service().readRejectedPage(IngestFixture.JOB_ID, 4_097, callback)));
+    assertThat(
+            rejections
+                .orElseThrow()
+                .getLatePanes()
+                .findNewestWindow(fixture.plan.queries().getFirst().window())
+                .lateRecordCount())
+        .isOne();
+    RejectedPage page =
+        fixture.awaitResult(
+            fixture.callGateway(
+                0,
+                (gateway, callback) ->
+                    gateway.service().readRejectedPage(IngestFixture.JOB_ID, 4_097, callback)));
     assertThat(page.records()).extracting(RejectedRecord::unconfirmed).containsExactly(false, true);
     fixture.postBatch(0, invalid);
     assertThat(rejections.orElseThrow().listTotals().getLast().recordCount()).isEqualTo(4_097);

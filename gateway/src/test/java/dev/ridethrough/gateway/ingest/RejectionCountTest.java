@@ -1,18 +1,17 @@
 package dev.ridethrough.gateway.ingest;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.ridethrough.gateway.batch.RejectedRecord;
-import dev.ridethrough.gateway.rejection.RejectedPage;
-import dev.ridethrough.core.log.LogPartition;
 import static dev.ridethrough.gateway.ingest.IngestFixture.HISTORY_MILLIS;
 import static dev.ridethrough.gateway.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.LatePanes;
+import dev.ridethrough.gateway.batch.RejectedRecord;
 import dev.ridethrough.gateway.ledger.RejectionTable;
+import dev.ridethrough.gateway.rejection.RejectedPage;
 import dev.ridethrough.simulator.LinkConditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ledger's counts of rejected records. Totals are in the order late, future, invalid. */
 class RejectionCountTest {
@@ -52,25 +52,34 @@ class RejectionCountTest {
   }
 
   @Test
-  @ExpectedToFail(value = "invalid records are listed before their batch's commit", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "invalid records are listed before their batch's commit",
+      withExceptions = AssertionError.class)
   void marksInvalidRecordOfAFailedAttemptThatAnUpdateHasMadeValid() {
     IngestFixture fixture = new IngestFixture();
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("p", 0), HISTORY_MILLIS, -1);
-    var retry = new IngestFixture.Batch(batch.producer(), batch.firstKey(), List.of(HISTORY_MILLIS, HISTORY_MILLIS));
+    var retry =
+        new IngestFixture.Batch(
+            batch.producer(), batch.firstKey(), List.of(HISTORY_MILLIS, HISTORY_MILLIS));
 
-    assertThat(listRejectionsAfterRetry(fixture, batch, retry)).allMatch(RejectedRecord::unconfirmed);
+    assertThat(listRejectionsAfterRetry(fixture, batch, retry))
+        .allMatch(RejectedRecord::unconfirmed);
   }
 
   /** Kills the gateway of the first attempt between its appends and its commit. */
-  private static List<RejectedRecord> listRejectionsAfterRetry(IngestFixture fixture, IngestFixture.Batch batch, IngestFixture.Batch retry) {
+  private static List<RejectedRecord> listRejectionsAfterRetry(
+      IngestFixture fixture, IngestFixture.Batch batch, IngestFixture.Batch retry) {
     var log = fixture.getGateway(0).getLog();
     LogPartition ledger = Topics.getLedger(IngestFixture.JOB_ID);
-    fixture.cluster.getBroker().addAppendListener(
-        (partition, _) -> {
-          if (!partition.equals(ledger) && !partition.equals(Topics.CONTROL)) {
-            log.setBlockedRequestPartitions(ledger::equals);
-          }
-        });
+    fixture
+        .cluster
+        .getBroker()
+        .addAppendListener(
+            (partition, _) -> {
+              if (!partition.equals(ledger) && !partition.equals(Topics.CONTROL)) {
+                log.setBlockedRequestPartitions(ledger::equals);
+              }
+            });
     var attempt = fixture.sendBatch(0, batch);
     fixture.scheduler.runFor(500);
     fixture.getGateway(0).killProcess();
@@ -78,7 +87,13 @@ class RejectionCountTest {
     if (attempt.isDone() || fixture.postBatch(1, retry).acceptedCount() != 2) {
       throw new IllegalStateException("the retry is not the first commit of both rows");
     }
-    return fixture.<RejectedPage>awaitResult(fixture.callGateway(1, (gateway, callback) -> gateway.service().readRejectedPage(IngestFixture.JOB_ID, 0, callback))).records();
+    return fixture
+        .<RejectedPage>awaitResult(
+            fixture.callGateway(
+                1,
+                (gateway, callback) ->
+                    gateway.service().readRejectedPage(IngestFixture.JOB_ID, 0, callback)))
+        .records();
   }
 
   @Test

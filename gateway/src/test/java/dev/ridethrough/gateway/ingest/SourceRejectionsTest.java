@@ -1,12 +1,12 @@
 package dev.ridethrough.gateway.ingest;
 
-import dev.ridethrough.core.codec.ByteWriter;
 import static dev.ridethrough.gateway.ingest.IngestFixture.HISTORY_MILLIS;
 import static dev.ridethrough.gateway.ingest.IngestFixture.JOB_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.Rejection.Reason;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
@@ -142,9 +142,15 @@ class SourceRejectionsTest {
     ByteWriter writer = new ByteWriter().writeByte(1).writeBoolean(false);
     writer.writeBoolean(true).writeString("too early").writeVarLong(0);
     writer.writeBoolean(true).writeString("input-0@1").writeByte(Reason.FUTURE.ordinal());
-    fixture.cluster.getBroker().findPartition(Topics.getRejected(JOB_ID)).restoreRecord(new LogRecord(1, 0, writer.writeString("{}").toByteArray()));
+    fixture
+        .cluster
+        .getBroker()
+        .findPartition(Topics.getRejected(JOB_ID))
+        .restoreRecord(new LogRecord(1, 0, writer.writeString("{}").toByteArray()));
 
-    assertThat(fixture.awaitResult(readPage(1)).records()).extracting(RejectedRecord::unconfirmed).containsExactly(false, true);
+    assertThat(fixture.awaitResult(readPage(1)).records())
+        .extracting(RejectedRecord::unconfirmed)
+        .containsExactly(false, true);
   }
 
   @Test

@@ -127,7 +127,8 @@ class LedgerFormatTest {
     Instant time = Instant.ofEpochMilli(TIME_MILLIS);
     assertThat(RejectedCodec.decodeRecord(record, _ -> true))
         .containsExactly(
-            new RejectedRecord(time, "p", 7L, 3, null, Rejection.Reason.INVALID, "bad!", "x", false),
+            new RejectedRecord(
+                time, "p", 7L, 3, null, Rejection.Reason.INVALID, "bad!", "x", false),
             new RejectedRecord(time, "p", 7L, 4, null, Rejection.Reason.LATE, "bad!", "", false));
   }
 }

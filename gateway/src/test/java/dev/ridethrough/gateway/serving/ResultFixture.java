@@ -101,6 +101,17 @@ final class ResultFixture {
    * Returns the plan after an update that changes the query's SQL from {@code boundaryMillis} on.
    */
   JobPlan createChangedPlan(long boundaryMillis) {
+    return createChangedPlan(boundaryMillis, WINDOW_MILLIS);
+  }
+
+  JobPlan createChangedPlan(long boundaryMillis, long sizeMillis) {
+    QueryPlan changed =
+        new QueryPlan(
+            "totals",
+            new SlidingWindow(sizeMillis, sizeMillis),
+            ErrorBudget.ZERO,
+            new PlanNode.Union(List.of()),
+            query.getQuery().resultSchema());
     JobPlan plan = query.plan();
     JobPlan extended =
         new JobPlan(
@@ -108,9 +119,9 @@ final class ResultFixture {
                 plan.source(),
                 List.of(),
                 plan.layout(),
-                WINDOW_MILLIS,
+                sizeMillis,
                 List.of(),
-                List.of(query.getQuery(), query.getQuery()),
+                List.of(query.getQuery(), changed),
                 null,
                 plan.resultRetentionMillis(),
                 null,

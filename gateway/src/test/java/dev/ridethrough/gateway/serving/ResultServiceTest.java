@@ -11,6 +11,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
@@ -106,6 +107,20 @@ class ResultServiceTest {
         .containsExactly(20_000L, 10_000L, 30_000L);
     assertThat(listEnds(fixture.listAllResults(gateway)))
         .containsExactly(10_000L, 20_000L, 30_000L);
+  }
+
+  @Test
+  void streamsEveryWindowFromAStartAfterAnUpdateHasShortenedThem() {
+    SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
+    Subscription subscription = openSubscription(gateway, 0L, null).withMinWindowStart(3_000L);
+    JobPlan plan = fixture.createChangedPlan(WINDOW_MILLIS, 2_000);
+    gateway.submitTask(() -> gateway.getAgent().applyPlan(fixture.query.jobId(), plan));
+    fixture.publishResult(0, WINDOW_MILLIS, EXACT, "starts earlier");
+    fixture.publishResult(1, 12_000, EXACT, "ends before the next long window");
+    fixture.scheduler.runFor(1_000);
+
+    assertThat(listEnds(pollSubscription(gateway, subscription).results()))
+        .containsExactly(12_000L);
   }
 
   @Test

@@ -107,7 +107,10 @@ public final class StatusApi {
     int limit = selection.limit();
     List<LatePanes.Window> windows = new ArrayList<>();
     List<Integer> indexes = query.listDefinitionIndexes();
-    long fromEndMillis = Math.max(selection.findFromEnd(query), query.plan().history().lifetimes().get(indexes.getFirst()).afterEndMillis() + 1);
+    long fromEndMillis =
+        Math.max(
+            selection.findFromEnd(query),
+            query.plan().history().lifetimes().get(indexes.getFirst()).afterEndMillis() + 1);
     for (int index : indexes) {
       long toEndMillis =
           index == indexes.getLast()

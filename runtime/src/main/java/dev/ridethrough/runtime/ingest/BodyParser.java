@@ -68,7 +68,9 @@ final class BodyParser {
     long derivedBytes = (long) VALUE_BYTES * plan.derivedColumns().size() * rows.getRowCount();
     expansion.reserveColumns(rows.getRowCount() * rowBytes - derivedBytes, derivedBytes);
     if (!plan.derivedColumns().isEmpty()) {
-      ExpressionExecutor.runComputation(rows.getRowCount(), () -> new DerivedColumnEvaluator(plan).addDerivedColumns(rows, expansion::reserveText));
+      ExpressionExecutor.runComputation(
+          rows.getRowCount(),
+          () -> new DerivedColumnEvaluator(plan).addDerivedColumns(rows, expansion::reserveText));
     }
     new BlockEncoder(plan).rejectOversizedRows(rows);
     checkSourceColumns(plan, rows);

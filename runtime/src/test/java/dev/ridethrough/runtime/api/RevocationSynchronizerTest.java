@@ -1,17 +1,17 @@
 package dev.ridethrough.runtime.api;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.TokenTable;
 import dev.ridethrough.runtime.security.RevocationDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevocationSynchronizerTest {
   private static final TokenTable.Token NORTH = createToken("north", "0a");
@@ -40,7 +40,9 @@ class RevocationSynchronizerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "nothing outside the log has the revocation", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "nothing outside the log has the revocation",
+      withExceptions = AssertionError.class)
   void keepsRevocationIfCredentialsDirectoryIsNotWritable() throws IOException {
     // No user can create a directory in a file.
     credentialsDirectory = Files.createFile(credentialsDirectory.resolve("file"));

@@ -57,7 +57,8 @@ class AcceptQueueMonitorTest {
                       monitor.probeServer();
                     }
                   });
-      assertThat(renewals.tryAcquire(AcceptQueueMonitor.MAX_RENEWAL_COUNT, 30, TimeUnit.SECONDS)).isTrue();
+      assertThat(renewals.tryAcquire(AcceptQueueMonitor.MAX_RENEWAL_COUNT, 30, TimeUnit.SECONDS))
+          .isTrue();
 
       assertThat(renewals.tryAcquire(200, TimeUnit.MILLISECONDS)).isFalse();
       probe.interrupt();

@@ -1,12 +1,12 @@
 package dev.ridethrough.runtime.ingest;
 
-import java.util.Random;
-import java.util.List;
-import java.util.ArrayList;
-import java.lang.foreign.MemorySegment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class BodyBufferPoolTest {
@@ -38,7 +38,9 @@ class BodyBufferPoolTest {
       if (buffer.isDirect()) {
         MemorySegment memory = MemorySegment.ofBuffer(buffer);
         assertThat(memory.address() - slabAddress).isBetween(0L, (1 << 20) - memory.byteSize());
-        assertThat(buffers).noneMatch(other -> MemorySegment.ofBuffer(other).asOverlappingSlice(memory).isPresent());
+        assertThat(buffers)
+            .noneMatch(
+                other -> MemorySegment.ofBuffer(other).asOverlappingSlice(memory).isPresent());
         buffers.add(buffer);
       } else {
         pool.returnBuffer(buffers.remove(random.nextInt(buffers.size())));

@@ -246,7 +246,8 @@ public record JobView(
       return State.DEGRADED;
     }
     boolean recovering =
-        job.listRecoveriesOfAllLayouts().stream().anyMatch(recovery -> recovery.endMillis() == null);
+        job.listRecoveriesOfAllLayouts().stream()
+            .anyMatch(recovery -> recovery.endMillis() == null);
     List<JobProblem> problems = listProblems(gateway, job);
     if (recovering
         && problems.stream().noneMatch(problem -> problem.code() == JobProblem.Code.BROKERS_DOWN)) {

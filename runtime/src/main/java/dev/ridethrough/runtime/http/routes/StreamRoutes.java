@@ -59,7 +59,7 @@ public record StreamRoutes(ResultApi api, ResultStreamer streamer) {
     Long fromEndMillis =
         parameters.findText("from") == null && parameters.findText("end_from") == null
             ? null
-            : Long.valueOf(parameters.parseWindowSelection().findFromEnd(stream.getQuery()));
+            : Long.valueOf(parameters.parseWindowSelection().endFromMillis());
     StreamPosition lastPosition =
         Optional.ofNullable(request.findHeader(LAST_EVENT_ID))
             .filter(eventId -> !eventId.isEmpty())
@@ -70,7 +70,10 @@ public record StreamRoutes(ResultApi api, ResultStreamer streamer) {
         Optional.ofNullable(request.findHeader(KEEP_ALIVE_MILLIS))
             .map(StreamRoutes::parseKeepAliveInterval)
             .orElse(null);
-    Subscription subscription = stream.openSubscription(fromEndMillis, lastPosition);
+    Subscription subscription =
+        stream
+            .openSubscription(fromEndMillis, lastPosition)
+            .withMinWindowStart(parameters.findTimeMillis("from"));
     if (keepAliveInterval != null) {
       response.setHeader(KEEP_ALIVE_MILLIS, Long.toString(keepAliveInterval.toMillis()));
     }
