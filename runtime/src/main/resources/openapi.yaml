@@ -326,8 +326,8 @@ paths:
       operationId: listRejectedRecords
       summary: List the rejected records
       description: >-
-        An attempt that ended with 5xx or no reply may leave entries. A `future` record stays
-        listed if a retry accepts it, so send records again only from a 422 answer.
+        An attempt that ended with 5xx or no reply may leave entries, so send records again only
+        from a 422 answer.
       parameters: [{$ref: "#/components/parameters/Cursor"}]
       responses:
         "200":
@@ -639,7 +639,7 @@ components:
       properties:
         index: {type: integer}
         count: {type: integer, description: "The number of records from `index` on. Only with `Prefer: rejection-ranges`."}
-        unconfirmed: {type: boolean, description: Present if an earlier attempt at the batch may have counted this late record.}
+        unconfirmed: {type: boolean, description: Present if another attempt may have counted this record.}
         reason: {type: string, enum: [late, future, invalid]}
         message: {type: string}
     LateWindow:
