@@ -220,7 +220,7 @@ public final class MergeService {
       case MergeMessage.Delivery delivery -> queueDelivery(returnRoute, delivery);
       case MergeMessage.EarlyDelivery early -> earlyTree.queueDelivery(early);
       case MergeMessage.Acknowledgement acknowledgement ->
-          outbox.handleAcknowledgement(acknowledgement);
+          outbox.handleAcknowledgement(returnRoute.peerAddress(), acknowledgement);
       case MergeMessage.Hints hints -> hintChannel.handleHints(job, hints);
       case MergeMessage.Relayed relayed -> handleMessage(returnRoute, relayed.content());
       case MergeMessage.AppendResponse response -> {

@@ -3,7 +3,9 @@ package dev.ridethrough.worker.merge;
 import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.node.NodeIdentity;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -59,14 +61,14 @@ final class OutboxEntry {
   /** The entries of the latest attempt, if it carried several. */
   private List<OutboxEntry> combinedEntries = List.of();
 
-  /** The entries of the latest hedge, if it carried several. */
-  private List<OutboxEntry> combinedHedges = List.of();
+  /** The entries of the latest hedge to an address, if it carried several. */
+  private final Map<String, List<OutboxEntry>> combinedHedgesByAddress = new HashMap<>();
 
-  /** The alternate that has been sent a copy in {@link #sentEpoch}. */
-  private @Nullable NodeIdentity alternate;
-
-  /** When the copy is sent again; Long.MAX_VALUE once the alternate has responded. */
-  private long hedgeRetryAtMillis;
+  /**
+   * When the copy of each alternate that has been sent one in {@link #sentEpoch} is sent again;
+   * Long.MAX_VALUE once it has responded. Overloaded alternates take turns in being responsive.
+   */
+  private final Map<NodeIdentity, Long> hedgeRetryAtMillis = new HashMap<>();
 
   OutboxEntry(long sequence, @Nullable MergerId source, MergerId target, PartialBatch batch) {
     this.source = source;
@@ -100,7 +102,7 @@ final class OutboxEntry {
     }
     firstSentAtMillis = nowMillis;
     sentEpoch = OptionalLong.of(epoch);
-    alternate = null;
+    hedgeRetryAtMillis.clear();
     unansweredCount = 1;
     retryIntervalMillis = FIRST_RETRY_MILLIS;
     retryAtMillis = nowMillis + (isSilent ? SILENT_RETRY_MILLIS : FIRST_RETRY_MILLIS);
@@ -152,30 +154,40 @@ final class OutboxEntry {
   }
 
   boolean isHedged() {
-    return alternate != null;
+    return !hedgeRetryAtMillis.isEmpty();
   }
 
   boolean isHedgeDue(NodeIdentity currentAlternate, long nowMillis) {
-    return !currentAlternate.equals(alternate) || nowMillis >= hedgeRetryAtMillis;
+    return nowMillis >= hedgeRetryAtMillis.getOrDefault(currentAlternate, Long.MIN_VALUE);
   }
 
   /** Returns the batch to send. */
   PartialBatch startHedge(NodeIdentity currentAlternate, long nowMillis) {
     Combination carried = isHedged() ? null : combination;
-    combinedHedges = carried == null ? List.of() : carried.members;
+    if (carried == null) {
+      combinedHedgesByAddress.remove(currentAlternate.address());
+    } else {
+      combinedHedgesByAddress.put(currentAlternate.address(), carried.members);
+    }
     for (OutboxEntry member : carried == null ? List.of(this) : carried.members) {
-      member.alternate = currentAlternate;
-      member.hedgeRetryAtMillis =
-          nowMillis + Math.max(FIRST_RETRY_MILLIS, nowMillis - member.firstSentAtMillis);
+      member.hedgeRetryAtMillis.put(
+          currentAlternate,
+          nowMillis + Math.max(FIRST_RETRY_MILLIS, nowMillis - member.firstSentAtMillis));
     }
     return carried == null ? batch : carried.batch;
   }
 
-  void recordHedgeResponse(boolean accepted) {
-    hedgeRetryAtMillis = Long.MAX_VALUE;
-    for (OutboxEntry member : combinedHedges) {
-      member.hedgeRetryAtMillis = accepted ? Long.MAX_VALUE : Long.MIN_VALUE;
+  void recordHedgeResponse(String address, boolean accepted) {
+    setHedgeRetryTime(address, Long.MAX_VALUE);
+    for (OutboxEntry member : combinedHedgesByAddress.getOrDefault(address, List.of())) {
+      member.setHedgeRetryTime(address, accepted ? Long.MAX_VALUE : Long.MIN_VALUE);
     }
-    combinedHedges = List.of();
+    combinedHedgesByAddress.remove(address);
+  }
+
+  private void setHedgeRetryTime(String address, long timeMillis) {
+    hedgeRetryAtMillis.replaceAll(
+        (alternate, previousMillis) ->
+            alternate.address().equals(address) ? timeMillis : previousMillis);
   }
 }

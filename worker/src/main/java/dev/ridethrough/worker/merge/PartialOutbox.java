@@ -103,11 +103,11 @@ final class PartialOutbox {
     }
   }
 
-  void handleAcknowledgement(MergeMessage.Acknowledgement acknowledgement) {
+  void handleAcknowledgement(String senderAddress, MergeMessage.Acknowledgement acknowledgement) {
     OutboxEntry hedgedEntry =
         entries.get(AlternateSender.toggleSequence(acknowledgement.sequence()));
     if (hedgedEntry != null) {
-      hedgedEntry.recordHedgeResponse(acknowledgement.accepted());
+      hedgedEntry.recordHedgeResponse(senderAddress, acknowledgement.accepted());
     }
     OutboxEntry entry = entries.get(acknowledgement.sequence());
     if (entry == null || !entry.isSentInEpoch(acknowledgement.epoch())) {

@@ -189,6 +189,7 @@ class PartialOutboxTest {
 
   private void acknowledgeDelivery(Delivery delivery, boolean isAccepted, long incarnation) {
     outbox.handleAcknowledgement(
+        "merger",
         new Acknowledgement(
             job.getId(), delivery.sequence(), delivery.epoch(), isAccepted, incarnation));
   }
