@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** Starts and stops the nodes of one cluster directory. */
@@ -38,6 +39,7 @@ public final class ClusterLauncher {
   private final ClusterDirectory directory;
   private final Lifetime lifetime;
   private final List<String> extraArguments = new ArrayList<>();
+  private final List<BrokerWaitReader> waitReaders = new CopyOnWriteArrayList<>();
   private boolean shutDown;
 
   ClusterLauncher(ClusterDirectory directory) {
@@ -122,6 +124,7 @@ public final class ClusterLauncher {
                 return true;
               }
               currentNodes.forEach(this::requireRunning);
+              waitReaders.forEach(reader -> reader.readNewWaits().forEach(System.err::println));
               return false;
             };
         if (!awaitBeyondMigration(ready, timeout)) {
@@ -239,6 +242,9 @@ public final class ClusterLauncher {
           ClusterDescriptor cluster = stored.orElseThrow();
           if (NodeProcesses.findProcess(cluster.requireNode(node.id())).isPresent()) {
             return cluster;
+          }
+          if (node.role() == NodeRole.BROKER) {
+            waitReaders.add(new BrokerWaitReader(node.id(), directory.getLogFile(node)));
           }
           Process process =
               NodeProcesses.spawnProcess(directory, cluster, node, lifetime, extraArguments);

@@ -6,6 +6,7 @@ import dev.ridethrough.broker.disk.PrivateDirectories;
 import dev.ridethrough.cli.cluster.ClusterLauncher.Lifetime;
 import dev.ridethrough.cli.config.LoggingConfigurator;
 import dev.ridethrough.cli.node.FaultToleranceOption;
+import dev.ridethrough.runtime.broker.BrokerFiles;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.File;
 import java.io.IOException;
@@ -57,6 +58,11 @@ final class NodeProcesses {
     environment.put(LoggingConfigurator.LOG_FILE_VARIABLE, directory.getLogFile(node).toString());
     try {
       PrivateDirectories.createDirectory(Path.of(node.dataDir()));
+      if (node.role() == NodeRole.BROKER
+          && cluster.listBootstrapServers().size() == 1
+          && Files.notExists(directory.getWitnessFile(node))) {
+        BrokerFiles.createLog(Path.of(node.dataDir()));
+      }
       return builder.start();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot start " + node.id(), e);

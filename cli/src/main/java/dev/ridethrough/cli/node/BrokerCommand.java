@@ -7,7 +7,6 @@ import dev.ridethrough.runtime.broker.BrokerServer;
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.node.NodeConfig;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,15 +59,22 @@ public final class BrokerCommand implements Callable<Integer> {
     return Foreground.waitForSignal();
   }
 
+  /**
+   * The first broker of a grown cluster may have lost its disk, and still have its first options.
+   */
   private void checkOnlyDisk(Path dataDirectory) {
-    File[] subdirectories = dataDirectory.toFile().listFiles(File::isDirectory);
-    if (options.getBootstrapServers().size() == 1
-        && witnessFile != null
-        && Files.exists(witnessFile)
-        && (subdirectories == null || subdirectories.length == 0)) {
-      throw new ConfigurationException(
-          "the only broker has run before, but data-dir=%s is empty; restore it, or delete witness-file=%s to begin again"
-              .formatted(dataDirectory, witnessFile));
+    if (options.getBootstrapServers().size() > 1 || BrokerFiles.hasLog(dataDirectory)) {
+      return;
     }
+    String cause =
+        witnessFile != null && Files.exists(witnessFile)
+            ? "the only broker has run before, but data-dir=%s is empty; restore it"
+            : "data-dir=%s is empty, and --bootstrap-servers lists no other broker; list all"
+                + " brokers of its cluster";
+    throw new ConfigurationException(
+        (cause
+                + ", or run `ridethrough log create --data-dir %1$s` to begin a new cluster of one"
+                + " broker")
+            .formatted(dataDirectory));
   }
 }

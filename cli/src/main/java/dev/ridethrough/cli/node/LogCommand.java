@@ -5,6 +5,6 @@ import picocli.CommandLine.Command;
 /** Groups the commands that act on the log as a whole. */
 @Command(
     name = "log",
-    description = "Imports the log of an earlier release.",
-    subcommands = LogImportCommand.class)
+    description = "Creates the log of a single broker, or imports that of an earlier release.",
+    subcommands = {LogCreateCommand.class, LogImportCommand.class})
 public final class LogCommand {}

@@ -128,7 +128,7 @@ public final class BrokerServer {
 
   private OrderedServer createOrderedServer(Transport raftTransport, @Nullable Path witness)
       throws IOException {
-    Disk disk = new FileDisk(files.dataDirectory().resolve("ordered"));
+    Disk disk = new FileDisk(BrokerFiles.getOrderedDirectory(files.dataDirectory()));
     return new OrderedServer(
         new OrderedServer.Config(
             config.id(),
