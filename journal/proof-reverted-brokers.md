@@ -39,6 +39,11 @@ their logs past i, with those records trimmed.
 The other brokers have kept nothing of index i, so they can have equal disks in both runs. While they still have the entry, its content could be compared; that covers
 at most the last 1,024 or so entries, which is seconds under load, and is not built. Restores under later releases are [detected](bugs/disk-from-before-restore.md).
 
+## Cases that have since been closed
+
+Three cases held only while a convenience was kept, which has been given up: [five voters beside a bad disk](bugs/five-voters-skip-beside-bad-disk.md),
+[an empty first broker](bugs/empty-broker-founds-cluster.md), and [a disk without term IDs](bugs/discarded-disk-without-term-ids.md).
+
 ## Independent check by a model
 
 The first two hold. The second one's row in the fault model had omitted the empty disk.

@@ -61,5 +61,5 @@ The price is that we supply storage and timers, and call public methods of its `
 ## Failures inside the library
 
 MicroRaft 0.9 logs an exception of a handler and continues (`RaftNodeStatusAwareTask`), and reports a refused `replicate` only in its future. `RaftMember` now stops the broker at an
-exception of the state machine or of `send` (`FailureLatch`), at a refused proposal, and at a terminal status. No trigger is known. An exception that arises in the library's own
-code, outside a proposal, is still only logged.
+exception of the state machine or of `send` (`FailureLatch`), at a refused proposal, and at a terminal status. No trigger is known. An exception in the library's own
+code [stops it too](bugs/raft-library-swallows-exceptions.md).

@@ -9,4 +9,4 @@ any other broker without a vote is not ready.
 
 **Test.** `VoterChangeTest.brokerAtANewAddressVotesOnceItIsReady`.
 
-**Limit.** Voters are addresses, so two that move at once leave no quorum until they return to them.
+**Limit.** Voters are addresses, so two that move at once leave no quorum until they return to them. `VoterChangeTest.resumesAfterTwoVotersMoveAtOnce` is expected to fail.

@@ -158,6 +158,12 @@ public class BrokerLog implements Log, Agent {
   }
 
   @Override
+  public boolean isAvailable(String topic) {
+    return orderedClient.getLeaderAddress() != null
+        && (!Topics.isBlockTopic(topic) || orderedClient.getStoreOutage().hasReadQuorums(topic));
+  }
+
+  @Override
   public void getBrokerCount(Callback<Integer> callback) {
     // The listing refreshes the metadata.
     orderedClient.listTopics(

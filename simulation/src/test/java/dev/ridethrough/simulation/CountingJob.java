@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** A job that counts rows in 1-second windows. */
-final class CountingJob {
+public final class CountingJob {
   private static final String JOB_FILE =
       """
       name: job
@@ -36,7 +36,7 @@ final class CountingJob {
 
   private CountingJob() {}
 
-  static JobState submitJob(Scheduler scheduler, GatewayNode gateway, int partitionCount) {
+  public static JobState submitJob(Scheduler scheduler, GatewayNode gateway, int partitionCount) {
     return submitJob(scheduler, gateway, partitionCount, "");
   }
 
@@ -67,7 +67,7 @@ final class CountingJob {
   }
 
   /** Sends four rows at {@code timeMillis}, without waiting for the answer. */
-  static void postRows(GatewayNode gateway, JobState job, long timeMillis) {
+  public static void postRows(GatewayNode gateway, JobState job, long timeMillis) {
     postRows(gateway, job, timeMillis, 4);
   }
 

@@ -1,6 +1,7 @@
 package dev.ridethrough.worker;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.worker.backup.BackupScheduler;
@@ -77,6 +78,7 @@ final class LiveComponent implements JobComponent {
     stallCheckMillis = clock.getMonotonicMillis();
     stallStartMillis =
         host.isAnyAwaitingSeal(job, live.takeIdleAssemblers())
+                && context.environment().log().isAvailable(Topics.getInput(job.getId(), 0).topic())
             ? Math.min(stallStartMillis, stallCheckMillis)
             : Long.MAX_VALUE;
   }

@@ -26,6 +26,7 @@ final class BlobRepair {
   private static final int MAX_COPIES = 8;
   private static final long MIN_COPY_TIMEOUT_MILLIS = 250;
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+  private static final long MAX_LAG_MILLIS = 5_000;
   private static final long SCRUB_INTERVAL_MILLIS = 30_000;
   private static final long SCRUB_BYTES_PER_MILLI = 2 << 10;
 
@@ -50,6 +51,8 @@ final class BlobRepair {
   private Set<BlobId> targetBlobs = Set.of();
 
   private long targetIndex;
+  private long completeMillis;
+  private long lastSweepMillis;
   private int missingCount;
   private long repairedCount;
 
@@ -64,6 +67,11 @@ final class BlobRepair {
   /** Returns a commit index whose blobs have all been present and verified. */
   long getCompleteIndex() {
     return completeIndex;
+  }
+
+  /** Returns whether a blob has been missing for longer than its copy should take. */
+  boolean isLagging() {
+    return lastSweepMillis - completeMillis > MAX_LAG_MILLIS;
   }
 
   int getMissingCount() {
@@ -81,7 +89,8 @@ final class BlobRepair {
     }
   }
 
-  void repairBlobs(long nowMillis) {
+  /** {@code isRetired} tells that the cluster needs none of this broker's blobs. */
+  void repairBlobs(long nowMillis, boolean isRetired) {
     if (!blobs.isOpen()) {
       return;
     }
@@ -93,7 +102,7 @@ final class BlobRepair {
     if (isSweepDue) {
       int intervalCount = 1 + blobs.getPresentBlobs().size() / BLOBS_PER_SWEEP_INTERVAL;
       sweepMillis = nowMillis + intervalCount * SWEEP_INTERVAL_MILLIS;
-      sweepBlobs(intervalCount * DELETIONS_PER_SWEEP_INTERVAL);
+      sweepBlobs(intervalCount * DELETIONS_PER_SWEEP_INTERVAL, isRetired);
     }
     while (copies.size() < MAX_BACKGROUND_COPIES && !missingBlobs.isEmpty()) {
       copies.putIfAbsent(missingBlobs.remove(), new Copy());
@@ -117,11 +126,12 @@ final class BlobRepair {
     }
   }
 
-  private void sweepBlobs(int maxDeletionCount) {
+  private void sweepBlobs(int maxDeletionCount, boolean isRetired) {
     blobs.measureUsableBytes();
     Set<BlobId> referenced = context.state().collectReferencedBlobs();
     blobs.deleteBlobs(
-        id -> context.state().isExpired(id) && !referenced.contains(id), maxDeletionCount);
+        id -> isRetired || (context.state().isExpired(id) && !referenced.contains(id)),
+        maxDeletionCount);
     boolean isMember = context.raft().getMembers().hasMember(context.address());
     Set<BlobId> missing = new LinkedHashSet<>(referenced);
     missing.removeIf(
@@ -130,7 +140,9 @@ final class BlobRepair {
                 || blobs.getPresentBlobs().contains(id)
                 || context.state().getUnreleasedChunks().containsKey(id));
     missingCount = missing.size();
+    lastSweepMillis = context.clock().getMonotonicMillis();
     if (unverifiedCount == 0 && Collections.disjoint(targetBlobs, missing)) {
+      completeMillis = lastSweepMillis;
       long commitIndex = context.raft().getCommitIndex();
       completeIndex = missing.isEmpty() ? commitIndex : targetIndex;
       targetIndex = commitIndex;

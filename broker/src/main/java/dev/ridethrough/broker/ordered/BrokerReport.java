@@ -32,6 +32,9 @@ record BrokerReport(
    * @param acceptedIds from the leader: the registered processes to which no vote is due to move
    * @param agreedEpochMillis the time of its {@link MedianClock}, if two clocks have confirmed it
    * @param restoredEpochMillis that time according to the record of an earlier process
+   * @param overdueRequest see {@link RequestRouter#findOverdueRequest}
+   * @param completeMembersIndex from the leader: its configuration if all voters hold every blob,
+   *     or -1
    */
   record ProcessState(
       long id,
@@ -43,7 +46,9 @@ record BrokerReport(
       List<Long> acceptedIds,
       List<Silence> silences,
       Optional<Long> agreedEpochMillis,
-      Optional<Long> restoredEpochMillis) {}
+      Optional<Long> restoredEpochMillis,
+      Optional<Request.Id> overdueRequest,
+      long completeMembersIndex) {}
 
   /** How long no broker has heard from {@code address}. */
   record Silence(String address, long durationMillis) {}
@@ -52,7 +57,12 @@ record BrokerReport(
 
   static List<LiveBroker> listLiveBrokers(Collection<BrokerReport> reports) {
     return reports.stream()
-        .map(report -> new LiveBroker(report.brokerId, report.process.store.integrity()))
+        .map(
+            report ->
+                new LiveBroker(
+                    report.brokerId,
+                    report.process.store.integrity(),
+                    report.process.store.isLoaded()))
         .toList();
   }
 }

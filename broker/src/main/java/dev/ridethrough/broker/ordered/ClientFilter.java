@@ -11,6 +11,9 @@ import java.util.function.BiConsumer;
  * Passes on a message only if its sender belongs to this cluster, and once this broker has applied
  * the latest commit that the sender has seen. So a node that ran through a restore from backups
  * cannot act on the history that the restore discarded.
+ *
+ * <p>A broker without a leader may itself be on a discarded disk. So it serves only clients whose
+ * latest commit is of its own latest term, and tells none that its history is lost.
  */
 final class ClientFilter implements MessageLink.Receiver {
   private static final long RETENTION_MILLIS = 3_000;
@@ -40,6 +43,7 @@ final class ClientFilter implements MessageLink.Receiver {
   private long waitingBytes;
   private long checkedIndex;
   private boolean needsProbe;
+  private boolean hadLeader;
 
   ClientFilter(ServerContext context, StatusService statuses, BiConsumer<String, Message> handler) {
     this.context = context;
@@ -54,7 +58,7 @@ final class ClientFilter implements MessageLink.Receiver {
     long senderClusterId = origin.clusterId();
     boolean isOwnCluster = clusterId != 0 && (senderClusterId == 0 || senderClusterId == clusterId);
     HistoryPosition position = origin.position();
-    if (isOwnCluster && position.index() <= raft.getCommitIndex()) {
+    if (isOwnCluster && canAnswer(message, position)) {
       deliverMessage(address, message, position);
       return;
     }
@@ -77,6 +81,21 @@ final class ClientFilter implements MessageLink.Receiver {
     }
   }
 
+  private boolean canAnswer(Message message, HistoryPosition position) {
+    long commitIndex = context.raft().getCommitIndex();
+    boolean needsHistory =
+        !(message instanceof Message.StorePayload
+            || message instanceof Message.BlobRequest
+            || message instanceof Message.BlobCopy);
+    TermHistory history = context.state().getHistory();
+    return position.index() <= commitIndex
+        && (!needsHistory
+            || context.raft().findLeaderAddress().isPresent()
+            || (position.index() > 0
+                && position.termId() == history.getPosition(commitIndex).termId()
+                && !history.contradictsPosition(position)));
+  }
+
   private void deliverMessage(String address, Message message, HistoryPosition position) {
     if (context.state().getHistory().contradictsPosition(position)) {
       context.link().sendMessage(address, new Message.LostHistory(position));
@@ -94,7 +113,10 @@ final class ClientFilter implements MessageLink.Receiver {
     while (!waitingMessages.isEmpty() && waitingMessages.element().expiryMillis <= nowMillis) {
       waitingBytes -= waitingMessages.remove().measureBytes();
     }
-    if (checkedIndex != raft.getCommitIndex()) {
+    boolean hasLeader = raft.findLeaderAddress().isPresent();
+    boolean hasNewLeader = hasLeader && !hadLeader;
+    hadLeader = hasLeader;
+    if (hasNewLeader || checkedIndex != raft.getCommitIndex()) {
       checkedIndex = raft.getCommitIndex();
       for (int count = waitingMessages.size(); count > 0; count--) {
         WaitingMessage waiting = waitingMessages.remove();
@@ -108,13 +130,15 @@ final class ClientFilter implements MessageLink.Receiver {
   }
 
   private boolean tryRelease(WaitingMessage waiting) {
-    if (waiting.position.index() <= checkedIndex) {
+    if (canAnswer(waiting.message, waiting.position)) {
       deliverMessage(waiting.address, waiting.message, waiting.position);
       return true;
     }
     // A leader that commits a later entry had no successor at the arrival, so it knew every commit.
     boolean isLost =
-        waiting.leaderTerm == context.raft().getTerm() && waiting.lastIndex < checkedIndex;
+        waiting.position.index() > checkedIndex
+            && waiting.leaderTerm == context.raft().getTerm()
+            && waiting.lastIndex < checkedIndex;
     if (isLost) {
       context.link().sendMessage(waiting.address, new Message.LostHistory(waiting.position));
     }

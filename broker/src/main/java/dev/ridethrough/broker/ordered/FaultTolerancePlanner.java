@@ -3,12 +3,11 @@ package dev.ridethrough.broker.ordered;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Raises the {@link FaultTolerance} in two steps, and computes how much of it is left.
@@ -76,21 +75,43 @@ record FaultTolerancePlanner(
   }
 
   private int countToleratedVoterRacks() {
-    List<Broker> readyVoters = listBrokers(broker -> isVoter(broker) && isReady(broker));
-    List<Long> rackSizes =
-        readyVoters.stream()
-            .collect(Collectors.groupingBy(Broker::rack, Collectors.counting()))
-            .values()
-            .stream()
-            .sorted(Comparator.reverseOrder())
-            .toList();
-    long remainingCount = readyVoters.size();
-    int rackCount = 0;
-    for (long rackSize : rackSizes) {
-      remainingCount -= rackSize;
-      rackCount += remainingCount > voters.size() / 2 ? 1 : 0;
+    return countToleratedRacks(listBrokers(broker -> isVoter(broker) && isReady(broker)));
+  }
+
+  /** Returns -1 unless one of {@code remainingVoters} has working links to a majority. */
+  private int countToleratedRacks(List<Broker> remainingVoters) {
+    boolean hasLeader =
+        remainingVoters.stream()
+            .anyMatch(
+                leader ->
+                    remainingVoters.stream()
+                            .filter(
+                                voter ->
+                                    voter.equals(leader)
+                                        || (isHeardBy(voter, leader) && isHeardBy(leader, voter)))
+                            .count()
+                        > voters.size() / 2);
+    if (!hasLeader) {
+      return -1;
     }
-    return rackCount;
+    return 1
+        + remainingVoters.stream()
+            .map(Broker::rack)
+            .distinct()
+            .mapToInt(
+                rack ->
+                    countToleratedRacks(
+                        remainingVoters.stream()
+                            .filter(voter -> !voter.rack().equals(rack))
+                            .toList()))
+            .min()
+            .orElseThrow();
+  }
+
+  private boolean isHeardBy(Broker sender, Broker receiver) {
+    return Objects.requireNonNull(reports.get(receiver.address()))
+        .liveAddresses()
+        .contains(sender.address());
   }
 
   private boolean isVoter(Broker broker) {

@@ -45,12 +45,14 @@ final class LeaderMaintenance {
 
   private final Set<String> refusedAddresses = new HashSet<>();
   private List<Long> acceptedProcessIds = List.of();
+  private long completeMembersIndex = -1;
   private long proposedEpoch;
   private long silenceCheckMillis;
   private int term;
   private boolean isWarm;
   private boolean isProposalPending;
   private long runMillis;
+  private long observedEpoch = -1;
   private long epochEndMillis;
 
   /** {@code liveReportSupplier} returns the reports by address, this broker's own included. */
@@ -72,6 +74,11 @@ final class LeaderMaintenance {
   /** Returns the registered processes to which no vote is due to move. */
   List<Long> listAcceptedProcessIds() {
     return term == context.raft().getTerm() ? acceptedProcessIds : List.of();
+  }
+
+  /** See {@link BrokerReport.ProcessState}. */
+  long getCompleteMembersIndex() {
+    return term == context.raft().getTerm() ? completeMembersIndex : -1;
   }
 
   List<BrokerReport.Silence> listSilences() {
@@ -96,6 +103,11 @@ final class LeaderMaintenance {
       planMetadataChanges(reports, planner);
       planner.planStep();
     }
+    if (observedEpoch != context.state().getEpoch()) {
+      // Every voter times the epoch, so that frequent elections do not prolong it.
+      observedEpoch = context.state().getEpoch();
+      epochEndMillis = nowMillis + EPOCH_MILLIS;
+    }
     if (nowMillis >= silenceCheckMillis + INTERVAL_MILLIS) {
       measureSilence(raft.findLeaderAddress().isPresent() ? nowMillis - silenceCheckMillis : 0);
       silenceCheckMillis = nowMillis;
@@ -107,12 +119,15 @@ final class LeaderMaintenance {
     if (term != raft.getTerm()) {
       term = raft.getTerm();
       isProposalPending = false;
-      epochEndMillis = nowMillis + EPOCH_MILLIS;
       proposedEpoch = 0;
     }
     Map<String, BrokerReport> reports = liveReportSupplier.get();
     VoterPlanner planner = createPlanner(reports);
     acceptProcesses(reports, planner);
+    completeMembersIndex =
+        planner.completeAddresses().containsAll(planner.members().voters())
+            ? planner.members().index()
+            : -1;
     if (isProposalPending || raft.isChangingMembers()) {
       return;
     }
@@ -306,7 +321,7 @@ final class LeaderMaintenance {
             .map(Broker::id)
             .toList();
     List<LiveBroker> liveBrokers = new ArrayList<>(BrokerReport.listLiveBrokers(reports.values()));
-    replacedIds.forEach(id -> liveBrokers.add(new LiveBroker(id, StoreIntegrity.DAMAGED)));
+    replacedIds.forEach(id -> liveBrokers.add(new LiveBroker(id, StoreIntegrity.DAMAGED, true)));
     return metadata.brokers().isEmpty()
         || (report.process().store().integrity() == StoreIntegrity.CURRENT
             && metadata.listStoreSets().stream()

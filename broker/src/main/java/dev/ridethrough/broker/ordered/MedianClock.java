@@ -3,19 +3,22 @@ package dev.ridethrough.broker.ordered;
 import dev.ridethrough.core.node.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The median of the voters' wall clocks, so that one wrong clock changes no append time. With two
- * clocks, the last agreed time is the third. If they are far apart, it is the one that has not
- * jumped, and otherwise there is no time. See {@code journal/wall-clock-steps.md}.
+ * The median of the voters' wall clocks, so that a minority of wrong clocks changes no append time.
+ * The last agreed time stands in for unknown clocks. If no majority of the voters agrees, it is a
+ * clock that has not jumped, and otherwise there is no time. See {@code
+ * journal/wall-clock-steps.md}.
  */
 final class MedianClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(MedianClock.class);
@@ -42,7 +45,7 @@ final class MedianClock {
   void recordPeerTime(String address, BrokerReport report, List<String> voters) {
     long monotonicMillis = clock.getMonotonicMillis();
     offsetsMillis.put(address, report.epochMillis() - monotonicMillis);
-    if (confirmedOffsetMillis == null) {
+    if (confirmedOffsetMillis == null && voters.contains(address)) {
       report
           .process()
           .agreedEpochMillis()
@@ -53,11 +56,12 @@ final class MedianClock {
     }
     // A follower needs the confirmed offset too, once it leads.
     boolean wasUnconfirmed = isUnconfirmed;
-    isUnconfirmed = findEpochMillis(voters).isEmpty() && !offsetsMillis.isEmpty();
+    isUnconfirmed =
+        findEpochMillis(voters).isEmpty() && offsetsMillis.size() >= countFaults(voters.size());
     if (isUnconfirmed && !wasUnconfirmed) {
       LOGGER.warn(
           "This machine's clock and that of {} differ by over {} ms; records are appended only once"
-              + " they agree, or a third voter runs",
+              + " they agree, or another voter runs",
           offsetsMillis.keySet(),
           MAX_DIFFERENCE_MILLIS);
     }
@@ -79,7 +83,7 @@ final class MedianClock {
         .map(offsetMillis -> clock.getMonotonicMillis() + offsetMillis);
   }
 
-  /** Returns whether two voters' clocks disagree, and nothing tells which one is right. */
+  /** Returns whether the voters' clocks disagree, and nothing tells which are right. */
   boolean isUnconfirmed() {
     return isUnconfirmed;
   }
@@ -98,14 +102,19 @@ final class MedianClock {
     List<Long> offsets = new ArrayList<>(offsetsMillis.values());
     offsets.add(clock.getEpochMillis() - monotonicMillis);
     Collections.sort(offsets);
-    if (offsets.size() > 2 || offsets.getLast() - offsets.getFirst() <= MAX_DIFFERENCE_MILLIS) {
-      if (offsets.size() == 2 && confirmedOffsetMillis != null) {
+    if (isMedianReliable(offsets, voters.size())) {
+      while (confirmedOffsetMillis != null
+          && offsets.size() < Math.max(3, 2 * countFaults(voters.size()) + 1)) {
         offsets.add(confirmedOffsetMillis);
-        Collections.sort(offsets);
       }
+      Collections.sort(offsets);
       confirmedOffsetMillis = offsets.get((offsets.size() - 1) / 2);
       witness.writeOffset(confirmedOffsetMillis);
       return OptionalLong.of(monotonicMillis + confirmedOffsetMillis);
+    }
+    if (confirmedOffsetMillis instanceof Long confirmedMillis) {
+      offsets.sort(
+          Comparator.comparingLong(offsetMillis -> Math.abs(offsetMillis - confirmedMillis)));
     }
     for (long offsetMillis : offsets) {
       if (confirmedOffsetMillis != null
@@ -116,5 +125,24 @@ final class MedianClock {
       }
     }
     return OptionalLong.empty();
+  }
+
+  /** Returns the number of wrong clocks that {@code voterCount} voters tolerate, but at least 1. */
+  private static int countFaults(int voterCount) {
+    return Math.max(1, (voterCount - 1) / 2);
+  }
+
+  /**
+   * Returns whether the right clocks must outnumber the wrong ones, or one of them agrees with the
+   * median.
+   */
+  private static boolean isMedianReliable(List<Long> sortedOffsetsMillis, int voterCount) {
+    int faultCount = countFaults(voterCount);
+    return sortedOffsetsMillis.size() > 2 * faultCount
+        || IntStream.range(faultCount, sortedOffsetsMillis.size())
+            .anyMatch(
+                index ->
+                    sortedOffsetsMillis.get(index) - sortedOffsetsMillis.get(index - faultCount)
+                        <= MAX_DIFFERENCE_MILLIS);
   }
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.ordered;
 
+import dev.ridethrough.broker.raft.PeerReport;
 import dev.ridethrough.broker.raft.RaftReplica;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
@@ -81,6 +82,7 @@ public final class OrderedServer implements Agent {
   private final Config config;
   private final Clock clock;
   private final MessageLink link;
+  private final ServerContext context;
   private final OrderedState state;
   private final RaftReplica raft;
   private final MedianClock appendClock;
@@ -125,7 +127,7 @@ public final class OrderedServer implements Agent {
             storage.witness(),
             config.trustsDisk());
     raft = new RaftReplica(raftConfig, clock, random, transport, state, new ReportExchange());
-    ServerContext context = new ServerContext(config.address(), clock, link, raft, state);
+    context = new ServerContext(config.address(), clock, link, raft, state);
     blobs = new BlobStore(storage.blobs(), this::recheckFetches);
     repair = new BlobRepair(context, blobs);
     fetches = new FetchService(context, blobs, repair);
@@ -147,14 +149,14 @@ public final class OrderedServer implements Agent {
     }
     stepMillis = nowMillis;
     raft.checkTimers(nowMillis);
-    confirmedClusterId = raft.getConfirmedClusterId();
+    confirmedClusterId = raft.hasKnownLeader() ? raft.getConfirmedClusterId() : 0;
     maintenance.runMaintenance();
     wasAccepted = wasAccepted || isAccepted();
     clientFilter.releaseMessages(nowMillis);
     router.routeRequests(nowMillis, appendClock, maintenance.getProposedEpoch());
     raft.writeJournal();
     int remainingCount = fetches.answerFetches(nowMillis);
-    repair.repairBlobs(nowMillis);
+    repair.repairBlobs(nowMillis, tryRetire());
     statuses.pushChanges(nowMillis);
     readyIndex =
         isVoter() && nowMillis >= staleUntilMillis
@@ -164,6 +166,7 @@ public final class OrderedServer implements Agent {
       healthCheckMillis = nowMillis + HEALTH_CHECK_INTERVAL_MILLIS;
       wasReady = isReady();
       statuses.updateRedundancy();
+      new LeaderHealth(context, router, collectLiveReports()).resignIfObstructing();
       logMissingRacks();
     }
     return remainingCount;
@@ -207,6 +210,20 @@ public final class OrderedServer implements Agent {
     }
   }
 
+  /** Returns whether this broker has no vote, is due none, and the voters hold all its blobs. */
+  private boolean tryRetire() {
+    if (isVoter() || !isAccepted()) {
+      return false;
+    }
+    String leaderAddress = raft.findLeaderAddress().orElseThrow();
+    PeerReport report = raft.getPeers().findReport(leaderAddress).orElse(null);
+    BrokerReport attachment = peerReports.get(leaderAddress);
+    return report != null
+        && attachment != null
+        && attachment.process().completeMembersIndex() == report.committedMembers().index()
+        && raft.tryRetire(report);
+  }
+
   private boolean isVoter() {
     return raft.getMembers().voters().contains(config.address());
   }
@@ -223,8 +240,8 @@ public final class OrderedServer implements Agent {
   }
 
   /**
-   * Returns the ID of the disk's cluster, or 0 until other brokers have confirmed it. Callable from
-   * any thread.
+   * Returns the ID of the disk's cluster, or 0 until this broker has known a leader with its
+   * history. Callable from any thread.
    */
   public long getConfirmedClusterId() {
     return confirmedClusterId;
@@ -255,6 +272,7 @@ public final class OrderedServer implements Agent {
                 && findRegisteredAddress().filter(config.address()::equals).isPresent()
                 && state.getClusterId() != 0
                 && repair.getCompleteIndex() >= readyIndex
+                && !repair.isLagging()
             : isAccepted());
   }
 
@@ -277,6 +295,10 @@ public final class OrderedServer implements Agent {
 
   Optional<String> findLeaderAddress() {
     return raft.findLeaderAddress();
+  }
+
+  PeerReport.DiskState getDiskState() {
+    return raft.getDiskState();
   }
 
   private void recheckFetches() {
@@ -331,7 +353,9 @@ public final class OrderedServer implements Agent {
             maintenance.listAcceptedProcessIds(),
             maintenance.listSilences(),
             appendClock.findAgreedEpochMillis(),
-            appendClock.findRestoredEpochMillis()));
+            appendClock.findRestoredEpochMillis(),
+            router.findOverdueRequest(),
+            maintenance.getCompleteMembersIndex()));
   }
 
   private Map<String, BrokerReport> collectLiveReports() {

@@ -123,7 +123,10 @@ final class OrderedState implements ReplicatedState {
     return history;
   }
 
-  /** Returns the index of the last entry that this process has applied, or is applying. */
+  /**
+   * Returns the index of the last entry that was applied since the latest snapshot, or is being
+   * applied.
+   */
   long getEntryIndex() {
     return entryIndex;
   }
@@ -279,6 +282,7 @@ final class OrderedState implements ReplicatedState {
     ByteReader reader = new ByteReader(bytes);
     reader.readVersion("Raft snapshot", VERSION);
     Snapshot snapshot = SNAPSHOTS.readValue(reader);
+    entryIndex = 0;
     clusterId = snapshot.clusterId();
     epoch = snapshot.epoch();
     sessions.restoreSnapshot(snapshot.sessions());

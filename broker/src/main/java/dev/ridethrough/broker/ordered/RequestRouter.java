@@ -4,12 +4,14 @@ import dev.ridethrough.broker.raft.Members;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,8 @@ final class RequestRouter {
   private static final int ENTRY_BYTES = 32 << 10;
   private static final int MAX_PENDING_BYTES = 32 << 20;
   private static final long RETENTION_MILLIS = 3_000;
+  private static final long OVERDUE_MILLIS = 1_000;
+  private static final int MAX_DROPPED_ID_COUNT = 4_096;
 
   /** Bounds the replicated state while no majority can write chunk files. */
   private static final int MAX_UNRELEASED_CHUNKS = 64;
@@ -47,7 +51,11 @@ final class RequestRouter {
   /** The pending requests that have yet to be proposed or forwarded on the present route. */
   private final Map<Request.Id, Request> unsentRequests = new LinkedHashMap<>();
 
+  /** The latest requests that have expired or been refused. */
+  private final SequencedSet<Request.Id> droppedIds = new LinkedHashSet<>();
+
   private Route route = new Route(0, Optional.empty());
+  private long routeMillis;
   private long pendingBytes;
 
   RequestRouter(ServerContext context, Supplier<Message.Status> statusSupplier) {
@@ -90,6 +98,14 @@ final class RequestRouter {
     }
   }
 
+  private void dropRequest(Request.Id id) {
+    removeRequest(id);
+    droppedIds.add(id);
+    if (droppedIds.size() > MAX_DROPPED_ID_COUNT) {
+      droppedIds.removeFirst();
+    }
+  }
+
   private @Nullable PendingRequest removeRequest(Request.Id id) {
     unsentRequests.remove(id);
     PendingRequest pending = pendingRequests.remove(id);
@@ -119,11 +135,12 @@ final class RequestRouter {
   void routeRequests(long nowMillis, MedianClock appendClock, long epoch) {
     while (!pendingRequests.isEmpty()
         && pendingRequests.firstEntry().getValue().expiryMillis <= nowMillis) {
-      removeRequest(pendingRequests.firstEntry().getKey());
+      dropRequest(pendingRequests.firstEntry().getKey());
     }
     Route latestRoute = new Route(context.raft().getTerm(), context.raft().findLeaderAddress());
     if (!latestRoute.equals(route)) {
       route = latestRoute;
+      routeMillis = nowMillis;
       unsentRequests.clear();
       pendingRequests.forEach((id, pending) -> unsentRequests.put(id, pending.request));
     }
@@ -144,6 +161,30 @@ final class RequestRouter {
       }
       unsentRequests.clear();
     }
+  }
+
+  /**
+   * Returns a request that this follower has forwarded for {@link #OVERDUE_MILLIS} without an
+   * outcome.
+   */
+  Optional<Request.Id> findOverdueRequest() {
+    long startMillis = context.clock().getMonotonicMillis() - OVERDUE_MILLIS;
+    return Optional.ofNullable(pendingRequests.firstEntry())
+        .map(Map.Entry::getValue)
+        .filter(
+            pending ->
+                pending.clientAddress != null
+                    && Math.max(routeMillis, pending.expiryMillis - RETENTION_MILLIS)
+                        <= startMillis)
+        .map(pending -> pending.request.id());
+  }
+
+  /** Returns whether the request has arrived, or this broker is too loaded to tell. */
+  boolean hasReceived(Request.Id id) {
+    return pendingBytes >= MAX_PENDING_BYTES
+        || pendingRequests.containsKey(id)
+        || droppedIds.contains(id)
+        || context.state().findOutcome(id) != null;
   }
 
   private PendingRequest getPendingRequest(Request request) {
@@ -185,7 +226,7 @@ final class RequestRouter {
       // After its session has expired, a request could be applied a second time.
       if (getPendingRequest(request).firstEpoch < epoch - 1 || lacksPayloadCopies(request)) {
         requests.remove();
-        removeRequest(request.id());
+        dropRequest(request.id());
       } else if (acceptsRecords
           || !(request.command() instanceof Command.Append
               || request.command() instanceof Command.Import)) {

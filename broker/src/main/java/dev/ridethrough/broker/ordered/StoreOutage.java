@@ -22,6 +22,19 @@ public record StoreOutage(BrokerMetadata metadata, List<LiveBroker> liveBrokers)
         .findFirst();
   }
 
+  /** Returns whether the stores that answer readers include each entry of {@code topic}. */
+  public boolean hasReadQuorums(String topic) {
+    List<String> servingIds =
+        liveBrokers.stream().filter(LiveBroker::isStoreLoaded).map(LiveBroker::id).toList();
+    return metadata.findTopic(topic).stream()
+        .flatMap(found -> found.partitions().stream())
+        .map(StoreSet::listStores)
+        .allMatch(
+            ids ->
+                ids.stream().filter(servingIds::contains).count()
+                    >= Math.max(1, ids.size() - metadata.faultTolerance().confirmed()));
+  }
+
   boolean isLive(String brokerId) {
     return liveBrokers.stream().anyMatch(broker -> broker.id().equals(brokerId));
   }

@@ -5,8 +5,10 @@ package dev.ridethrough.broker.ordered;
  *
  * @param confirmedFaultTolerance the number of other racks that hold a copy of each entry that the
  *     store has acknowledged, up to {@link FaultTolerance#target}
+ * @param isLoaded whether it has loaded its segments, and so answers readers
  */
 public record StoreSummary(
-    int confirmedFaultTolerance, boolean isCaughtUp, StoreIntegrity integrity) {
-  public static final StoreSummary STARTING = new StoreSummary(0, false, StoreIntegrity.UNVERIFIED);
+    int confirmedFaultTolerance, boolean isCaughtUp, StoreIntegrity integrity, boolean isLoaded) {
+  public static final StoreSummary STARTING =
+      new StoreSummary(0, false, StoreIntegrity.UNVERIFIED, false);
 }

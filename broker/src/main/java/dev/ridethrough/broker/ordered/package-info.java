@@ -6,9 +6,9 @@
  * topics.
  *
  * <p>A record is acknowledged once most voters have synced it. Its offset is the next of its topic,
- * and its timestamp is the median of the voters' clocks. If only two clocks are known, they differ
- * by over 20 s, and no earlier agreed time tells which is right, appends wait and the brokers are
- * not ready.
+ * and its timestamp is the median of the voters' clocks. If some clocks are unknown, no majority
+ * agrees within 20 s, and no earlier agreed time tells which is right, appends wait and the brokers
+ * are not ready.
  *
  * <h2>Appends and reads</h2>
  *
@@ -34,7 +34,9 @@
  *
  * <p>Followers elect a new leader when its connection closes, or after 150 ms of silence. Each
  * further election within 3 s adds 100 ms to that timeout. A leader that hears no majority for 500
- * ms steps down. A leader whose disk is slow or full keeps committing on its followers.
+ * ms steps down. A leader whose disk is slow or full keeps committing on its followers. It resigns
+ * if only another voter can reach a majority of working disks, or if most voters' forwarded
+ * requests have not arrived for 1 s.
  *
  * <h2>Restarts and bad disks</h2>
  *
@@ -45,6 +47,10 @@
  * <p>Of three voters it needs both others, since it may have lost an entry that only one of them
  * has. Of five it may skip one after 5 s, at the cost of an election. After each sync, a voter
  * notes its position in {@code /dev/shm}, which exempts it after a crash of only the process.
+ * Reports between voters with a cut link go through a third one.
+ *
+ * <p>Each voter stores the terms that the others have synced. If a longer log shows that too many
+ * disks are old, as after a restore that has missed one, the voters wait for the operator.
  *
  * <h2>Cluster identity</h2>
  *
@@ -73,7 +79,8 @@
  *       input and are not ready.
  *   <li>A broker that restarts at a new address gets its vote back before it is ready.
  *   <li>A broker that is removed, or silent for 2 minutes, loses its vote; one of five only to a
- *       successor. A silent one is used again when it returns.
+ *       successor. A silent one is used again when it returns. Without a vote, a broker deletes its
+ *       Raft log and blobs once the voters hold them all.
  * </ul>
  */
 package dev.ridethrough.broker.ordered;

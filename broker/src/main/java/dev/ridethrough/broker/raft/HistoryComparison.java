@@ -25,25 +25,39 @@ final class HistoryComparison {
    *
    * @param atCommitIndex the entry at the receiver's commit index
    * @param atLastIndex the entry at the receiver's last index
+   * @param hasTermId whether the sender has committed a term with an ID
+   * @param isUnidentified whether the sender awaits its admission with a log that has no such term
    */
   record Sample(
-      long commitIndex, long lastIndex, CommittedEntry atCommitIndex, CommittedEntry atLastIndex) {}
+      long commitIndex,
+      long lastIndex,
+      CommittedEntry atCommitIndex,
+      CommittedEntry atLastIndex,
+      boolean hasTermId,
+      boolean isUnidentified) {}
 
   private final ReplicatedState state;
   private final Map<String, Long> commitIndexesByAddress = new HashMap<>();
   private final Map<String, Long> lastIndexesByAddress = new HashMap<>();
   private final Set<String> divergedAddresses = new HashSet<>();
+  private final Set<String> matchingAddresses = new HashSet<>();
 
   HistoryComparison(ReplicatedState state) {
     this.state = state;
   }
 
-  Sample createSample(String address, long commitIndex, long lastIndex) {
+  Sample createSample(String address, long commitIndex, long lastIndex, boolean isUnidentified) {
     return new Sample(
         commitIndex,
         lastIndex,
         getEntry(Math.min(commitIndex, commitIndexesByAddress.getOrDefault(address, commitIndex))),
-        getEntry(Math.min(commitIndex, lastIndexesByAddress.getOrDefault(address, commitIndex))));
+        getEntry(Math.min(commitIndex, lastIndexesByAddress.getOrDefault(address, commitIndex))),
+        hasTermId(commitIndex),
+        isUnidentified);
+  }
+
+  boolean hasTermId(long commitIndex) {
+    return getEntry(commitIndex).termId != 0;
   }
 
   private CommittedEntry getEntry(long index) {
@@ -53,11 +67,24 @@ final class HistoryComparison {
   /** Call it for each new process at {@code address}, which may have another disk. */
   void forgetCommitIndex(String address) {
     commitIndexesByAddress.remove(address);
+    matchingAddresses.remove(address);
+  }
+
+  /** Returns whether a sample of the present process at {@code address} has been received. */
+  boolean hasSample(String address) {
+    return commitIndexesByAddress.containsKey(address);
+  }
+
+  /**
+   * Returns whether the present process at {@code address} has been compared, and does not differ.
+   */
+  boolean hasMatched(String address) {
+    return matchingAddresses.contains(address);
   }
 
   /**
    * Returns false if this broker, at {@code commitIndex}, lacks the entry that {@code sample}
-   * names.
+   * names, or if the sender must first discard its log.
    *
    * @param areDisksCurrent whether both disks are known to be current, so that an expired term ID
    *     hides no difference
@@ -66,8 +93,16 @@ final class HistoryComparison {
     commitIndexesByAddress.merge(address, sample.commitIndex, Math::max);
     lastIndexesByAddress.put(address, sample.lastIndex);
     CommittedEntry peerEntry = sample.atCommitIndex;
+    if (sample.isUnidentified && hasTermId(commitIndex)) {
+      return false;
+    }
+    if (peerEntry.index > commitIndex && commitIndex > 0) {
+      return false;
+    }
     if (peerEntry.index > commitIndex) {
-      return commitIndex == 0;
+      divergedAddresses.remove(address);
+      matchingAddresses.add(address);
+      return true;
     }
     long termId = getEntry(peerEntry.index).termId;
     boolean isExpired =
@@ -75,7 +110,11 @@ final class HistoryComparison {
             || peerEntry.termId == ReplicatedState.EXPIRED_TERM_ID;
     if (isExpired ? areDisksCurrent : termId == peerEntry.termId) {
       divergedAddresses.remove(address);
-    } else if (divergedAddresses.add(address)) {
+      matchingAddresses.add(address);
+      return true;
+    }
+    matchingAddresses.remove(address);
+    if (divergedAddresses.add(address)) {
       LOGGER.error(
           "Ignoring the broker at {}: {} at index={}, as on a disk from before a restore. Delete"
               + " the data directory of the broker that all others ignore",

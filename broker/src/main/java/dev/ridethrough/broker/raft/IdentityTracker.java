@@ -1,6 +1,9 @@
 package dev.ridethrough.broker.raft;
 
 import dev.ridethrough.core.node.Callback;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** A broker's {@link ClusterIdentity}, and whether its disk holds the cluster's ID. */
 final class IdentityTracker {
@@ -26,6 +29,21 @@ final class IdentityTracker {
 
   void setIdentity(ClusterIdentity latest) {
     identity = latest;
+  }
+
+  /**
+   * Returns the voters' latest synced terms, or the stored ones of those that have not reported.
+   */
+  List<ClusterIdentity.PeerTerm> mergePeerTerms(PeerTable peers, Members members) {
+    Map<String, Integer> termsByAddress = new TreeMap<>();
+    identity.listPeerTerms().forEach(seen -> termsByAddress.put(seen.address(), seen.term()));
+    peers
+        .copyReports()
+        .forEach((address, report) -> termsByAddress.put(address, report.diskTerm()));
+    termsByAddress.keySet().retainAll(members.voters());
+    return termsByAddress.entrySet().stream()
+        .map(entry -> new ClusterIdentity.PeerTerm(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   boolean isOutdated(Members latestMembers) {

@@ -31,8 +31,11 @@ record JournalFrame(
     ClusterIdentity identity) {
   private static final int MAGIC = 0xF7_52_41_46;
 
-  /** Version 1 has no identity, and its snapshots and entries have no term IDs. */
-  private static final int VERSION = 2;
+  /**
+   * Version 1 has no identity, and its snapshots and entries have no term IDs. The identity of
+   * version 2 has no peer terms.
+   */
+  private static final int VERSION = 3;
 
   /** The magic number, the length of the body, and the body's CRC32C. */
   private static final int HEADER_BYTES = 12;

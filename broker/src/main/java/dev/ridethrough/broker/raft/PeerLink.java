@@ -8,6 +8,7 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -26,10 +27,17 @@ final class PeerLink {
   private static final int VERSION = 1;
 
   private static final RecordCodec<LogPosition> POSITIONS = new RecordCodec<>(LogPosition.class);
+  private static final RecordCodec<Envelope> ENVELOPES = new RecordCodec<>(Envelope.class);
   private static final int RAFT_MESSAGE = 0;
   private static final int REPORT = 1;
   private static final int LEADER_SYNC = 2;
   private static final int HEARTBEAT = 3;
+  private static final int RELAY_REQUEST = 4;
+  private static final int RELAYED_REPORT = 5;
+
+  /** {@code address} is the receiver's on the way to the relay, and the sender's from there. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Envelope(String address, boolean requestsRelay, byte[] message) {}
 
   interface Receiver {
     /** Reports a process that has not heard of this one, or that this one has not heard of. */
@@ -40,7 +48,11 @@ final class PeerLink {
         long clusterId,
         long incarnation,
         PeerReport report,
-        HistoryComparison.Sample sample);
+        HistoryComparison.Sample sample,
+        boolean isRelayed);
+
+    /** Reports that the broker at {@code address} hears no report that is not relayed. */
+    void handleRelayRequest(String address);
 
     void handleForeignReport(PeerReport report);
 
@@ -64,10 +76,29 @@ final class PeerLink {
     this.incarnation = incarnation;
   }
 
-  void sendReport(String address, PeerReport report, HistoryComparison.Sample sample) {
+  /**
+   * Sends a report directly, and through each of {@code relayAddresses}.
+   *
+   * @param requestsRelay asks the receiver to have its own reports relayed
+   */
+  void sendReport(
+      String address,
+      PeerReport report,
+      HistoryComparison.Sample sample,
+      List<String> relayAddresses,
+      boolean requestsRelay) {
     ByteWriter writer = startMessage(address).writeByte(REPORT);
     REPORTS.writeValue(writer, report);
     SAMPLES.writeValue(writer, sample);
+    byte[] message = writer.toByteArray();
+    transport.sendMessage(address, Transport.Channel.RAFT, message);
+    relayAddresses.forEach(
+        relay -> sendEnvelope(relay, RELAY_REQUEST, new Envelope(address, requestsRelay, message)));
+  }
+
+  private void sendEnvelope(String address, int type, Envelope envelope) {
+    ByteWriter writer = startMessage(address).writeByte(type);
+    ENVELOPES.writeValue(writer, envelope);
     transport.sendMessage(address, Transport.Channel.RAFT, writer.toByteArray());
   }
 
@@ -103,6 +134,11 @@ final class PeerLink {
   }
 
   void receiveMessage(String address, byte[] message, Receiver receiver) {
+    receiveMessage(address, message, receiver, false);
+  }
+
+  private void receiveMessage(
+      String address, byte[] message, Receiver receiver, boolean isRelayed) {
     ByteReader reader = new ByteReader(message);
     try {
       reader.checkVersion("Raft message", VERSION);
@@ -122,6 +158,18 @@ final class PeerLink {
       }
       if (targetIncarnation != incarnation) {
         receiver.handleNewPeer(address);
+      } else if (type == RELAY_REQUEST) {
+        Envelope envelope = ENVELOPES.readValue(reader);
+        sendEnvelope(
+            envelope.address,
+            RELAYED_REPORT,
+            new Envelope(address, envelope.requestsRelay, envelope.message));
+      } else if (type == RELAYED_REPORT) {
+        Envelope envelope = ENVELOPES.readValue(reader);
+        if (envelope.requestsRelay) {
+          receiver.handleRelayRequest(envelope.address);
+        }
+        receiveMessage(envelope.address, envelope.message, receiver, true);
       } else if (type == HEARTBEAT) {
         receiver.handleHeartbeat(address, reader.readVarInt());
       } else if (type == LEADER_SYNC) {
@@ -132,7 +180,8 @@ final class PeerLink {
             clusterId,
             peerIncarnation,
             REPORTS.readValue(reader),
-            SAMPLES.readValue(reader));
+            SAMPLES.readValue(reader),
+            isRelayed);
       } else {
         receiver.handleRaftMessage(RaftCodec.readMessage(reader, new MemberEndpoint(address)));
       }

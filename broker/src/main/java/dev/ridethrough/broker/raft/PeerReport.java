@@ -1,6 +1,7 @@
 package dev.ridethrough.broker.raft;
 
 import io.microraft.RaftRole;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -8,16 +9,22 @@ import java.util.Optional;
  *
  * @param sequence grows with every report of one process
  * @param durableTerm the term that the journal has synced
+ * @param diskTerm that term at the start, until the broker has committed an entry that its disk
+ *     lacked
  * @param position covers every entry that this broker has counted, or can count, as committed
  * @param attachment opaque to this package
  * @param knownMembers those of the broker's {@link ClusterIdentity}, which its log may lack
  * @param formerAddress the address at which the disk was written, while it {@link #mayBeCopy}
+ * @param peerTerms those of the broker's {@link ClusterIdentity}
+ * @param longerLogAddresses before its admission, the live brokers with a longer log that are no
+ *     members in its own
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record PeerReport(
     long sequence,
     int term,
     int durableTerm,
+    int diskTerm,
     RaftRole role,
     LogPosition position,
     boolean hasCommitted,
@@ -26,7 +33,9 @@ public record PeerReport(
     DiskState diskState,
     byte[] attachment,
     Optional<Members> knownMembers,
-    Optional<String> formerAddress) {
+    Optional<String> formerAddress,
+    List<ClusterIdentity.PeerTerm> peerTerms,
+    List<String> longerLogAddresses) {
   /**
    * Returns whether the disk was written at another address, and its broker has yet to hear from a
    * leader. It may be a copy, which must not contact the members of the original.

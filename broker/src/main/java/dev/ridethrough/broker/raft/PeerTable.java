@@ -2,6 +2,7 @@ package dev.ridethrough.broker.raft;
 
 import io.microraft.RaftRole;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,9 +19,13 @@ public final class PeerTable {
   private static final long MAX_STEP_MILLIS = MAX_IDLE_INTERVAL_MILLIS + 5;
   private static final long LIVENESS_TIMEOUT_MILLIS = 2_000;
 
-  private record Receipt(long clusterId, long incarnation, PeerReport report, long activeMillis) {}
+  private record Receipt(long clusterId, long incarnation, PeerReport report) {}
 
   private final Map<String, Receipt> receipts = new TreeMap<>();
+
+  /** When a report last arrived without a relay. */
+  private final Map<String, Long> contactMillisByAddress = new HashMap<>();
+
   private long stepMillis;
   private long activeMillis;
 
@@ -34,14 +39,18 @@ public final class PeerTable {
   }
 
   /** Records a report that was created after this process started. Returns false if it is stale. */
-  boolean recordReport(String address, long clusterId, long incarnation, PeerReport report) {
+  boolean recordReport(
+      String address, long clusterId, long incarnation, PeerReport report, boolean isRelayed) {
+    if (!isRelayed) {
+      contactMillisByAddress.put(address, activeMillis);
+    }
     Receipt previous = receipts.get(address);
     if (previous != null
         && previous.incarnation == incarnation
         && previous.report.sequence() >= report.sequence()) {
       return false;
     }
-    receipts.put(address, new Receipt(clusterId, incarnation, report, activeMillis));
+    receipts.put(address, new Receipt(clusterId, incarnation, report));
     return true;
   }
 
@@ -60,18 +69,41 @@ public final class PeerTable {
     receipts.values().removeIf(receipt -> receipt.clusterId != 0 && receipt.clusterId != clusterId);
   }
 
+  void removeReport(String address) {
+    receipts.remove(address);
+  }
+
+  Map<String, PeerReport> copyReports() {
+    Map<String, PeerReport> reports = new TreeMap<>();
+    receipts.forEach((address, receipt) -> reports.put(address, receipt.report));
+    return reports;
+  }
+
   List<PeerReport> listReports() {
     return receipts.values().stream().map(Receipt::report).toList();
   }
 
   public boolean hasReportedWithin(String address, long durationMillis) {
-    Receipt receipt = receipts.get(address);
-    return receipt != null && activeMillis - receipt.activeMillis < durationMillis;
+    Long contactMillis = contactMillisByAddress.get(address);
+    return contactMillis != null
+        && receipts.containsKey(address)
+        && activeMillis - contactMillis < durationMillis;
   }
 
   public List<String> listLiveAddresses() {
     return receipts.keySet().stream()
         .filter(address -> hasReportedWithin(address, LIVENESS_TIMEOUT_MILLIS))
+        .toList();
+  }
+
+  /**
+   * Returns the live peers outside {@code members} whose log is beyond a non-empty one at {@code
+   * position}.
+   */
+  List<String> listLongerLogs(LogPosition position, Members members) {
+    return listLiveAddresses().stream()
+        .filter(address -> position.index() > 0 && !members.hasMember(address))
+        .filter(address -> position.isBefore(findReport(address).orElseThrow().position()))
         .toList();
   }
 

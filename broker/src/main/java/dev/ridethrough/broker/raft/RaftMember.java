@@ -86,7 +86,7 @@ final class RaftMember implements io.microraft.transport.Transport {
             diskId,
             restored.sequence(),
             this::handleSync);
-    executor = new InlineExecutor(context.clock());
+    executor = new InlineExecutor(context.clock(), failures);
     heartbeats = new HeartbeatSender(context.link());
     timer = new ElectionTimer(context.peers(), context.random(), restored.term());
     StateMachineAdapter machine =
@@ -105,6 +105,7 @@ final class RaftMember implements io.microraft.transport.Transport {
                 .setClock(timer.getLibraryClock())
                 .build();
     state = node.state();
+    executor.setNode(node);
     node.start().join();
     if (state.role() == RaftRole.LEADER) {
       // The library lets the only voter lead at once, although its disk may be old.
@@ -303,7 +304,7 @@ final class RaftMember implements io.microraft.transport.Transport {
     return state.role() != RaftRole.LEADER && new MemberEndpoint(address).equals(state.leader());
   }
 
-  void handleReport(String address, PeerReport report) {
+  void handleReport(String address, PeerReport report, boolean isRelayed) {
     // A recovering voter may wait until all others have reached its term.
     if (fence.isAdmitted()
         && report.term() > state.term()
@@ -311,7 +312,7 @@ final class RaftMember implements io.microraft.transport.Transport {
         && state.isVotingMember(new MemberEndpoint(address))) {
       node.toFollower(report.term());
     }
-    if (isFollowing(address) && report.term() >= state.term()) {
+    if (!isRelayed && isFollowing(address) && report.term() >= state.term()) {
       if (report.role() == RaftRole.LEADER) {
         timer.recordLeaderContact();
       } else if (report.role() != RaftRole.CANDIDATE) {

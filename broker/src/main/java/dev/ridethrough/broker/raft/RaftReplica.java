@@ -9,15 +9,12 @@ import dev.ridethrough.core.node.Transport;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
-import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftGroupMembers;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,9 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
-
-  private static final long VOTER_REPORT_INTERVAL_MILLIS = 100;
-  private static final long REPORT_INTERVAL_MILLIS = 500;
 
   /**
    * The settings of one broker.
@@ -61,7 +55,8 @@ public final class RaftReplica {
   private final HistoryComparison histories;
   private final Attachments attachments;
   private final Members foundingMembers;
-  private final Map<String, Long> nextReportMillis = new TreeMap<>();
+  private final ReportSender reports;
+  private final byte[] emptySnapshot;
 
   /** Null until the journal is read. */
   private @Nullable RecoveryFence fence;
@@ -72,6 +67,7 @@ public final class RaftReplica {
   private @Nullable RaftGroupMembers convertedGroup;
   private Members convertedMembers;
   private int restoredTerm;
+  private long restoredIndex;
   private long reportSequence;
   private long discoveryMillis = Long.MIN_VALUE;
   private boolean wasLeader;
@@ -100,7 +96,9 @@ public final class RaftReplica {
     context =
         new RaftMember.Context(
             config.address(), clock, random, peers, link, config.disk(), files, identity, state);
-    PeerHandler handler = new PeerHandler();
+    reports = new ReportSender(config.address(), peers, link);
+    emptySnapshot = state.encodeSnapshot();
+    PeerHandler handler = new PeerHandler(this, config, context, histories, reports, attachments);
     transport.setHandler(Transport.Channel.RAFT, handler);
     transport.setHandler(Transport.Channel.RAFT_SNAPSHOT, handler::handleMessage);
     config
@@ -123,6 +121,15 @@ public final class RaftReplica {
       identity.setIdentity(restored.identity());
       restoredTerm = restored.term();
       member = restored.hasEmptyLog() ? null : new RaftMember(context, fence, restored);
+      restoredIndex = getLastIndex();
+      if (member != null
+          && fence.isCurrent()
+          && new UncommittedTerms(member.getState(), context.state()).lacksTermIds()) {
+        // The peers cannot compare such a log, so its witness does not suffice.
+        context.state().restoreSnapshot(emptySnapshot);
+        fence = new RecoveryFence(config, peers, PeerReport.DiskState.UNVERIFIED);
+        member = new RaftMember(context, fence, restored);
+      }
       fence.checkBootstrapAddresses(getEffectiveMembers());
     }
   }
@@ -172,7 +179,12 @@ public final class RaftReplica {
             .map(PeerReport::committedMembers)
             .orElseGet(this::getMembers);
     if (clusterId != 0) {
-      identity.setIdentity(new ClusterIdentity(clusterId, members, config.address()));
+      identity.setIdentity(
+          new ClusterIdentity(
+              clusterId,
+              members,
+              config.address(),
+              Optional.of(identity.mergePeerTerms(peers, members))));
     }
   }
 
@@ -192,55 +204,24 @@ public final class RaftReplica {
     boolean isLeader = member != null && member.getState().role() == RaftRole.LEADER;
     if (isLeader != wasLeader) {
       wasLeader = isLeader;
-      nextReportMillis.replaceAll((_, _) -> nowMillis);
+      reports.scheduleAllReports(nowMillis);
       LOGGER.info("{} the Raft leader in term={}", isLeader ? "Became" : "Ceased to be", getTerm());
     }
     if (nowMillis >= discoveryMillis) {
-      discoveryMillis = nowMillis + VOTER_REPORT_INTERVAL_MILLIS;
-      discoverPeers(nowMillis);
-    }
-    PeerReport report = null;
-    for (Map.Entry<String, Long> entry : nextReportMillis.entrySet()) {
-      if (nowMillis >= entry.getValue()) {
-        report = report == null ? createReport(recoveryFence) : report;
-        Members members = report.effectiveMembers();
-
-        entry.setValue(
-            nowMillis
-                + (members.hasMember(entry.getKey())
-                    ? VOTER_REPORT_INTERVAL_MILLIS
-                    : REPORT_INTERVAL_MILLIS));
-        context
-            .link()
-            .sendReport(
-                entry.getKey(),
-                report,
-                histories.createSample(entry.getKey(), getCommitIndex(), getLastIndex()));
+      discoveryMillis = nowMillis + ReportSender.VOTER_REPORT_INTERVAL_MILLIS;
+      Set<String> addresses = new HashSet<>(config.bootstrapAddresses());
+      if (!mayBeCopy()) {
+        addresses.addAll(getOwnMembers().listAddresses());
+        addresses.addAll(getEffectiveMembers().listAddresses());
+        addresses.addAll(identity.getIdentity().members().voters());
       }
+      reports.updateReceivers(addresses, nowMillis);
     }
-  }
-
-  private void discoverPeers(long nowMillis) {
-    Set<String> addresses = new HashSet<>(config.bootstrapAddresses());
-    if (!mayBeCopy()) {
-      addresses.addAll(getOwnMembers().listAddresses());
-      addresses.addAll(getEffectiveMembers().listAddresses());
-      addresses.addAll(identity.getIdentity().members().voters());
-    }
-    for (String address : peers.listLiveAddresses()) {
-      addresses.add(address);
-      PeerReport report = peers.findReport(address).orElseThrow();
-      if (!report.mayBeCopy()) {
-        addresses.addAll(report.committedMembers().listAddresses());
-        addresses.addAll(report.effectiveMembers().listAddresses());
-        report.knownMembers().ifPresent(members -> addresses.addAll(members.voters()));
-      }
-    }
-    addresses.remove(config.address());
-    nextReportMillis
-        .entrySet()
-        .removeIf(entry -> !addresses.contains(entry.getKey()) && entry.getValue() > nowMillis);
-    addresses.forEach(address -> nextReportMillis.putIfAbsent(address, nowMillis));
+    reports.sendDueReports(
+        nowMillis,
+        () -> createReport(recoveryFence),
+        address ->
+            histories.createSample(address, getCommitIndex(), getLastIndex(), isUnidentified()));
   }
 
   /** See {@link PeerReport#mayBeCopy}. A journal without an identity names only its members. */
@@ -257,6 +238,7 @@ public final class RaftReplica {
         ++reportSequence,
         getTerm(),
         member == null ? 0 : member.getDurableTerm(),
+        member != null && getCommitIndex() > restoredIndex ? member.getDurableTerm() : restoredTerm,
         member == null ? RaftRole.LEARNER : member.getState().role(),
         member == null ? LogPosition.EMPTY : member.getReportedPosition(),
         getCommitIndex() > 0,
@@ -267,7 +249,15 @@ public final class RaftReplica {
         Optional.of(identity.getIdentity())
             .filter(known -> known.clusterId() != 0)
             .map(ClusterIdentity::members),
-        Optional.of(identity.getIdentity().address()).filter(_ -> mayBeCopy()));
+        Optional.of(identity.getIdentity().address()).filter(_ -> mayBeCopy()),
+        identity.getIdentity().listPeerTerms(),
+        recoveryFence.isAdmitted()
+            ? List.of()
+            : peers.listLongerLogs(getPosition(), getEffectiveMembers()));
+  }
+
+  private LogPosition getPosition() {
+    return member == null ? LogPosition.EMPTY : member.getPosition();
   }
 
   private Members getOwnMembers() {
@@ -306,6 +296,10 @@ public final class RaftReplica {
     return hasKnownLeader || (fence != null && fence.isAdmitted()) ? identity.getClusterId() : 0;
   }
 
+  public boolean hasKnownLeader() {
+    return hasKnownLeader;
+  }
+
   public boolean isClusterIdStored() {
     return identity.isStored();
   }
@@ -322,7 +316,7 @@ public final class RaftReplica {
 
   /** Returns the index of the last entry, which may be uncommitted. */
   public long getLastIndex() {
-    return member == null ? 0 : member.getPosition().index();
+    return getPosition().index();
   }
 
   public boolean isChangingMembers() {
@@ -341,6 +335,10 @@ public final class RaftReplica {
   /** Returns whether the log is known to hold all that this broker ever acknowledged. */
   public boolean isCurrent() {
     return fence != null && fence.isCurrent();
+  }
+
+  public PeerReport.DiskState getDiskState() {
+    return fence == null ? PeerReport.DiskState.UNVERIFIED : fence.getDiskState();
   }
 
   /** Returns the leader that this member follows, or else the latest live one that reports so. */
@@ -388,106 +386,44 @@ public final class RaftReplica {
     Objects.requireNonNull(member).resignLeadership();
   }
 
-  private final class PeerHandler implements Transport.Handler, PeerLink.Receiver {
-    @Override
-    public void handleMessage(String senderAddress, byte[] message) {
-      if (!senderAddress.equals(config.address())) {
-        context.link().receiveMessage(senderAddress, message, this);
-      }
-    }
+  /** Returns whether this broker awaits its admission with a log that has no term IDs. */
+  boolean isUnidentified() {
+    return member != null
+        && fence != null
+        && !fence.isAdmitted()
+        && new UncommittedTerms(member.getState(), context.state()).lacksTermIds();
+  }
 
-    @Override
-    public void handleDisconnect(String address) {
-      if (member != null) {
-        member.handleDisconnect(address);
-      }
-    }
+  /** Continues as on an empty disk. The journal is replaced with the next write. */
+  void discardLog(PeerReport.DiskState diskState) {
+    restoredTerm = getTerm();
+    restoredIndex = 0;
+    member = null;
+    fence = new RecoveryFence(config, peers, diskState);
+    context.state().restoreSnapshot(emptySnapshot);
+  }
 
-    @Override
-    public void handleNewPeer(String address) {
-      histories.forgetCommitIndex(address);
-      nextReportMillis.put(address, Long.MIN_VALUE);
+  /**
+   * Discards the log if {@code leaderReport} shows that this broker is no member, and that no entry
+   * of its log makes it one again. Returns whether it is no member.
+   */
+  public boolean tryRetire(PeerReport leaderReport) {
+    boolean isRetired =
+        fence != null
+            && leaderReport.committedMembers().index() >= getEffectiveMembers().index()
+            && !leaderReport.committedMembers().hasMember(config.address())
+            && !leaderReport.effectiveMembers().hasMember(config.address());
+    if (isRetired && getLastIndex() > 0) {
+      discardLog(PeerReport.DiskState.EMPTY);
     }
+    return isRetired;
+  }
 
-    @Override
-    public void handleReport(
-        String address,
-        long clusterId,
-        long incarnation,
-        PeerReport report,
-        HistoryComparison.Sample sample) {
-      boolean areDisksCurrent = isCurrent() && report.diskState() == PeerReport.DiskState.CURRENT;
-      // Until the journal is read, this broker's own history is unknown.
-      boolean isCompared =
-          fence != null
-              && histories.compareSample(address, sample, getCommitIndex(), areDisksCurrent);
-      if (histories.hasDiverged(address)) {
-        handleForeignReport(report);
-        return;
-      }
-      if ((!isCompared && !areDisksCurrent)
-          || (member != null && !member.reconcileWithSample(sample))) {
-        return;
-      }
+  @Nullable RaftMember getMember() {
+    return member;
+  }
 
-      if (!peers.recordReport(address, clusterId, incarnation, report)) {
-        return;
-      }
-      attachments.handleAttachment(address, report.attachment());
-      if (fence == null || member == null) {
-        return;
-      }
-      // The only voter commits every configuration itself, so no peer can know a later one.
-      if (member.getState().role() == RaftRole.LEADER
-          && member.getState().votingMemberCount() == 1
-          && report.committedMembers().index() > getEffectiveMembers().index()) {
-        throw createOutdatedDiskException(report);
-      }
-      fence.recordReport(address, report);
-      member.handleReport(address, report);
-    }
-
-    /**
-     * A broker that knows no other, and that another cluster has as a voter, has founded its own on
-     * an empty or old disk.
-     */
-    @Override
-    public void handleForeignReport(PeerReport report) {
-      if (config.bootstrapAddresses().size() == 1
-          && peers.listReports().isEmpty()
-          && getEffectiveMembers().voters().equals(List.of(config.address()))
-          && !report.mayBeCopy()
-          && report.committedMembers().voters().contains(config.address())) {
-        throw createOutdatedDiskException(report);
-      }
-    }
-
-    private static IllegalStateException createOutdatedDiskException(PeerReport report) {
-      return new IllegalStateException(
-          "the data directory is older than the voters %s; delete it, and list those in --bootstrap-servers"
-              .formatted(report.committedMembers().voters()));
-    }
-
-    @Override
-    public void handleHeartbeat(String address, int term) {
-      if (member != null && !histories.hasDiverged(address)) {
-        member.handleHeartbeat(address, term);
-      }
-    }
-
-    @Override
-    public void handleLeaderSync(String address, LogPosition position) {
-      if (member != null && !histories.hasDiverged(address)) {
-        member.handleLeaderSync(address, position);
-      }
-    }
-
-    @Override
-    public void handleRaftMessage(RaftMessage message) {
-      if (member != null
-          && !histories.hasDiverged(MemberEndpoint.getAddress(message.getSender()))) {
-        member.handleMessage(message);
-      }
-    }
+  @Nullable RecoveryFence getFence() {
+    return fence;
   }
 }

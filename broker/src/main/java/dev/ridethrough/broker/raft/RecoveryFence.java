@@ -63,6 +63,9 @@ final class RecoveryFence {
   /** The voters that a candidate's log must have reached, unless {@code skipsVoters}. */
   private final Set<String> requiredVoters = new HashSet<>();
 
+  /** The latest one before the admission. */
+  private @Nullable PeerReport ownReport;
+
   private int requiredTerm;
   private boolean maySkipVoters;
   private boolean skipsVoters;
@@ -123,6 +126,7 @@ final class RecoveryFence {
     Set<String> silentAddresses = new TreeSet<>(requiredAddresses);
     silentAddresses.addAll(best.committedMembers().learners());
     silentAddresses.addAll(best.effectiveMembers().learners());
+    ownReport = own;
     Map<String, PeerReport> reports = new TreeMap<>(Map.of(address, own));
     silentAddresses.forEach(
         member -> peers.findReport(member).ifPresent(report -> reports.put(member, report)));
@@ -139,7 +143,7 @@ final class RecoveryFence {
     }
     String reason =
         silentAddresses.isEmpty()
-            ? describeLostMajority(best, reports, knownMembers.isPresent())
+            ? describeLostMajority(best, knownMembers.isPresent())
             : "the brokers %s have yet to confirm that this disk is current"
                 .formatted(silentAddresses);
     if (best.mayBeCopy() && !silentAddresses.isEmpty() && !voters.contains(address)) {
@@ -200,10 +204,12 @@ final class RecoveryFence {
     if (!maySkipVoters || peers.getActiveMillis() < REPORT_TIMEOUT_MILLIS) {
       return false;
     }
-    Map<String, PeerReport.DiskState> diskStates = new HashMap<>(Map.of(address, diskState));
+    DiskInspection disks = inspectDisks();
+    Map<String, PeerReport.DiskState> diskStates =
+        new HashMap<>(Map.of(address, disks.getDiskState(address)));
     voters.stream()
         .filter(this::isLive)
-        .forEach(voter -> diskStates.put(voter, peers.findReport(voter).orElseThrow().diskState()));
+        .forEach(voter -> diskStates.put(voter, disks.getDiskState(voter)));
     return RecoveryQuorum.isSufficient(voters, diskStates);
   }
 
@@ -231,6 +237,11 @@ final class RecoveryFence {
     knownMembers
         .filter(members -> members.index() >= best.committedMembers().index())
         .ifPresent(members -> addresses.addAll(members.voters()));
+    // Otherwise, only some restored voters could know of a disk that the restore has missed.
+    peers.listReports().stream()
+        .flatMap(report -> report.longerLogAddresses().stream())
+        .filter(other -> !other.equals(address) && peers.findReport(other).isEmpty())
+        .forEach(addresses::add);
     // No other voter's disk would show that the votes have moved since.
     if (best.position().equals(LogPosition.EMPTY)
         || best.effectiveMembers().voters().equals(List.of(address))) {
@@ -251,14 +262,14 @@ final class RecoveryFence {
     }
   }
 
-  private @Nullable String describeLostMajority(
-      PeerReport best, Map<String, PeerReport> reports, boolean isFounded) {
+  private @Nullable String describeLostMajority(PeerReport best, boolean isFounded) {
+    DiskInspection disks = inspectDisks();
     List<String> voters = best.effectiveMembers().voters();
-    List<String> damagedVoters = listVoters(voters, reports, PeerReport.DiskState.DAMAGED);
+    List<String> damagedVoters = disks.listVoters(voters, PeerReport.DiskState.DAMAGED);
     List<String> lostVoters = new ArrayList<>(damagedVoters);
     // Empty disks are normal until the first commit.
     if (isFounded || best.hasCommitted() || !damagedVoters.isEmpty()) {
-      lostVoters.addAll(listVoters(voters, reports, PeerReport.DiskState.EMPTY));
+      lostVoters.addAll(disks.listVoters(voters, PeerReport.DiskState.EMPTY));
     }
     int maxLostCount =
         RecoveryQuorum.appliesTo(best)
@@ -267,22 +278,17 @@ final class RecoveryFence {
     if (lostVoters.size() <= maxLostCount) {
       return null;
     }
-    String reason =
-        ("the disks of the voters %s are empty, old or corrupt, so acknowledged records may be"
-                + " lost; restore a disk, or accept the loss by starting the brokers with"
-                + " --trust-disk")
-            .formatted(lostVoters);
+    String reason = disks.describeLoss(lostVoters);
     if (voters.equals(List.of(address)) && !trustsDisk) {
       throw new IllegalStateException(reason);
     }
     return reason;
   }
 
-  private static List<String> listVoters(
-      List<String> voters, Map<String, PeerReport> reports, PeerReport.DiskState state) {
-    return voters.stream()
-        .filter(voter -> Objects.requireNonNull(reports.get(voter)).diskState() == state)
-        .toList();
+  private DiskInspection inspectDisks() {
+    Map<String, PeerReport> reports = peers.copyReports();
+    reports.put(address, Objects.requireNonNull(ownReport));
+    return new DiskInspection(reports);
   }
 
   /** A peer's log shrinks when it drops uncommitted entries, which no candidate may ever reach. */

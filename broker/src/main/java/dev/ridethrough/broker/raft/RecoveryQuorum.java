@@ -10,8 +10,8 @@ import java.util.Map;
  *
  * <p>Every commit and election there involves three voters, also in a configuration that only
  * silent voters know. So the reports suffice if any three include one that has forgotten nothing:
- * one that is current, or one of two, since only one disk may be old while a voter is silent. See
- * {@code journal/two-racks.md}.
+ * one that is current, or one of two, since only one disk may be old while a voter is silent. If
+ * another disk is known to be bad, only the current ones count. See {@code journal/two-racks.md}.
  */
 final class RecoveryQuorum {
   /** The voters that can fail without being a quorum. */
@@ -33,7 +33,11 @@ final class RecoveryQuorum {
     int silentCount = voters.size() - states.size();
     long currentCount = states.stream().filter(DiskState.CURRENT::equals).count();
     long unverifiedCount = states.stream().filter(DiskState.UNVERIFIED::equals).count();
-    long trustedCount = currentCount + (silentCount <= 1 ? unverifiedCount : 0);
+    long trustedCount =
+        currentCount
+            + (silentCount == 0 || voters.size() - currentCount - unverifiedCount <= 1
+                ? unverifiedCount
+                : 0);
     return voters.size() - trustedCount <= MAX_FAULTY_COUNT;
   }
 }

@@ -32,6 +32,12 @@ record UncommittedTerms(RaftState raft, ReplicatedState state) {
     return false;
   }
 
+  /** Returns whether every term of the log is of format version 1, which has no term IDs. */
+  boolean lacksTermIds() {
+    long lastIndex = raft.log().lastLogOrSnapshotIndex();
+    return lastIndex > 0 && findTermId(lastIndex) == 0;
+  }
+
   private long findTermId(long entryIndex) {
     for (long index = entryIndex; index > raft.commitIndex(); index--) {
       long termId = readStartedTermId(index);
@@ -39,7 +45,7 @@ record UncommittedTerms(RaftState raft, ReplicatedState state) {
         return termId;
       }
     }
-    return state.getTermId(raft.commitIndex());
+    return raft.commitIndex() == 0 ? 0 : state.getTermId(raft.commitIndex());
   }
 
   private long readStartedTermId(long index) {

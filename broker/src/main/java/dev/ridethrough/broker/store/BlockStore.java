@@ -112,13 +112,15 @@ public final class BlockStore implements Agent {
     DiskQueue replayQueue = queueFactory.apply("store-replay");
     StoreWitness witness = new StoreWitness(storage.witness(), storage.isNewDisk());
     segments =
-        new SegmentTable(maintenanceQueue, index, environment.random(), coordinator, witness);
+        new SegmentTable(
+            maintenanceQueue, index, environment.random(), coordinator, witness, metadata);
     writer =
         new SegmentWriter(
             config, queueFactory.apply("store-write"), segments, index, environment.memory());
     positionMarkers = new RaftPositionMarkerWriter(segments, writer, coordinator);
     scrubber = new Scrubber(maintenanceQueue, segments, writer, index);
-    cleaner = new SegmentCleaner(clock, maintenanceQueue, segments, writer, index, pool);
+    cleaner =
+        new SegmentCleaner(clock, maintenanceQueue, segments, writer, index, positionMarkers, pool);
     inventories =
         new PeerInventories(config.brokerId(), metadata, index, writer, outbox, coordinator);
     catchUp =
@@ -165,7 +167,8 @@ public final class BlockStore implements Agent {
     return new StoreSummary(
         redundancy.getConfirmedFaultTolerance(),
         catchUp.isCaughtUp(clock.getMonotonicMillis()),
-        catchUp.getIntegrity());
+        catchUp.getIntegrity(),
+        segments.isLoaded());
   }
 
   @Override
@@ -173,6 +176,7 @@ public final class BlockStore implements Agent {
     long nowMillis = clock.getMonotonicMillis();
     if (metadata.refreshView()) {
       catchUp.handleMetadataChange(nowMillis);
+      segments.resumeLoading();
       nextTrimMillis = Long.MIN_VALUE;
     }
     positionMarkers.doWork(nowMillis);

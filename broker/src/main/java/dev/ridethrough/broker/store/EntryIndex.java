@@ -52,6 +52,10 @@ final class EntryIndex {
     return maxOffset;
   }
 
+  void recordOffset(long offset) {
+    maxOffset = Math.max(maxOffset, offset);
+  }
+
   long getCorruptEntryCount() {
     return corruptEntryCount;
   }
@@ -76,7 +80,7 @@ final class EntryIndex {
   /** Does nothing if it holds another copy. */
   void addEntry(StoredEntry entry) {
     if (!containsEntry(entry.header())) {
-      maxOffset = Math.max(maxOffset, entry.header().offset());
+      recordOffset(entry.header().offset());
       changePartition(entry, PartitionIndex::addEntry);
       listener.handleChange(entry, true);
     }

@@ -165,6 +165,11 @@ final class PeerInventories {
     handovers
         .entrySet()
         .removeIf(entry -> !entry.getValue().stores.equals(metadata.getStoreSet(entry.getKey())));
+    // A store that learns of no trim stays silent like a dead one, or its peers would lack its
+    // entries.
+    if (coordinator.listLiveBrokers().isEmpty()) {
+      return;
+    }
     Map<PartitionKey, EntryIds> unsyncedIds = new HashMap<>();
     for (StoredEntry entry : writer.listUnsyncedEntries()) {
       unsyncedIds

@@ -2,6 +2,7 @@ package dev.ridethrough.broker.store;
 
 import dev.ridethrough.broker.ordered.HistoryPosition;
 import dev.ridethrough.core.node.Callback;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** Appends a {@link RaftPositionMarker} every second in which the store has taken entries. */
@@ -35,6 +36,15 @@ final class RaftPositionMarkerWriter {
     coordinator.readPosition(
         Callback.of(
             position -> appendPositionMarker(position, lastEntry), _ -> isInProgress = false));
+  }
+
+  /** Returns whether a synced marker covers {@code entry}, which this run has written. */
+  boolean isCovered(StoredEntry entry) {
+    return coveredEntry != null
+        && Comparator.comparingLong((StoredEntry each) -> each.segment().file.number())
+                .thenComparingInt(StoredEntry::position)
+                .compare(coveredEntry, entry)
+            >= 0;
   }
 
   private void appendPositionMarker(HistoryPosition position, StoredEntry lastEntry) {

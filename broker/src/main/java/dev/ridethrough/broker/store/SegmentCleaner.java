@@ -38,6 +38,7 @@ final class SegmentCleaner {
   private final SegmentWriter writer;
   private final EntryIndex index;
   private final EntryReader reader;
+  private final RaftPositionMarkerWriter positionMarkers;
   private final Queue<SegmentFile> obsoleteFiles = new ArrayDeque<>();
   private long nextRateMillis = Long.MIN_VALUE;
   private long sampledNumber;
@@ -52,7 +53,9 @@ final class SegmentCleaner {
       SegmentTable segments,
       SegmentWriter writer,
       EntryIndex index,
+      RaftPositionMarkerWriter positionMarkers,
       BufferPool pool) {
+    this.positionMarkers = positionMarkers;
     this.clock = clock;
     this.queue = queue;
     this.segments = segments;
@@ -74,9 +77,13 @@ final class SegmentCleaner {
     isPausing = false;
     nextStepMillis = nowMillis + IDLE_MILLIS;
     StoreSegment sparseSegment = null;
+    boolean isAwaitingMarker = false;
     List<StoreSegment> deadSegments = new ArrayList<>();
     for (StoreSegment segment : segments.listSegments()) {
-      if (segment.needsScan || segment.liveBytes > MIN_LIVE_SHARE * segment.syncedBytes) {
+      if (segment.lastMovedEntry != null && !positionMarkers.isCovered(segment.lastMovedEntry)) {
+        // A start would drop the moved manifests, so their originals must remain.
+        isAwaitingMarker = true;
+      } else if (segment.needsScan || segment.liveBytes > MIN_LIVE_SHARE * segment.syncedBytes) {
         segment.compactionTimeMillis = Long.MAX_VALUE;
       } else if (segment.isSealed && segment.liveBytes == 0) {
         deadSegments.add(segment);
@@ -97,7 +104,8 @@ final class SegmentCleaner {
     if (!obsoleteFiles.isEmpty()) {
       nextStepMillis = Long.MAX_VALUE;
       segments.deleteFiles(obsoleteFiles.remove(), this::finishStep);
-    } else if (sparseSegment != null) {
+    } else if (sparseSegment != null
+        && !(isAwaitingMarker && writer.getUsableBytes() < Log.MAX_SEGMENT_BYTES)) {
       compactSegment(sparseSegment);
     }
   }
@@ -134,7 +142,14 @@ final class SegmentCleaner {
             .map(row -> new StoredEntry(row.header(), segment, row.position(), 0))
             .filter(index::isCurrent)
             .toList();
-    reader.readEntries(locations, entries -> writer.moveEntries(entries, this::finishStep));
+    reader.readEntries(
+        locations,
+        entries -> {
+          writer.moveEntries(entries, this::finishStep);
+          if (entries.values().stream().anyMatch(Entry::isDerived)) {
+            segment.lastMovedEntry = writer.findLastEntry();
+          }
+        });
   }
 
   private void failStep(StoreSegment segment, Exception cause) {

@@ -31,6 +31,10 @@ final class SegmentTable {
   private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
   private final StoreCoordinator coordinator;
   private final StoreWitness witness;
+  private final MetadataView metadata;
+
+  /** The files of earlier runs, while their load awaits the metadata. */
+  private @Nullable List<SegmentFile> unloadedFiles;
 
   /** The position marker that was last found in the Raft log during the load. */
   private @Nullable RaftPositionMarker positionMarker;
@@ -45,7 +49,9 @@ final class SegmentTable {
       EntryIndex index,
       RandomGenerator random,
       StoreCoordinator coordinator,
-      StoreWitness witness) {
+      StoreWitness witness,
+      MetadataView metadata) {
+    this.metadata = metadata;
     this.witness = witness;
     this.coordinator = coordinator;
     this.queue = queue;
@@ -61,11 +67,21 @@ final class SegmentTable {
               nextNumber = files.isEmpty() ? 0 : files.getFirst().number() + 1;
               firstOwnNumber = nextNumber;
               isListed = true;
-              loadNextSegment(files.iterator());
+              unloadedFiles = files;
+              resumeLoading();
             },
             cause -> {
               throw new IllegalStateException("cannot open the block store: " + cause, cause);
             }));
+  }
+
+  /** Trimmed entries may not fit in the index, so the load needs the trim times. */
+  void resumeLoading() {
+    List<SegmentFile> files = unloadedFiles;
+    if (files != null && (files.isEmpty() || metadata.getVersion() > 0)) {
+      unloadedFiles = null;
+      loadNextSegment(files.iterator());
+    }
   }
 
   /** Returns whether segments may be created. */
@@ -168,14 +184,20 @@ final class SegmentTable {
         content.byteCount());
   }
 
-  /** Adds the entries of a sealed segment that the index lacks. */
+  /** Adds the entries of a sealed segment that the index lacks, unless they are trimmed. */
   void addContent(StoreSegment segment, SegmentFile.Content content) {
     segment.needsScan = false;
     segment.syncedBytes = content.byteCount();
     segment.damagedBytes = content.countDamagedBytes();
-    content.rows().stream()
-        .filter(row -> RaftPositionMarker.parseHeader(row.header()).isEmpty())
-        .forEach(row -> index.addEntry(new StoredEntry(row.header(), segment, row.position(), 0)));
+    for (SegmentFile.Row row : content.rows()) {
+      EntryHeader header = row.header();
+      if (RaftPositionMarker.parseHeader(header).isEmpty()) {
+        index.recordOffset(header.offset());
+        if (header.timestampMillis() >= metadata.getTrimTimeMillis(header.partition())) {
+          index.addEntry(new StoredEntry(header, segment, row.position(), 0));
+        }
+      }
+    }
   }
 
   /**

@@ -147,9 +147,10 @@ final class SegmentWriter {
     return lastEntry;
   }
 
+  /** It may use the reserved space, since a compaction frees none without it. */
   void appendPositionMarker(RaftPositionMarker positionMarker, Consumer<Boolean> handler) {
     Entry entry = positionMarker.toEntry();
-    Batch batch = openBatch(List.of(entry), getManifestBytes(), handler);
+    Batch batch = openBatch(List.of(entry), diskUsableBytes, handler);
     if (batch == null) {
       handler.accept(false);
     } else {

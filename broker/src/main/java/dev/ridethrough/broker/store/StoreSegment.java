@@ -14,6 +14,12 @@ final class StoreSegment {
   /** The dead segment whose file the first write takes over. */
   @Nullable SegmentFile reusedFile;
 
+  /**
+   * The last entry that a compaction of this segment has written, if it has moved a manifest or
+   * notice.
+   */
+  @Nullable StoredEntry lastMovedEntry;
+
   int syncedBytes;
 
   /** Manifests and notices from this position on may follow from discarded ledger entries. */

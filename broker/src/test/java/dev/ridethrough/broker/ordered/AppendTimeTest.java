@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,6 +116,23 @@ class AppendTimeTest extends OrderedScenario {
     getMachine(0).process.getClock().setSkewMillis(skewMillis);
     cluster.scheduler.runFor(15_000);
     checkAppendTime();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,172800000", "2,-172800000", "1,-120000", "1,120000"})
+  void ignoresTwoWrongClocksOfFiveAfterRestarts(int downCount, long skewMillis) {
+    startCluster(new OrderedCluster(1, 5, 5, 2));
+    List<OrderedCluster.Machine> wrong = cluster.machines.subList(1, 3);
+    wrong.forEach(machine -> machine.process.getClock().setSkewMillis(skewMillis));
+    cluster.scheduler.runFor(1_000);
+    cluster.machines.subList(5 - downCount, 5).forEach(cluster::cutPower);
+    for (OrderedCluster.Machine machine : cluster.machines.subList(0, 5 - downCount)) {
+      machine.process.killProcess();
+      cluster.startBroker(machine);
+      wrong.forEach(each -> each.process.getClock().setSkewMillis(skewMillis));
+      cluster.scheduler.runFor(2_000);
+      checkAppendTime();
+    }
   }
 
   /** A suspension stops both clocks of a machine, so its record confirms its wrong time. */

@@ -163,4 +163,38 @@ class BrokerMembershipTest {
     assertThatThrownBy(() -> setState(cluster.machines.getFirst(), BrokerState.DRAINING))
         .hasMessageContaining("add a broker before broker0 leaves");
   }
+
+  @Test
+  void formerVoterDeletesItsBlobsAndLog() {
+    startCluster(4);
+    writer.stopAppends();
+    OrderedCluster.Machine former = cluster.machines.getFirst();
+    cluster.cutPower(former);
+    assertThat(former.disk.listFiles()).anyMatch(name -> name.startsWith("blob-"));
+    cluster.scheduler.runFor(120_000);
+    waitForVoters("broker1", "broker2", "broker3");
+    cluster.startBroker(former);
+    cluster.waitUntil("the deletion", () -> former.disk.getUsedBytes() < 70_000);
+    assertThat(former.disk.listFiles()).noneMatch(name -> name.startsWith("blob-"));
+    assertThat(former.getStatus().commitIndex()).isZero();
+
+    setState(cluster.machines.getLast(), BrokerState.DRAINING);
+    waitForVoters("broker0", "broker1", "broker2");
+    cluster.waitUntilHealthy();
+    cluster.readFromEachVoter(history);
+  }
+
+  @Test
+  void frequentElectionsDoNotStopTheDeletionOfBlobs() {
+    startCluster(3);
+    writer.stopAppends();
+    cluster.<Integer>awaitCall(callback -> client.deleteTopics(List.of(history.topic), callback));
+    for (int count = 0; count < 24; count++) {
+      OrderedCluster.Machine leader = cluster.getLeader();
+      leader.process.pauseProcess(1_000);
+      cluster.scheduler.runFor(5_000);
+    }
+    assertThat(cluster.machines.getFirst().disk.listFiles())
+        .noneMatch(name -> name.startsWith("blob-"));
+  }
 }

@@ -80,6 +80,11 @@ final class CheckingClient implements Agent {
       appendMillis += appendIntervalMillis;
       appendValue(scheduler.getRandom().nextInt(Long.BYTES, maxValueBytes));
     }
+    pollRecords();
+    return client.doWork();
+  }
+
+  void pollRecords() {
     for (LogRecord record = cursor.pollRecord(); record != null; record = cursor.pollRecord()) {
       history.checkRecord(record, nextOffset);
       nextOffset = record.offset() + 1;
@@ -87,6 +92,5 @@ final class CheckingClient implements Agent {
       Optional.ofNullable(unreadStartMillis.remove(ByteBuffer.wrap(record.value()).getLong()))
           .ifPresent(this::recordLatency);
     }
-    return client.doWork();
   }
 }

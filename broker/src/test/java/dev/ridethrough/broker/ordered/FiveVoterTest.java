@@ -77,16 +77,19 @@ class FiveVoterTest extends OrderedScenario {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void resumesAfterARebootWithOneVoterDownAndOneEmptyDisk(int seed) {
+  void waitsAfterARebootWithOneVoterDownAndOneEmptyDisk(int seed) {
     startFiveVoters(seed, 5);
-    List<Machine> holders = commitOnThreeVoters(seed, new ArrayList<>());
+    List<SimulatedDisk> oldDisks = new ArrayList<>();
+    List<Machine> holders = commitOnThreeVoters(seed, oldDisks);
     cluster.machines.forEach(cluster::cutPower);
+    holders.get(1).disk = oldDisks.get(1);
     holders.getLast().disk = new SimulatedDisk(cluster.scheduler);
     cluster.machines.stream()
         .filter(machine -> machine != holders.getFirst())
         .forEach(cluster::startBroker);
-
-    assertThat(cluster.scheduler.runUntil(() -> cluster.findLeader().isPresent(), 7_000)).isTrue();
+    assertThat(cluster.scheduler.runUntil(() -> cluster.findLeader().isPresent(), 20_000))
+        .isFalse();
+    cluster.startBroker(holders.getFirst());
     assertAllRecordsSurvive();
   }
 

@@ -76,6 +76,14 @@ final class OrderedCluster {
   /** The rack that loses 20% of its packets, each of which stalls its connection as in TCP. */
   String lossyRack = "";
 
+  /**
+   * The broker whose connections of {@link #blockedChannel} are stalled, as by the loss of large
+   * packets.
+   */
+  String blockedAddress = "";
+
+  Transport.Channel blockedChannel = Transport.Channel.ORDERED;
+
   OrderedCluster(long seed, int brokerCount) {
     this(seed, brokerCount, 3, 1);
   }
@@ -168,7 +176,10 @@ final class OrderedCluster {
                         machine.memory,
                         () ->
                             new StoreSummary(
-                                FaultTolerance.MAX_RACK_COUNT, true, StoreIntegrity.CURRENT))));
+                                FaultTolerance.MAX_RACK_COUNT,
+                                true,
+                                StoreIntegrity.CURRENT,
+                                true))));
     owner.add(machine.process);
   }
 
@@ -211,6 +222,9 @@ final class OrderedCluster {
 
       @Override
       public void sendMessage(String address, Channel channel, byte[] message) {
+        if (channel == blockedChannel && address.equals(blockedAddress)) {
+          return;
+        }
         long delayMicros =
             drawDelayMicros(new Connection(environment.identity().address(), address, channel));
         scheduler.scheduleMicros(
@@ -325,6 +339,15 @@ final class OrderedCluster {
         machines.stream()
             .filter(machine -> machine.process.isAlive() && machine.getStatus().isVoter())
             .toList()) {
+      // Without a leader, a broker serves only a client that has seen its latest term.
+      SimulatedProcess<CheckingClient> reader = startClient("reader0", new TopicHistory("unread"));
+      OrderedClient client = reader.getAgent().client;
+      waitUntil("a position", () -> client.getHistoryPosition().index() > 0);
+      Runnable reconnect =
+          simulation.getNetwork().addPartition((_, to) -> to.id().equals("reader0"));
+      // The journal has a commit index only with the next entry.
+      scheduler.runFor(31_000);
+      reconnect.run();
       Set<String> connectedIds = Set.of(voter.id, "reader0");
       Runnable heal =
           simulation
@@ -333,7 +356,15 @@ final class OrderedCluster {
                   (from, to) -> connectedIds.contains(from.id()) != connectedIds.contains(to.id()));
       voter.process.killProcess();
       startBroker(voter);
-      readHistory(history);
+      CheckingClient checker = new CheckingClient(scheduler, client, history);
+      long endOffset = history.getEndOffset();
+      waitUntil(
+          "offset=%d of %s on %s".formatted(endOffset, history.topic, voter.id),
+          () -> {
+            checker.pollRecords();
+            return checker.nextOffset >= endOffset;
+          });
+      reader.cutPower();
       heal.run();
       waitUntilHealthy();
     }

@@ -3,6 +3,7 @@ package dev.ridethrough.broker.ordered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.raft.PeerReport.DiskState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.simulator.LinkConditions;
 import dev.ridethrough.simulator.SimulatedDisk;
@@ -56,7 +57,10 @@ class OrderedFaultTest {
     }
   }
 
-  /** In a round with one damaged disk, another broker stays down until the log has resumed. */
+  /**
+   * In a round with one damaged disk, another broker stays down until the log has resumed, unless
+   * the voters must wait for it.
+   */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsEveryAcknowledgedRecordInOrderOnFiveVoters(long seed) {
@@ -104,7 +108,11 @@ class OrderedFaultTest {
       }
       cluster.scheduler.runFor(4_000);
       if (stoppedMachine != null) {
-        waitForAppends();
+        long endOffset = ledger.getEndOffset();
+        if (cluster.scheduler.runUntil(() -> ledger.getEndOffset() > endOffset, 10_000)
+            || !mustAwaitStoppedVoter()) {
+          waitForAppends();
+        }
         OrderedCluster.Machine machine = stoppedMachine;
         stoppedMachine = null;
         cluster.startBroker(machine);
@@ -117,6 +125,21 @@ class OrderedFaultTest {
       cluster.readHistory(ledger);
       cluster.readHistory(results);
     }
+  }
+
+  /** Returns whether one running voter's disk is known to be bad, and another's may be old. */
+  private boolean mustAwaitStoppedVoter() {
+    return victim != stoppedMachine
+        && victim.process.getAgent().getDiskState() != DiskState.CURRENT
+        && (!oldDisksByMachine.isEmpty()
+            || victim.process.getAgent().getDiskState() == DiskState.DAMAGED)
+        && cluster.machines.stream()
+            .anyMatch(
+                machine ->
+                    machine != victim
+                        && machine != stoppedMachine
+                        && machine.getStatus().isVoter()
+                        && machine.process.getAgent().getDiskState() == DiskState.UNVERIFIED);
   }
 
   private void waitForAppends() {

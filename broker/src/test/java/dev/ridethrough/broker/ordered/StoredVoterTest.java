@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,19 +19,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredVoterTest {
   /** The sample has a snapshot, later entries, a chunk and a payload. Values are all zeros. */
   @ParameterizedTest
-  @ValueSource(strings = {"v1", "v1-final", "v2", "v2-final", "v3", "v4"})
+  @ValueSource(strings = {"v1", "v1-final", "v2", "v2-final", "v3", "v4", "v4-final"})
   void opensSample(String version) throws IOException {
     OrderedCluster cluster = new OrderedCluster(1, 1);
-    OrderedCluster.Machine machine = cluster.getLeader();
-    cluster.cutPower(machine);
-    machine.disk = new SimulatedDisk(cluster.scheduler);
-    try (ZipInputStream zip =
-        new ZipInputStream(getClass().getResourceAsStream("/voter-disk-" + version + ".zip"))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        machine.disk.writeBytes(entry.getName(), 0, ByteBuffer.wrap(zip.readAllBytes()));
-      }
-    }
-    cluster.startBroker(machine);
+    startOnSample(cluster, version);
     OrderedClient client =
         cluster.startClient("client0", new TopicHistory("unused")).getAgent().client;
 
@@ -50,5 +42,39 @@ class StoredVoterTest {
     assertThat(cluster.awaitRecord(client.openCursor("copy", 0)))
         .extracting(LogRecord::offset, LogRecord::timestampMillis)
         .containsExactly(9L, 123L);
+  }
+
+  /** Nothing tells whether such a log is merely old, or one that a restore has discarded. */
+  @Test
+  void replacesALogWithoutTermIdsBesideAnUpgradedCluster() throws IOException {
+    OrderedCluster cluster = new OrderedCluster(1, 1);
+    startOnSample(cluster, "v1-final");
+    cluster.waitUntilHealthy();
+    cluster.prepareGrowth(3);
+    cluster.addBroker();
+    cluster.addBroker();
+    cluster.waitUntilHealthy();
+    cluster.scheduler.runFor(2_000);
+
+    OrderedCluster.Machine machine = cluster.machines.getFirst();
+    cluster.rackDelayMillis = 20;
+    startOnSample(cluster, "v1-final");
+    cluster.waitUntil("the sample's log", () -> machine.getStatus().commitIndex() > 0);
+    cluster.waitUntil("an empty log", () -> machine.getStatus().commitIndex() == 0);
+    cluster.waitUntilHealthy();
+  }
+
+  private static void startOnSample(OrderedCluster cluster, String version) throws IOException {
+    OrderedCluster.Machine machine = cluster.machines.getFirst();
+    cluster.cutPower(machine);
+    machine.disk = new SimulatedDisk(cluster.scheduler);
+    try (ZipInputStream zip =
+        new ZipInputStream(
+            StoredVoterTest.class.getResourceAsStream("/voter-disk-" + version + ".zip"))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        machine.disk.writeBytes(entry.getName(), 0, ByteBuffer.wrap(zip.readAllBytes()));
+      }
+    }
+    cluster.startBroker(machine);
   }
 }

@@ -246,4 +246,27 @@ class VoterChangeTest extends OrderedScenario {
     cluster.scheduler.runFor(20_000);
     appendRecord();
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "a vote belongs to an address, not to a broker's ID",
+      withExceptions = AssertionError.class)
+  void resumesAfterTwoVotersMoveAtOnce() {
+    startCluster(13, 3);
+    List<Machine> moving = cluster.machines.subList(0, 2);
+    moving.forEach(machine -> machine.process.killProcess());
+    moving.forEach(cluster::changeAddress);
+    moving.forEach(cluster::startBroker);
+    cluster.scheduler.runFor(20_000);
+    appendRecord();
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a silent voter is replaced", withExceptions = AssertionError.class)
+  void spareBrokerReplacesAVoterWhoseDiskHasFailed() {
+    startCluster(14, 4);
+    getMachine(0).disk.setErrorProbability(1);
+    cluster.scheduler.runFor(150_000);
+    assertThat(getMachine(3).getStatus().isVoter()).isTrue();
+  }
 }

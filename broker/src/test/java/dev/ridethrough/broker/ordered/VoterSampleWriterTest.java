@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Writes a sample for {@link StoredVoterTest}. See docs/stored-formats.md. */
-@EnabledIfSystemProperty(named = "samples.version", matches = "v\\d+")
+@EnabledIfSystemProperty(named = "samples.version", matches = "v\\d+(-final)?")
 class VoterSampleWriterTest {
   /** With the reader's seed, both clients would have the same ID. */
   private final OrderedCluster cluster = new OrderedCluster(2, 1);

@@ -98,6 +98,30 @@ final class StoreCapacityTest {
     assertThat(usableBytes.getNow(0L)).isGreaterThan(96L << 20);
   }
 
+  @Test
+  void startIndexesNoTrimmedEntry() {
+    // The retained entries keep every segment alive.
+    for (int count = 0; count < 100; count++) {
+      LongStream.range(0, 32)
+          .forEach(timestampMillis -> appendRecord(timestampMillis, new byte[1]));
+      appendRecord(9_000, new byte[4_000]);
+      cluster.scheduler.runFor(50);
+    }
+    cluster.trimTopic(2_000);
+    cluster.scheduler.runFor(2_000);
+    StoreCluster.StoreNode store = cluster.stores.getFirst();
+
+    long retainedBytes = store.getStatus().storedBytes();
+    store.process.killProcess();
+    store.disk.setExtraLatencyMillis(20);
+    store.restartProcess();
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> store.getStatus().storedBytes() > retainedBytes, 10_000))
+        .isFalse();
+    assertThat(store.getStatus().storedBytes()).isEqualTo(retainedBytes);
+  }
+
   private CompletableFuture<Long> appendRecord(long timestampMillis, byte[] value) {
     CompletableFuture<Long> offset = new CompletableFuture<>();
     client.appendRecord(

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -96,6 +97,10 @@ final class StoreCluster {
 
     @Override
     public void readPosition(Callback<HistoryPosition> callback) {
+      if (!confirmsPositions) {
+        callback.handleFailure(new TimeoutException("no quorum"));
+        return;
+      }
       history.add(new HistoryPosition(termId, history.size()));
       callback.handleSuccess(history.getLast());
     }
@@ -138,6 +143,7 @@ final class StoreCluster {
   private final NavigableMap<Long, BrokerMetadata> metadataByTime = new TreeMap<>();
   private final List<HistoryPosition> history = new ArrayList<>();
   private final Map<String, SlowLink> linksByAddress = new HashMap<>();
+  boolean confirmsPositions = true;
   private long termId = 1;
   private int processCount;
 

@@ -163,4 +163,15 @@ final class StoreReadinessTest {
     missingIds.removeAll(cluster.auditDisk(store, StoreCluster.TOPIC));
     assertThat(missingIds.size()).as("missing records of %d", recordIds.size()).isZero();
   }
+
+  @Test
+  void staysCaughtUpBesideAStoreThatLearnsOfNoTrim() {
+    appendRecords(3_000);
+    StoreNode unreachable = cluster.stores.get(2);
+    unreachable.hasLeaderContact = false;
+    cluster.simulation.getNetwork().addPartition((_, to) -> to.rack().equals(unreachable.id));
+    cluster.trimTopic(10_000);
+    assertThat(scheduler.runUntil(() -> !firstStore.getStatus().isCaughtUp(), 25_000)).isFalse();
+    assertThat(firstStore.getStatus().missingEntryCount()).isZero();
+  }
 }

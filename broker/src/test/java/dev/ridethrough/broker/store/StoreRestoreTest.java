@@ -17,6 +17,8 @@ import dev.ridethrough.core.node.Log.ReadClass;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +55,29 @@ final class StoreRestoreTest {
       assertThat(readRecords()).containsExactlyInAnyOrderElementsOf(expected);
       cluster.stores.forEach(StoreNode::cutPower);
     }
+  }
+
+  @Test
+  void crashAfterACompactionDropsNoManifest() {
+    client.appendRecord(
+        new LogPartition(StoreCluster.OTHER_TOPIC, 0),
+        0,
+        new byte[20_000],
+        Callback.ignoreOutcome());
+    appendPane(1);
+    StoreNode store = cluster.stores.getFirst();
+    String name = store.disk.listFiles().getFirst();
+    cluster.changeTopic(StoreCluster.OTHER_TOPIC, _ -> Stream.of());
+    cluster.scheduler.runFor(1_000);
+    cluster.confirmsPositions = false;
+    cluster.scheduler.runFor(60_000);
+    cluster.stores.forEach(each -> each.process.killProcess());
+    cluster.confirmsPositions = true;
+    cluster.stores.forEach(StoreNode::restartProcess);
+    cluster.scheduler.runFor(5_000);
+    assertThat(readRecords()).containsExactlyInAnyOrder("block 1", "derived 1", "derived 1");
+    assertThat(cluster.scheduler.runUntil(() -> !store.disk.listFiles().contains(name), 40_000))
+        .isTrue();
   }
 
   private void appendPane(long timestampMillis) {

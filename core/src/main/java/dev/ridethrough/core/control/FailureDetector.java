@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -117,7 +118,11 @@ final class FailureDetector implements Agent, Transport.Handler {
   @Override
   public int doWork() {
     long nowMillis = environment.clock().getMonotonicMillis();
-    runningMillis += Math.min(nowMillis - lastStepMillis, idleIntervalMillis + MAX_STEP_MILLIS);
+    long elapsedMillis = Math.min(nowMillis - lastStepMillis, idleIntervalMillis + MAX_STEP_MILLIS);
+    runningMillis += elapsedMillis;
+    if (elapsedMillis > 0 && !environment.log().isAvailable(Topics.CONTROL.topic())) {
+      entries.forEach(entry -> entry.watch().recordLogOutage(elapsedMillis));
+    }
     updateSlowStepTimeout(nowMillis);
     peerMonitor.recordStepInterval(nowMillis - lastStepMillis);
     lastStepMillis = nowMillis;

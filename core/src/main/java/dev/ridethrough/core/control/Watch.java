@@ -41,6 +41,10 @@ final class Watch {
   private long expectedOffset;
 
   private long expectedSinceMillis;
+
+  /** The time since then in which the log was down, so that no node could advance. */
+  private long outageMillis;
+
   private long suspectedSinceMillis = NEVER;
   private long reportedSinceMillis = NEVER;
   private long nextReportMillis;
@@ -90,8 +94,13 @@ final class Watch {
     if (response.appliedOffset() >= expectedOffset) {
       expectedOffset = appliedOffset;
       expectedSinceMillis = nowMillis;
+      outageMillis = 0;
       reportDelayMillis = MIN_REPORT_DELAY_MILLIS;
     }
+  }
+
+  void recordLogOutage(long durationMillis) {
+    outageMillis += durationMillis;
   }
 
   /**
@@ -131,6 +140,7 @@ final class Watch {
   private boolean isFailing(long nowMillis) {
     return disconnected
         || nowMillis - lastResponseMillis > timeoutMillis
-        || nowMillis - expectedSinceMillis > Math.max(timeoutMillis, MAX_APPLY_LAG_MILLIS);
+        || nowMillis - expectedSinceMillis - outageMillis
+            > Math.max(timeoutMillis, MAX_APPLY_LAG_MILLIS);
   }
 }

@@ -15,7 +15,8 @@
  * <ul>
  *   <li>Closes or refuses its connection: no delay.
  *   <li>Does not answer: 4 s for a worker, 2 s for a gateway.
- *   <li>Answers, but does not advance in the control topic: 5 s.
+ *   <li>Answers, but does not advance in the control topic or its input: 5 s, not counting the time
+ *       in which the brokers serve those to no node.
  * </ul>
  *
  * <p>Two reports evict the node. They must come from two racks if two other racks watch it. A

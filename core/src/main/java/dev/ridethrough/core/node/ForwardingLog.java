@@ -103,6 +103,11 @@ public abstract class ForwardingLog implements Log {
   }
 
   @Override
+  public boolean isAvailable(String topic) {
+    return log.isAvailable(topic);
+  }
+
+  @Override
   public void getBrokerCount(Callback<Integer> callback) {
     log.getBrokerCount(callback);
   }

@@ -112,6 +112,14 @@ public interface Log {
   /** Returns the bytes that one cursor fetches ahead of its reader, in one or two round trips. */
   int getFetchLimitBytes();
 
+  /**
+   * Returns false while the brokers are known to serve {@code topic} to no node, or none answers. A
+   * node that cannot read it then has not failed.
+   */
+  default boolean isAvailable(String topic) {
+    return true;
+  }
+
   /** Returns what delays the reads or appends of a job's input, as far as this node knows. */
   default Optional<LogProblem> findProblem(UUID jobId) {
     return Optional.empty();

@@ -1,0 +1,66 @@
+package dev.ridethrough.broker.raft;
+
+import dev.ridethrough.broker.raft.PeerReport.DiskState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Judges the voters' disks by the latest reports of all brokers. A disk that looks intact is old if
+ * a broker with a longer log remembers a later term of it. After a restore, a disk that was not
+ * restored thus stops the others, instead of replacing their logs with its longer one.
+ *
+ * @param reports by address, this broker's own included
+ */
+record DiskInspection(Map<String, PeerReport> reports) {
+  DiskState getDiskState(String address) {
+    return listWitnesses(address).isEmpty() ? getReport(address).diskState() : DiskState.DAMAGED;
+  }
+
+  List<String> listVoters(List<String> voters, DiskState state) {
+    return voters.stream().filter(voter -> getDiskState(voter) == state).toList();
+  }
+
+  /** Describes the remedies for the loss of {@code lostVoters}, which are too many. */
+  String describeLoss(List<String> lostVoters) {
+    List<String> witnesses =
+        lostVoters.stream()
+            .flatMap(voter -> listWitnesses(voter).stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return ("the disks of the voters %s are empty, old or corrupt, so acknowledged records may be"
+            + " lost; restore a disk, or accept the loss by starting the brokers with"
+            + " --trust-disk. If you have restored a backup, stop all brokers, delete their"
+            + " witness files%s, and start them again")
+        .formatted(
+            lostVoters,
+            witnesses.isEmpty()
+                ? ""
+                : " and the data directories of %s, which are newer".formatted(witnesses));
+  }
+
+  /**
+   * Returns the brokers with a longer log that remember a later term of the disk at {@code
+   * address}.
+   */
+  private List<String> listWitnesses(String address) {
+    PeerReport report = getReport(address);
+    // An empty disk has no term to compare.
+    if (report.diskState() == DiskState.EMPTY || report.position().equals(LogPosition.EMPTY)) {
+      return List.of();
+    }
+    return reports.keySet().stream()
+        .filter(witness -> report.position().isBefore(getReport(witness).position()))
+        .filter(
+            witness ->
+                getReport(witness).peerTerms().stream()
+                    .anyMatch(
+                        seen -> seen.address().equals(address) && seen.term() > report.diskTerm()))
+        .toList();
+  }
+
+  private PeerReport getReport(String address) {
+    return Objects.requireNonNull(reports.get(address));
+  }
+}

@@ -1,0 +1,121 @@
+package dev.ridethrough.broker.ordered;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.broker.ordered.OrderedCluster.Machine;
+import dev.ridethrough.simulator.SimulatedDisk;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore misses one broker, whose discarded disk keeps its witness. */
+class PartialRestoreTest extends OrderedScenario {
+  private List<SimulatedDisk> backups;
+
+  @ParameterizedTest
+  @CsvSource({"1,3,false", "2,3,true", "3,5,false", "4,5,true"})
+  void discardedDiskThatStartsWithTheOthersDoesNotUndoTheRestore(
+      long seed, int voterCount, boolean reboots) {
+    backUpCluster(seed, voterCount);
+    createTopic("discarded");
+    Machine missed = getMachine(0);
+    stopBrokers();
+    if (reboots) {
+      cluster.cutPower(missed);
+    }
+    restoreOthers(missed);
+    cluster.startBroker(missed);
+    assertRestoreWaitsFor(missed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void voterThatJoinedAfterTheBackupDoesNotUndoTheRestore(long seed) {
+    backUpCluster(seed, 3);
+    Machine added = cluster.addBroker();
+    cluster.waitUntilHealthy();
+    setState(getMachine(0), BrokerState.DRAINING);
+    cluster.waitUntil("a drain", () -> getClient().getMetadata().isDrained("broker0"));
+    createTopic("discarded");
+    stopBrokers();
+    cluster.cutPower(added);
+    cluster.startBroker(added);
+    restartOnDisk(getMachine(1), backups.get(1));
+    cluster.scheduler.runFor(1_000);
+    restartOnDisk(getMachine(0), backups.get(0));
+    restartOnDisk(getMachine(2), backups.get(2));
+    assertRestoreWaitsFor(added);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0,false", "2,300,false", "3,0,true", "4,300,true"})
+  void discardedDiskReachesNoClientOfTheRestoredCluster(
+      long seed, int discardedRecordCount, boolean keepsRunning) {
+    backUpCluster(seed, 5);
+    IntStream.range(0, 20).forEach(index -> createTopic("discarded" + index));
+    for (int index = 0; index < discardedRecordCount; index++) {
+      cluster.<Long>awaitCall(
+          callback -> getClient().appendRecord("discarded0", 0, new byte[1], callback));
+    }
+    Machine missed = getMachine(0);
+    Runnable heal = cluster.isolateBroker(missed);
+    writer.cutPower();
+    if (!keepsRunning) {
+      missed.process.killProcess();
+    }
+    restoreOthers(missed);
+    cluster.scheduler.runFor(8_000);
+    startWriter();
+    IntStream.range(0, 100).forEach(_ -> appendRecord());
+
+    heal.run();
+    cluster.startBroker(missed);
+    for (int index = 0; index < 10; index++) {
+      OrderedClient client = cluster.startClient("started" + index, history).getAgent().client;
+      cluster.scheduler.runFor(500);
+      assertThat(client.getMetadata().topics()).extracting(Topic::name).containsExactly("ledger");
+      appendRecord();
+    }
+    assertThat(missed.getStatus().isReady()).isFalse();
+    if (!keepsRunning) {
+      assertThat(missed.process.getAgent().getConfirmedClusterId())
+          .as("the ID that starts its store")
+          .isZero();
+    }
+  }
+
+  private void backUpCluster(long seed, int voterCount) {
+    startCluster(new OrderedCluster(seed, voterCount, voterCount, voterCount / 2));
+    stopBrokers();
+    backups = cluster.machines.stream().map(machine -> machine.disk.copyDisk()).toList();
+    cluster.machines.forEach(cluster::startBroker);
+    cluster.waitUntilHealthy();
+    startWriter();
+  }
+
+  private void stopBrokers() {
+    writer.cutPower();
+    cluster.scheduler.runFor(1_000);
+    cluster.machines.forEach(machine -> machine.process.killProcess());
+  }
+
+  private void restoreOthers(Machine missed) {
+    IntStream.range(0, backups.size())
+        .filter(index -> getMachine(index) != missed)
+        .forEach(index -> restartOnDisk(getMachine(index), backups.get(index)));
+  }
+
+  private void assertRestoreWaitsFor(Machine missed) {
+    assertThat(cluster.scheduler.runUntil(() -> cluster.findLeader().isPresent(), 15_000))
+        .isFalse();
+    restartOnDisk(missed, new SimulatedDisk(cluster.scheduler));
+    cluster.getLeader();
+    startWriter();
+    assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).containsExactly("ledger");
+    cluster.readHistory(history);
+  }
+}

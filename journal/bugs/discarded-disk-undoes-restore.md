@@ -1,0 +1,20 @@
+# A discarded disk undid a restore
+
+**Found by** a model that tested the operator's tools. One directory was not restored, and started with the others. Its longer log replaced theirs, without an error.
+
+**Cause.** Until the restored log commits an entry, it is a prefix of the discarded one, like any old disk.
+
+**Fix.** Each voter stores the terms that the others have synced (`DiskInspection`). A disk with an earlier term than a longer log remembers is known to be old. With too many of those,
+the voters wait, and name the directory to delete.
+
+**Test.** `PartialRestoreTest`.
+
+| option | verdict |
+| --- | --- |
+| A restore command that writes a new history ID | Exact, but a restore that follows the earlier manual would stay unsafe. |
+| Wait if most voters lack an entry that the longest log has committed | Also stops one old disk beside one lagging voter, which must recover by itself. |
+| Prefer the majority's log | Loses records after two accidental old disks. |
+| Remember the peers' terms | **Chosen.** The start after a backup always begins a new term. |
+
+**What remains.** A discarded disk with its witness can win an election in the milliseconds between the restored voters' admission and their first commit, if they had not heard it before.
+Brokers that have replaced every voter since the backup still form a cluster of their own.
