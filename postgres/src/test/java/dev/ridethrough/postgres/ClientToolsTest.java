@@ -10,6 +10,7 @@ import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What psql, pgJDBC, psycopg and Grafana send besides a user's queries. */
 class ClientToolsTest {
@@ -122,6 +123,22 @@ class ClientToolsTest {
                     + " UNLISTEN *; RESET ALL"))
         .contains("UNLISTEN")
         .doesNotContain("ERROR");
+  }
+
+  /** asyncpg looks up every array type but that of text with these constructs. */
+  @Test
+  @ExpectedToFail("set_config, WITH RECURSIVE and the array types of pg_type are missing")
+  void answersLookupOfArrayTypeByAsyncpg() throws SQLException {
+    try (Connection connection = SERVER.openConnection("")) {
+      queryRows(connection, "SELECT set_config('jit', 'off', false)");
+
+      assertThat(
+              queryRows(
+                  connection,
+                  "WITH RECURSIVE t AS (SELECT typelem FROM pg_type WHERE oid = 1007) SELECT * FROM"
+                      + " t"))
+          .containsExactly("23");
+    }
   }
 
   @Test

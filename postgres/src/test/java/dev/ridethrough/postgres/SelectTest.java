@@ -396,6 +396,21 @@ class SelectTest {
   }
 
   @Test
+  void refusesExpressionThatMultipliesItsSize() {
+    for (String sql :
+        List.of(
+            "SELECT 1 ORDER BY " + "(".repeat(50) + "true" + " BETWEEN false AND true)".repeat(50),
+            "SELECT "
+                + "nullif(".repeat(50)
+                + "feeder_id"
+                + ", 1)".repeat(50)
+                + " FROM feeder_load")) {
+      assertThatThrownBy(() -> queryRows(connection, sql))
+          .hasFieldOrPropertyWithValue("SQLState", "54000");
+    }
+  }
+
+  @Test
   void suspendsPortalAndAbortsTransactionAfterError() throws SQLException {
     connection.setAutoCommit(false);
     Statement statement = connection.createStatement();

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -155,6 +156,25 @@ class SessionLifetimeTest {
         assertThat(queryRows(other, "SELECT count(*) FROM feeder_load_latest"))
             .containsExactly("1000");
       }
+    }
+  }
+
+  /** The join copies one long text into each row of a chunk, which no limit counts. */
+  @Test
+  @ExpectedToFail("the query process exceeds its memory, which ends all its sessions")
+  void endsOnlyTheStatementThatRepeatsALongAggregate() throws IOException, SQLException {
+    try (SampleServer server = SampleServer.startServer(null);
+        Connection connection = server.openConnection("");
+        Connection other = server.openConnection("")) {
+      assertThatThrownBy(
+          () ->
+              queryRows(
+                  connection,
+                  "SELECT count(a[g]) FROM generate_series(1, 40000) g JOIN (SELECT j % 2 AS k,"
+                      + " array_agg(j) AS a FROM generate_series(1, 400000) j GROUP BY 1) t ON k ="
+                      + " g % 2"));
+
+      assertThat(queryRows(other, "SELECT 1")).containsExactly("1");
     }
   }
 

@@ -8,10 +8,12 @@ import static dev.ridethrough.postgres.compiler.DataType.INTERVAL;
 import static dev.ridethrough.postgres.compiler.DataType.NUMERIC;
 import static dev.ridethrough.postgres.compiler.DataType.TEXT;
 
+import dev.ridethrough.postgres.engine.Engine;
 import dev.ridethrough.postgres.syntax.Expression;
 import dev.ridethrough.postgres.type.Interval;
 import dev.ridethrough.postgres.type.SqlState;
 import dev.ridethrough.postgres.value.Numerics;
+import dev.ridethrough.postgres.value.Texts;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -104,14 +106,7 @@ record Aggregate(
   private @Nullable Term findBinaryAggregate(Term first, Term second) {
     String name = call.name();
     return switch (name) {
-      case "string_agg" -> {
-        compilation.mayRepeatLongText = true;
-        Term separator = requireConstant(coerceTerm(second, TEXT));
-        yield formatCall(
-            TEXT,
-            name,
-            coerceTerm(first, TEXT).sql() + ", " + (separator.isNull() ? "''" : separator.sql()));
-      }
+      case "string_agg" -> compileStringAggregate(first, second);
       case "arg_max", "arg_min" ->
           formatCall(first.type(), name, first.sql() + ", " + second.formatSortKey());
       case "corr", "covar_pop", "covar_samp", "regr_intercept", "regr_slope" -> {
@@ -125,6 +120,24 @@ record Aggregate(
       case "percentile_cont", "percentile_disc" -> compilePercentile(first, second);
       default -> null;
     };
+  }
+
+  private Term compileStringAggregate(Term value, Term separatorArgument) {
+    compilation.mayRepeatLongText = true;
+    Term separator = requireConstant(coerceTerm(separatorArgument, TEXT));
+    Term text =
+        formatCall(
+            TEXT,
+            call.name(),
+            coerceTerm(value, TEXT).sql() + ", " + (separator.isNull() ? "''" : separator.sql()));
+    return compilation.callJava(
+        call.name(),
+        TEXT,
+        List.of(new Term(EngineValues.formatLimit(text.sql()), TEXT)),
+        each -> {
+          Texts.checkLength(each.getText(0).length());
+          return each.getText(0);
+        });
   }
 
   private Term compilePercentile(Term fractionArgument, Term valueArgument) {
@@ -233,11 +246,14 @@ record Aggregate(
               whole,
               List.of(term),
               each -> {
-                if (each.getNumber(0).scale() > maxScale) {
+                BigDecimal number = each.getNumber(0);
+                if (number.scale() > maxScale
+                    || number.precision() - number.scale() > Engine.MAX_PRECISION) {
                   throw SqlState.NUMBER_OUT_OF_RANGE.createError(
-                      "a sum takes at most %d digits after the point; round its values", maxScale);
+                      "a sum takes at most %d digits before and %d digits after the point",
+                      Engine.MAX_PRECISION, maxScale);
                 }
-                BigInteger digits = each.getNumber(0).movePointRight(shift).toBigInteger();
+                BigInteger digits = number.movePointRight(shift).toBigInteger();
                 return new BigDecimal(shift == 0 ? digits : digits.remainder(PART_BASE));
               });
       sums.add(formatCall(whole, "sum", part.sql()));

@@ -31,6 +31,8 @@ final class Compilation {
   /** A longer constant, repeated in each row of a chunk, counts towards the statement's memory. */
   private static final int MAX_SHORT_TEXT_LENGTH = 1_024;
 
+  private static final long MAX_TOTAL_SQL_LENGTH = 16 << 20;
+
   /** Equal calls must have equal SQL, so that the engine finds them in GROUP BY. */
   private record CallKey(Object identity, DataType resultType, List<Object> arguments) {}
 
@@ -51,6 +53,7 @@ final class Compilation {
   private final Map<CallKey, Integer> numbersByCall = new HashMap<>();
   private final Map<String, String> namesByAlias = new HashMap<>();
   private int catalogScanNumber;
+  private long totalSqlLength;
 
   Compilation(StatementContext context, List<Parameter> parameters) {
     this.context = context;
@@ -78,8 +81,13 @@ final class Compilation {
     return catalogScanNumber;
   }
 
-  void recordConstant(Term term) {
-    mayRepeatLongText |= term.sql().length() > MAX_SHORT_TEXT_LENGTH;
+  /** Limits the heap that compiling takes. */
+  void recordTerm(Term term) {
+    mayRepeatLongText |= term.constant() != null && term.sql().length() > MAX_SHORT_TEXT_LENGTH;
+    totalSqlLength += term.sql().length();
+    if (totalSqlLength > MAX_TOTAL_SQL_LENGTH) {
+      throw SqlState.LIMIT_EXCEEDED.createError("the statement's expressions are too large");
+    }
   }
 
   /** The result is NULL if an argument is. Functions of equal {@code identity} must be equal. */
@@ -108,9 +116,7 @@ final class Compilation {
             .toArray();
     if (variableIndexes.length == 0) {
       try {
-        Term result = Term.createConstant(computeValue(function, constants), resultType);
-        recordConstant(result);
-        return result;
+        return Term.createConstant(computeValue(function, constants), resultType);
       } catch (PostgresException _) {
         // The engine repeats the call if a row needs it.
       }

@@ -6,6 +6,7 @@ import dev.ridethrough.postgres.type.Interval;
 import dev.ridethrough.postgres.type.PostgresType;
 import dev.ridethrough.postgres.type.TextValues;
 import dev.ridethrough.postgres.value.Conversions;
+import dev.ridethrough.postgres.value.Texts;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -73,8 +74,13 @@ final class EngineValues {
   /** Returns SQL for the input of {@link #decodeValue}. An array becomes JSON. */
   static String formatExport(Term term, ValueType valueType) {
     return term.type().isArray()
-        ? "CAST(to_json(CAST(" + term.sql() + " AS VARCHAR[])) AS VARCHAR)"
+        ? formatLimit("CAST(to_json(CAST(" + term.sql() + " AS VARCHAR[])) AS VARCHAR)")
         : "CAST(" + term.sql() + " AS " + valueType + ")";
+  }
+
+  /** Cuts a text that is too long for the heap, so that {@link Texts#checkLength} refuses it. */
+  static String formatLimit(String sql) {
+    return "left(" + sql + ", " + (Texts.MAX_LENGTH + 1) + ")";
   }
 
   /** {@code sql} has the output of {@link #encodeValue}. */
@@ -104,6 +110,7 @@ final class EngineValues {
       return type.base() == PostgresType.BOOL ? !value.equals(0L) : value;
     }
     if (type.isArray()) {
+      Texts.checkLength(text.length());
       return Conversions.mapElements(
           JsonMapper.shared().readValue(text, List.class),
           element -> decodeValue(element, type.getElementType()));

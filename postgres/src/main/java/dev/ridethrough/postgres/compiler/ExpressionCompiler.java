@@ -100,9 +100,7 @@ final class ExpressionCompiler {
               throw SqlState.NOT_SUPPORTED.createError(
                   "a row as a value is not supported; name its columns");
         };
-    if (term.constant() != null) {
-      compilation.recordConstant(term);
-    }
+    compilation.recordTerm(term);
     return resolveGroupKey(term);
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ final class SelectCompiler {
         .forEach(output -> targets.add(new Target(output.name(), null, output.term())));
     List<Term> keys = new ArrayList<>();
     for (Query.SortKey key : order) {
-      Target target = findTarget(key.expression());
+      Target target = findTarget(key.expression(), each -> Objects.requireNonNull(each.term));
       if (target == null) {
         throw SqlState.NOT_SUPPORTED.createError(
             "this ORDER BY takes only the names and numbers of output columns");
@@ -220,7 +221,7 @@ final class SelectCompiler {
   }
 
   private Term compileKey(Expression key, ExpressionCompiler expressions) {
-    Target target = findTarget(key);
+    Target target = findTarget(key, each -> compileTarget(each, expressions));
     return compileTarget(
         target == null
             ? hiddenTargetsByKey.computeIfAbsent(key, _ -> new Target("", key, null))
@@ -228,15 +229,16 @@ final class SelectCompiler {
         expressions);
   }
 
-  private static Term compileTarget(Target target, ExpressionCompiler expressions) {
+  private Term compileTarget(Target target, ExpressionCompiler expressions) {
     if (target.term == null) {
       target.term = expressions.compileExpression(Objects.requireNonNull(target.expression));
     }
+    compilation.recordTerm(target.term);
     return expressions.resolveGroupKey(target.term);
   }
 
   /** Finds an output column by its number, its name or its expression. */
-  private @Nullable Target findTarget(Expression key) {
+  private @Nullable Target findTarget(Expression key, Function<Target, Term> compiler) {
     if (key instanceof Expression.Literal literal) {
       int position =
           literal.kind() == Expression.Literal.Kind.NUMERIC && literal.text().matches("\\d{1,5}")
@@ -251,17 +253,7 @@ final class SelectCompiler {
     if (key instanceof Expression.ColumnName(List<String> qualifier, String name)
         && qualifier.isEmpty()) {
       List<Target> named = targets.stream().filter(target -> target.name.equals(name)).toList();
-      if (named.stream()
-                  .map(each -> each.expression == null ? each.term : each.expression)
-                  .distinct()
-                  .count()
-              > 1
-          && named.stream()
-              .anyMatch(
-                  each ->
-                      each.expression != null
-                          && !(each.expression instanceof Expression.ColumnName column
-                              && column.equals(key)))) {
+      if (named.size() > 1 && named.stream().map(compiler).distinct().count() > 1) {
         throw SqlState.AMBIGUOUS_COLUMN.createError("output column \"%s\" is ambiguous", name);
       }
       if (!named.isEmpty()) {

@@ -68,13 +68,7 @@ final class TextFunctions {
         TEXT,
         each -> Texts.selectPart(each.getText(0), each.getText(1), each.getLong(2)));
     table.addJava(
-        "strpos position",
-        TWO,
-        INT4,
-        each -> {
-          int index = each.getText(0).indexOf(each.getText(1));
-          return index < 0 ? 0 : each.getText(0).codePointCount(0, index) + 1L;
-        });
+        "strpos position", TWO, INT4, each -> Texts.findPosition(each.getText(0), each.getText(1)));
     addSplit(table);
     addTrim(table, "btrim", true, true);
     addTrim(table, "ltrim", true, false);

@@ -90,19 +90,18 @@ public final class ScalarFunction implements DuckDBScalarFunction {
       for (int index = 0; index < vectors.length; index++) {
         arguments[index] = readValue(vectors[index], rowIndex);
       }
-      results[rowIndex] =
-          Arrays.equals(arguments, previous)
-              ? results[rowIndex - 1]
-              : implementation.computeValue(arguments);
+      if (Arrays.equals(arguments, previous)) {
+        results[rowIndex] = results[rowIndex - 1];
+      } else {
+        connection.checkFailure();
+        results[rowIndex] = implementation.computeValue(arguments);
+      }
       previous = arguments;
       textLength += results[rowIndex] instanceof String text ? text.length() : 0;
       if (textLength > maxTextLength) {
         throw SqlState.OUT_OF_MEMORY.createError(
             "the statement's functions build over %d characters of text at once",
             connection.getMaxTextLength());
-      }
-      if (rowIndex % 64 == 0) {
-        connection.checkFailure();
       }
     }
     connection.holdText(number, textLength);

@@ -46,6 +46,10 @@ public final class TokenReader {
     return tokens.get(index++);
   }
 
+  public int getIndex() {
+    return index;
+  }
+
   boolean hasMore() {
     return index < tokens.size();
   }

@@ -36,11 +36,13 @@ final class ExpressionParser {
     "current_schema"
   };
 
+  private static final int MAX_REPEATED_TOKEN_COUNT = 30_000;
   private static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema");
 
   private final TokenReader tokens;
   private final QueryParser queries;
   private final TypeParser types;
+  private long repeatedTokenCount;
 
   ExpressionParser(TokenReader tokens, QueryParser queries) {
     this.tokens = tokens;
@@ -134,6 +136,7 @@ final class ExpressionParser {
   }
 
   private Expression parsePredicate() {
+    long startCount = countTokens();
     Expression left = parseOtherOperators();
     boolean isNegated = tokens.acceptText("not");
     if (!isNegated && !tokens.hasText("between", "in", "like", "ilike", "similar", "overlaps")) {
@@ -141,7 +144,11 @@ final class ExpressionParser {
     }
     String keyword = tokens.expectText("between", "in", "like", "ilike", "similar", "overlaps");
     return switch (keyword) {
-      case "between" -> negateIf(isNegated, parseBetween(left));
+      case "between" -> {
+        Expression test = parseBetween(left);
+        addRepetitions(countTokens() - startCount);
+        yield negateIf(isNegated, test);
+      }
       case "in" ->
           negateIf(
               isNegated,
@@ -330,11 +337,14 @@ final class ExpressionParser {
   }
 
   private Expression parseCase() {
+    long startCount = countTokens();
     Expression operand = tokens.hasText("when") ? null : parseExpression();
+    long operandCount = countTokens() - startCount;
     List<Expression> conditions = new ArrayList<>();
     List<Expression> results = new ArrayList<>();
     do {
       tokens.expectText("when");
+      addRepetitions(operandCount);
       Expression test = parseBefore("then");
       conditions.add(operand == null ? test : new Operator("=", operand, test));
       results.add(parseExpression());
@@ -383,6 +393,18 @@ final class ExpressionParser {
       arguments.addAll(0, parseList());
     }
     return new Call(name, arguments);
+  }
+
+  private long countTokens() {
+    return tokens.getIndex() + repeatedTokenCount;
+  }
+
+  /** BETWEEN and CASE repeat an operand in the tree, so nesting them multiplies its size. */
+  private void addRepetitions(long tokenCount) {
+    repeatedTokenCount += tokenCount;
+    if (repeatedTokenCount > MAX_REPEATED_TOKEN_COUNT) {
+      throw SqlState.LIMIT_EXCEEDED.createError("BETWEEN or CASE is nested too deeply");
+    }
   }
 
   private static Expression negateIf(boolean isNegated, Expression test) {

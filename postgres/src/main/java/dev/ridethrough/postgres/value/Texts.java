@@ -15,6 +15,9 @@ public final class Texts {
   /** Limits one value that a function builds. */
   public static final int MAX_LENGTH = 4 << 20;
 
+  /** A search cannot be canceled, and may compare each pair of characters. */
+  private static final long MAX_SEARCH_STEP_COUNT = 1L << 30;
+
   private Texts() {}
 
   public static void checkLength(long length) {
@@ -22,6 +25,13 @@ public final class Texts {
       throw SqlState.OUT_OF_MEMORY.createError(
           "a function builds a text of over %d characters", MAX_LENGTH);
     }
+  }
+
+  /** Returns 0 if {@code text} does not contain {@code part}. */
+  public static long findPosition(String text, String part) {
+    checkSearch(text, part);
+    int index = text.indexOf(part);
+    return index < 0 ? 0 : text.codePointCount(0, index) + 1L;
   }
 
   public static long countCharacters(String text) {
@@ -70,6 +80,7 @@ public final class Texts {
 
   /** An empty {@code separator} splits nothing. */
   public static List<String> splitText(String text, String separator) {
+    checkSearch(text, separator);
     return separator.isEmpty() ? List.of(text) : List.of(text.split(Pattern.quote(separator), -1));
   }
 
@@ -91,5 +102,12 @@ public final class Texts {
   /** Orders by code point, as the collation C does. */
   public static int compareTexts(String first, String second) {
     return Arrays.compare(first.codePoints().toArray(), second.codePoints().toArray());
+  }
+
+  private static void checkSearch(String text, String part) {
+    if ((long) text.length() * part.length() > MAX_SEARCH_STEP_COUNT) {
+      throw SqlState.LIMIT_EXCEEDED.createError(
+          "a search for %d characters in a text of %d is too large", part.length(), text.length());
+    }
   }
 }
