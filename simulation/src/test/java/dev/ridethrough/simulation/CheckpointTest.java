@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checkpoints replace the input of open windows, and of closed ones that take late rows. */
@@ -64,6 +65,29 @@ final class CheckpointTest {
     fixture.postRows(2, 101, 2);
     fixture.closeUntilMinute(1_440);
     fixture.assertCounts(1_440, ITEM_COUNT + 3, 13 * ITEM_COUNT + 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"partitions: 3", "partitions: 6", "partitions: 3\n  allowed_lateness: 1h"})
+  void keepsRowsThatArriveAfterTheirSlideInTheFirstWindowOfAnAddedQuery(String settings) {
+    String dailyWindow = formatWindow("TUMBLE", 1_440);
+    CheckpointFixture fixture =
+        CheckpointFixture.createWithOneQuery(EAGER_POLICY, dailyWindow, "partitions: 3");
+    fixture.runUntilMinute(1, ITEM_COUNT);
+    fixture.updateJob(dailyWindow, formatWindow("HOP", 20, 120));
+    fixture.closeUntilMinute(1_440);
+    fixture.runUntilMinute(1_462, ITEM_COUNT);
+    fixture.postRows(1_441, 100, 2);
+    fixture.runUntilMinute(1_468, ITEM_COUNT);
+    assertThat(fixture.findOldestInputMinute()).isGreaterThan(1_462);
+
+    fixture.updateJob("partitions: 3", settings);
+    fixture.killWorkers();
+    fixture.startWorkers();
+    fixture.closeUntilMinute(1_560);
+
+    fixture.assertCounts(1_560, ITEM_COUNT + 2, 28 * ITEM_COUNT + 2);
   }
 
   @Test

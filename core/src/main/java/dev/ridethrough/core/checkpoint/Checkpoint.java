@@ -1,6 +1,7 @@
 package dev.ridethrough.core.checkpoint;
 
 import dev.ridethrough.core.time.LatePosition;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param index the object that lists the objects with the state
  * @param minTimestampMillis the lowest timestamp of all those objects
  * @param writtenAtMillis the writer's wall-clock time, only for display
+ * @param storesAllLateRows false before control format version 5, when a job without allowed
+ *     lateness stored none
  */
 public record Checkpoint(
     long timeMillis,
@@ -19,7 +22,12 @@ public record Checkpoint(
     StoredObject index,
     long minTimestampMillis,
     long writtenAtMillis,
-    Cost cost) {
+    Cost cost,
+    Boolean storesAllLateRows) {
+
+  public Checkpoint {
+    storesAllLateRows = Objects.requireNonNullElse(storesAllLateRows, false);
+  }
 
   /**
    * The sizes of a checkpoint, for its successor's schedule and the job's status.

@@ -1,6 +1,7 @@
 package dev.ridethrough.core.checkpoint;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -11,16 +12,32 @@ import java.util.stream.Stream;
  * @param verifiedCount the number of checkpoints that have ever been verified
  * @param writtenBytes the sum of their {@link Checkpoint.Cost#writtenBytes}
  * @param inputBytes the sum of their {@link Checkpoint.Cost#inputBytes}
+ * @param legacyTimeMillis the time of the latest one without {@link Checkpoint#storesAllLateRows},
+ *     or 0
  */
 public record OperatorCheckpoints(
     OperatorKey key,
     Map<Integer, CheckpointChain> chainsByPartition,
     long verifiedCount,
     long writtenBytes,
-    long inputBytes) {
+    long inputBytes,
+    Long legacyTimeMillis) {
+
+  /** A snapshot before format version 5 has no legacyTimeMillis, and only such checkpoints. */
+  public OperatorCheckpoints {
+    legacyTimeMillis =
+        Objects.requireNonNullElseGet(
+            legacyTimeMillis,
+            () ->
+                chainsByPartition.values().stream()
+                    .flatMap(chain -> chain.streamCheckpointsAfter(0))
+                    .mapToLong(Checkpoint::timeMillis)
+                    .max()
+                    .orElse(0));
+  }
 
   public static OperatorCheckpoints createEmpty(OperatorKey key) {
-    return new OperatorCheckpoints(key, Map.of(), 0, 0, 0);
+    return new OperatorCheckpoints(key, Map.of(), 0, 0, 0, 0L);
   }
 
   public CheckpointChain getChain(int partition) {
@@ -44,7 +61,13 @@ public record OperatorCheckpoints(
   }
 
   public OperatorCheckpoints withCandidate(int partition, Checkpoint candidate) {
-    return withChain(partition, getChain(partition).withCandidate(candidate));
+    return new OperatorCheckpoints(
+        key,
+        replaceChain(partition, getChain(partition).withCandidate(candidate)),
+        verifiedCount,
+        writtenBytes,
+        inputBytes,
+        Math.max(legacyTimeMillis, candidate.storesAllLateRows() ? 0 : candidate.timeMillis()));
   }
 
   /** See {@link CheckpointChain#waiting}. */
@@ -75,7 +98,8 @@ public record OperatorCheckpoints(
                 totalInputBytes)),
         verifiedCount + 1,
         writtenBytes + candidate.cost().writtenBytes(),
-        totalInputBytes);
+        totalInputBytes,
+        legacyTimeMillis);
   }
 
   /** Gives the verified checkpoints of each partition to its {@code childCount} children. */
@@ -94,7 +118,8 @@ public record OperatorCheckpoints(
           IntStream.range(0, childCount)
               .forEach(child -> chains.put(partition * childCount + child, inherited));
         });
-    return new OperatorCheckpoints(key, chains, verifiedCount, writtenBytes, inputBytes);
+    return new OperatorCheckpoints(
+        key, chains, verifiedCount, writtenBytes, inputBytes, legacyTimeMillis);
   }
 
   private static Checkpoint divideCost(Checkpoint checkpoint, int divisor) {
@@ -109,12 +134,18 @@ public record OperatorCheckpoints(
             cost.stateBytes() / divisor,
             cost.writtenBytes() / divisor,
             cost.rewrittenBytes() / divisor,
-            cost.inputBytes() / divisor));
+            cost.inputBytes() / divisor),
+        checkpoint.storesAllLateRows());
   }
 
   private OperatorCheckpoints withChain(int partition, CheckpointChain chain) {
     return new OperatorCheckpoints(
-        key, replaceChain(partition, chain), verifiedCount, writtenBytes, inputBytes);
+        key,
+        replaceChain(partition, chain),
+        verifiedCount,
+        writtenBytes,
+        inputBytes,
+        legacyTimeMillis);
   }
 
   private Map<Integer, CheckpointChain> replaceChain(int partition, CheckpointChain chain) {

@@ -77,6 +77,21 @@ public record InputEpoch(
         layout);
   }
 
+  public InputEpoch withFromMillis(long timeMillis) {
+    return new InputEpoch(
+        planVersion,
+        timeMillis,
+        paneMillis,
+        queryIndexes,
+        sourceColumnCount,
+        derivedColumnCount,
+        parserVersion,
+        optionalColumns,
+        roundedColumns,
+        splitPaneMillis,
+        layout);
+  }
+
   InputEpoch withLayout(@Nullable PartitionLayout newLayout) {
     return new InputEpoch(
         planVersion,

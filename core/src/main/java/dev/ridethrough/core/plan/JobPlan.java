@@ -183,6 +183,13 @@ public record JobPlan(
     return copyPlan(source, layout, newHistory);
   }
 
+  /** Returns whether the ledger's decisions in {@code other} count the same rows as this plan's. */
+  public boolean hasSameDecisions(JobPlan other) {
+    return history.lifetimes().equals(other.history.lifetimes())
+        && history.listResolvedEpochs(this).equals(other.history.listResolvedEpochs(other))
+        && Objects.equals(source.lateness(), other.source.lateness());
+  }
+
   /** Returns the number of source columns that the job was submitted with. */
   @JsonIgnore
   public int getSubmittedColumnCount() {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param plan the current plan with its history, new settings, and the additions appended
  * @param discardedQueryIndexes among the queries that this update or an earlier one removes
  * @param parserVersion the {@link InputEpoch#parserVersion} from the boundary on
+ * @param splitRule for the panes from the boundary on. The planner chooses it, because a ledger
+ *     must give the same plan when a later release applies the update again.
  */
 public record JobUpdate(
     String sourceText,
@@ -21,8 +23,10 @@ public record JobUpdate(
     List<Integer> removedQueryIndexes,
     List<Integer> discardedQueryIndexes,
     List<JobChange> changes,
-    Integer parserVersion) {
+    Integer parserVersion,
+    PaneSplitting.Rule splitRule) {
   private static final int FORMAT_VERSION = 4;
+  private static final int DERIVED_SPLIT_RULE_VERSION = 3;
   private static final int MAX_LISTED_UPDATE_COUNT = 10;
 
   /**
@@ -35,13 +39,39 @@ public record JobUpdate(
   public record Position(
       long boundaryMillis, long closingMillis, long releasedMillis, long appendTimeMillis) {}
 
-  /** An update before format version 3 has no parserVersion. */
+  /** An update before format version 3 has no parserVersion, and splits no pane. */
   public JobUpdate {
     parserVersion = Objects.requireNonNullElse(parserVersion, InputEpoch.RELEASED_PARSER_VERSION);
+    splitRule = Objects.requireNonNullElse(splitRule, PaneSplitting.Rule.NONE);
+  }
+
+  /** Creates an update with the splitRule for the log size of {@code plan}. */
+  public JobUpdate(
+      String sourceText,
+      JobPlan plan,
+      List<Integer> removedQueryIndexes,
+      List<Integer> discardedQueryIndexes,
+      List<JobChange> changes,
+      Integer parserVersion) {
+    this(
+        sourceText,
+        plan,
+        removedQueryIndexes,
+        discardedQueryIndexes,
+        changes,
+        parserVersion,
+        PaneSplitting.chooseRule(plan.source().maxLogBytes()));
   }
 
   public static JobUpdate decodeUpdate(byte[] bytes) {
-    return JsonCodec.decodeValue(FORMAT_VERSION, bytes, JobUpdate.class);
+    JobUpdate update = JsonCodec.decodeValue(FORMAT_VERSION, bytes, JobUpdate.class);
+    return bytes[0] == DERIVED_SPLIT_RULE_VERSION ? update.withDerivedSplitRule() : update;
+  }
+
+  /** Returns this update with the splitRule that the release of format version 3 applied to it. */
+  public JobUpdate withDerivedSplitRule() {
+    return new JobUpdate(
+        sourceText, plan, removedQueryIndexes, discardedQueryIndexes, changes, parserVersion);
   }
 
   public byte[] encodeUpdate() {
@@ -70,6 +100,7 @@ public record JobUpdate(
         !lifetimes.equals(current.history().lifetimes())
             || plan.source().columns().size() > current.source().columns().size()
             || !plan.layout().equals(current.layout())
+            || !Objects.equals(plan.history().suspectTimes(), current.history().suspectTimes())
             || !parserVersion.equals(lastEpoch.parserVersion())
             || !Objects.equals(
                 lastEpoch.splitPaneMillis(), chooseSplitMillis(lastEpoch.paneMillis()))
@@ -86,7 +117,8 @@ public record JobUpdate(
                     ? listEpochs(current, version, lifetimes, position.boundaryMillis)
                     : current.history().epochs(),
                 listPreviousBudgets(current, position),
-                List.copyOf(updates)));
+                List.copyOf(updates),
+                plan.history().suspectTimes()));
   }
 
   private List<QueryLifetime> listLifetimes(int version, long boundaryMillis) {
@@ -156,8 +188,7 @@ public record JobUpdate(
   /** Panes respect the removed queries until their last windows end, and are then larger again. */
   private List<InputEpoch> listEpochs(
       JobPlan current, int version, List<QueryLifetime> lifetimes, long boundaryMillis) {
-    List<InputEpoch> epochs = new ArrayList<>(plan.history().epochs());
-    epochs.replaceAll(epoch -> epoch.withRoundedColumns(epoch.listRoundedColumns(current)));
+    List<InputEpoch> epochs = new ArrayList<>(plan.history().listResolvedEpochs(current));
     if (plan.layout().version() > 0) {
       epochs.replaceAll(epoch -> epoch.withLayout(epoch.findLayout(current)));
     }
@@ -196,10 +227,8 @@ public record JobUpdate(
   }
 
   private @Nullable Long chooseSplitMillis(long paneMillis) {
-    return PaneSplitting.chooseSplitMillis(
-        paneMillis,
-        plan.source().maxLogBytes(),
-        plan.history().epochs().getLast().splitPaneMillis());
+    return splitRule.chooseSplitMillis(
+        paneMillis, plan.history().epochs().getLast().splitPaneMillis());
   }
 
   private List<PlanHistory.PreviousBudget> listPreviousBudgets(JobPlan current, Position position) {

@@ -20,25 +20,37 @@ public final class PaneSplitting {
   private static final List<Long> SPLIT_MILLIS_CHOICES = List.of(60_000L, 10_000L, 1_000L);
   private static final int MIN_PANES_PER_LOG = 16;
 
+  /** Splits the panes that exceed {@code maxUnsplitMillis} at multiples of {@code splitMillis}. */
+  public record Rule(long maxUnsplitMillis, long splitMillis) {
+    static final Rule NONE = new Rule(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    /**
+     * Returns the {@link InputEpoch#splitPaneMillis} of an epoch whose unsplit panes have {@code
+     * paneMillis}. {@code previousMillis} is that of the previous epoch, and is never exceeded.
+     */
+    public @Nullable Long chooseSplitMillis(long paneMillis, @Nullable Long previousMillis) {
+      long chosenMillis =
+          Math.min(
+              previousMillis == null ? paneMillis : previousMillis,
+              paneMillis > maxUnsplitMillis ? splitMillis : paneMillis);
+      return chosenMillis < paneMillis ? chosenMillis : null;
+    }
+  }
+
   private PaneSplitting() {}
 
   /**
-   * Returns the {@link InputEpoch#splitPaneMillis} of an epoch whose unsplit panes have {@code
-   * paneMillis}. {@code previousMillis} is that of the previous epoch, and is never exceeded.
+   * Returns the rule for a source with {@code maxLogBytes}. A {@link JobUpdate} of format version 3
+   * does not store its rule, so its replay depends on this formula: a new one needs a new method.
    */
-  static @Nullable Long chooseSplitMillis(
-      long paneMillis, long maxLogBytes, @Nullable Long previousMillis) {
+  public static Rule chooseRule(long maxLogBytes) {
     long logMillis = maxLogBytes / ASSUMED_BYTES_PER_MILLI;
-    long splitMillis = previousMillis == null ? paneMillis : previousMillis;
-    if (paneMillis > Math.max(MIN_UNSPLIT_MILLIS, logMillis / 2)) {
-      long chosenMillis =
-          SPLIT_MILLIS_CHOICES.stream()
-              .filter(millis -> millis * MIN_PANES_PER_LOG <= logMillis)
-              .findFirst()
-              .orElse(SPLIT_MILLIS_CHOICES.getLast());
-      splitMillis = Math.min(splitMillis, chosenMillis);
-    }
-    return splitMillis < paneMillis ? splitMillis : null;
+    return new Rule(
+        Math.max(MIN_UNSPLIT_MILLIS, logMillis / 2),
+        SPLIT_MILLIS_CHOICES.stream()
+            .filter(millis -> millis * MIN_PANES_PER_LOG <= logMillis)
+            .findFirst()
+            .orElse(SPLIT_MILLIS_CHOICES.getLast()));
   }
 
   /** Returns the windows at whose ends the panes of {@code epoch} end. */

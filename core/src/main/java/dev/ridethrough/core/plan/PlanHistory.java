@@ -1,8 +1,11 @@
 package dev.ridethrough.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What updates have done to a plan. An update only appends columns, aggregations and queries, and a
@@ -12,12 +15,15 @@ import java.util.stream.IntStream;
  * @param epochs in order of event time; the first is the submission's, and may be empty
  * @param previousBudgets oldest first; only those that a window may still need
  * @param updates the latest ones, oldest first
+ * @param suspectTimes the event times of which an earlier release may have lost acknowledged rows;
+ *     null unless an update has repaired the plan
  */
 public record PlanHistory(
     List<QueryLifetime> lifetimes,
     List<InputEpoch> epochs,
     List<PreviousBudget> previousBudgets,
-    List<AppliedUpdate> updates) {
+    List<AppliedUpdate> updates,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimeRanges suspectTimes) {
   /** The budget of a query's windows that end by {@code lastEndMillis}. */
   public record PreviousBudget(int queryIndex, long lastEndMillis, ErrorBudget budget) {
     boolean appliesTo(int index, long endMillis) {
@@ -50,14 +56,27 @@ public record PlanHistory(
                 source.textFormat().roundedColumns(),
                 parserVersion == InputEpoch.RELEASED_PARSER_VERSION
                     ? null
-                    : PaneSplitting.chooseSplitMillis(paneMillis, source.maxLogBytes(), null),
+                    : PaneSplitting.chooseRule(source.maxLogBytes())
+                        .chooseSplitMillis(paneMillis, null),
                 null)),
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   public PlanHistory withEpochs(List<InputEpoch> newEpochs) {
-    return new PlanHistory(lifetimes, newEpochs, previousBudgets, updates);
+    return new PlanHistory(lifetimes, newEpochs, previousBudgets, updates, suspectTimes);
+  }
+
+  /** Returns the epochs, with the roundedColumns that those of an earlier format lack. */
+  List<InputEpoch> listResolvedEpochs(JobPlan plan) {
+    return epochs.stream()
+        .map(epoch -> epoch.withRoundedColumns(epoch.listRoundedColumns(plan)))
+        .toList();
+  }
+
+  public PlanHistory withSuspectTimes(TimeRanges times) {
+    return new PlanHistory(lifetimes, epochs, previousBudgets, updates, times);
   }
 
   /**

@@ -11,6 +11,10 @@ public record JobProblem(Code code, String cause, String remedy) {
   public enum Code {
     /** Acknowledged blocks are on no replica of the log. */
     MISSING_INPUT,
+    /** An earlier release may have lost acknowledged records of some windows. */
+    SUSPECT_WINDOWS,
+    /** The job's ledger and the control topic have different plans, so the job takes no input. */
+    PLAN_CONFLICT,
     /** No worker has the heap to build a window's result. */
     OVERSIZED_WINDOW,
     /** The log accepts no input, and none of its input can be released. */

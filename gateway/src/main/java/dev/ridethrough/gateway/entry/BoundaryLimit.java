@@ -17,7 +17,7 @@ import dev.ridethrough.gateway.batch.EventTimeSummary;
  */
 public record BoundaryLimit(
     long maxGapMillis, long acceptedBoundaryMillis, long minBoundaryMillis) {
-  static final BoundaryLimit NONE = new BoundaryLimit(Long.MAX_VALUE, Long.MAX_VALUE, 0);
+  public static final BoundaryLimit NONE = new BoundaryLimit(Long.MAX_VALUE, Long.MAX_VALUE, 0);
 
   /** Returns no limit if none of the changes in {@code update} waits for the boundary. */
   public static BoundaryLimit fromUpdate(

@@ -51,6 +51,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final BatchPipeline pipeline;
   private final CloseCoordinator closes;
   private final UpdatePublisher updatePublisher;
+  private final PlanGuard planGuard;
   private final InputMaintenance maintenance;
   private final SourceIngest source;
   private final TableIngest tables;
@@ -74,6 +75,7 @@ final class JobIngest implements LedgerReader.Listener {
     pipeline = new BatchPipeline(environment, job, ledger, leases, admissions);
     closes = new CloseCoordinator(environment, controlClient, peers, job, ledger);
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
+    planGuard = new PlanGuard(job, ledger);
     maintenance = new InputMaintenance(environment, job, ledger);
     source = new SourceIngest(environment, peers, job, this, pipeline.getCapacity());
     tables = new TableIngest(environment, job.getId(), ledger);
@@ -90,6 +92,9 @@ final class JobIngest implements LedgerReader.Listener {
     workTimeMillis = nowMillis;
     source.setGateways(gateways);
     int workCount = reader.applyRecords();
+    if (!planGuard.checkPlans()) {
+      return workCount;
+    }
     workCount += conditions.runContinuations();
     workCount += pipeline.runDueAppends(closes.isClosing());
     if (nowMillis >= slowCheckTimeMillis) {
@@ -184,6 +189,10 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   void updatePlan(LedgerCommand.UpdatePlan command, Callback<UpdateOutcome> callback) {
+    planGuard.awaitRepair(() -> submitUpdate(command, callback), callback::handleFailure);
+  }
+
+  private void submitUpdate(LedgerCommand.UpdatePlan command, Callback<UpdateOutcome> callback) {
     ledger.submitCommand(
         command,
         submission -> {
@@ -246,6 +255,9 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   private @Nullable JobProblem findLogProblem(long clockMillis) {
+    if (planGuard.findProblem() instanceof JobProblem conflict) {
+      return conflict;
+    }
     JobProblem fullLog = pipeline.getCapacity().findProblem(ledger.getState(), clockMillis);
     if (fullLog != null) {
       return fullLog;

@@ -52,6 +52,10 @@ public record ClosedInput(
         : panes.addRanges(TimeRanges.of(fromMillis, ranges.getFirst().startMillis()));
   }
 
+  boolean mayHaveDroppedCloses() {
+    return recentCloses.size() == MAX_HISTORY_LENGTH;
+  }
+
   static ClosedInput readFrom(ByteReader reader, int version) {
     long closedTimeMillis = reader.readVarLong();
     TimeRanges populatedTimes = TimeRanges.readFrom(reader);

@@ -9,25 +9,32 @@ import dev.ridethrough.gateway.entry.LedgerCodec;
 import dev.ridethrough.gateway.entry.LedgerRecord;
 import dev.ridethrough.gateway.watermark.WatermarkPolicy;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A job's {@link LedgerState} and {@link WatermarkPolicy} after a prefix of its ledger. No I/O. */
 public final class LedgerReplica {
-  private final LedgerState state;
-  private final EntryApplier applier;
-  private final WatermarkPolicy policy;
+  private final JobPlan submittedPlan;
+  private LedgerState state;
+  private WatermarkPolicy policy;
 
   /** Not null while the prefix ends with an entry or snapshot of a legacy version. */
   private @Nullable LegacyConverter converter;
 
   private List<AppliedEntry.AppliedCommand> lastCommands = List.of();
 
+  /**
+   * The same legacy prefix as a gateway of version 6 converted it. If an entry of that version
+   * follows, it was written for that state; see {@link PlanRepair}.
+   */
+  private @Nullable LedgerReplica splitReplica;
+
   /** Creates the replica of an empty ledger. */
   public LedgerReplica(JobPlan submittedPlan) {
+    this.submittedPlan = submittedPlan;
     state = new LedgerState(submittedPlan);
-    applier = new EntryApplier(state);
     policy =
         new WatermarkPolicy(
             state::getPlan, state.getTime(), state.getWatermark(), state.getSource());
@@ -38,7 +45,9 @@ public final class LedgerReplica {
     int version = LedgerCodec.readVersion(reader, "ledger snapshot");
     LedgerReplica replica = new LedgerReplica(submittedPlan);
     if (LedgerCodec.isLegacyVersion(version)) {
-      replica.openConverter().readSnapshot(reader, version);
+      for (LegacyConverter each : replica.openConverters()) {
+        each.readSnapshot(new ByteReader(bytes, 1, bytes.length - 1), version);
+      }
     } else {
       LedgerSnapshotCodec.readState(reader, version, replica.state);
       replica.policy.readFrom(reader, version);
@@ -70,6 +79,7 @@ public final class LedgerReplica {
     };
   }
 
+  /** The object may change with the first entry after a legacy prefix. */
   public LedgerState getState() {
     return state;
   }
@@ -89,15 +99,15 @@ public final class LedgerReplica {
     }
     if (LedgerCodec.isLegacyVersion(entry.version())) {
       return state.getWatermark().getEntryCount() == 0
-          && openConverter().applyEntry(entry, appendTimeMillis);
+          && openConverters().stream().allMatch(each -> each.applyEntry(entry, appendTimeMillis));
     }
-    if (converter != null) {
-      converter.finishConversion(policy);
-      converter = null;
-    }
-    AppliedEntry applied = applier.applyEntry(entry, appendTimeMillis);
+    finishConversion(entry.version());
+    AppliedEntry applied = new EntryApplier(state).applyEntry(entry, appendTimeMillis);
     lastCommands = applied.commands();
     policy.observeEntry(applied);
+    if (entry.version() == PlanRepair.LEDGER_VERSION) {
+      state.getPlanState().setMayNeedRepair(true);
+    }
     return true;
   }
 
@@ -106,10 +116,25 @@ public final class LedgerReplica {
     return lastCommands.get(commandIndex).outcome();
   }
 
-  private LegacyConverter openConverter() {
-    if (converter == null) {
-      converter = new LegacyConverter(state);
+  private List<LegacyConverter> openConverters() {
+    if (converter == null || splitReplica == null) {
+      converter = new LegacyConverter(state, false);
+      splitReplica = new LedgerReplica(submittedPlan);
+      splitReplica.converter = new LegacyConverter(splitReplica.state, true);
     }
-    return converter;
+    return List.of(converter, Objects.requireNonNull(splitReplica.converter));
+  }
+
+  private void finishConversion(int nextVersion) {
+    if (splitReplica != null && nextVersion == PlanRepair.LEDGER_VERSION) {
+      state = splitReplica.state;
+      policy = splitReplica.policy;
+      converter = splitReplica.converter;
+    }
+    if (converter != null) {
+      converter.finishConversion(policy);
+    }
+    converter = null;
+    splitReplica = null;
   }
 }

@@ -11,6 +11,7 @@ final class LedgerSnapshotCodec {
   static void writeState(ByteWriter writer, LedgerState state) {
     state.getTime().writeTo(writer);
     state.getPlanState().writeTo(writer);
+    writer.writeBoolean(state.getPlanState().mayNeedRepair());
     state.getPlanState().getSupersededPlans().writeTo(writer);
     state.getWatermark().writeTo(writer);
     writer.writeVarLong(state.getClosingMillis()).writeBoolean(state.needsInputUpgrade());
@@ -38,6 +39,9 @@ final class LedgerSnapshotCodec {
   static void readState(ByteReader reader, int version, LedgerState state) {
     state.getTime().readFrom(reader);
     state.getPlanState().readFrom(reader);
+    state
+        .getPlanState()
+        .setMayNeedRepair(version == PlanRepair.LEDGER_VERSION || reader.readBoolean());
     state.handlePlanChange();
     state.getPlanState().getSupersededPlans().readFrom(reader);
     state.getWatermark().readFrom(reader);

@@ -3,11 +3,13 @@ package dev.ridethrough.gateway.ledger;
 import dev.ridethrough.core.block.Series;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.control.LateArrival;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.BlockRanges;
 import dev.ridethrough.gateway.deduplication.ResponseArchiveReader;
+import dev.ridethrough.gateway.entry.BoundaryLimit;
 import dev.ridethrough.gateway.entry.CommandOutcome;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.LedgerCommand.Commit;
@@ -16,6 +18,7 @@ import dev.ridethrough.gateway.entry.LegacyCommand;
 import dev.ridethrough.gateway.legacy.LegacyWatermark;
 import dev.ridethrough.gateway.watermark.WatermarkPolicy;
 import java.util.Objects;
+import java.util.UUID;
 
 /**
  * Converts a ledger prefix of versions 1, 2 and 5 to the current state. Those entries do not carry
@@ -35,10 +38,13 @@ final class LegacyConverter {
   private final EntryApplier applier;
   private final CommitApplier commits;
   private final LegacyWatermark watermark;
+  private final boolean splitsPanes;
   private int entryVersion = 1;
 
-  LegacyConverter(LedgerState state) {
+  /** {@code splitsPanes} repeats the conversion of version 6; see {@link PlanRepair}. */
+  LegacyConverter(LedgerState state, boolean splitsPanes) {
     this.state = state;
+    this.splitsPanes = splitsPanes;
     applier = new EntryApplier(state);
     commits = new CommitApplier(state);
     watermark = new LegacyWatermark(state::getPlan, state.getTime());
@@ -155,6 +161,11 @@ final class LegacyConverter {
         yield CommandOutcome.APPLIED;
       }
       case LegacyCommand _ -> CommandOutcome.APPLIED;
+      case LedgerCommand.UpdatePlan(UUID jobId, JobUpdate update, BoundaryLimit limit)
+          when splitsPanes ->
+          applier.applyCommand(
+              new LedgerCommand.UpdatePlan(jobId, update.withDerivedSplitRule(), limit),
+              clockMillis);
       default -> applier.applyCommand(command, clockMillis);
     };
   }

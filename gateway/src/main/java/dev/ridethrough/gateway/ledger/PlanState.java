@@ -27,6 +27,8 @@ public final class PlanState {
   /** No update takes effect before this event time, or before the end of a pane with rows. */
   private long rowsEndMillis;
 
+  private boolean mayNeedRepair;
+
   PlanState(JobPlan submittedPlan) {
     plan = submittedPlan;
   }
@@ -43,6 +45,17 @@ public final class PlanState {
     writer
         .writeVarLong(rowsEndMillis)
         .writeOptional(latestUpdate, update -> writer.writeBytes(update.encodeRecord()));
+  }
+
+  /**
+   * Returns whether an entry of version 6 follows or has the last update; see {@link PlanRepair}.
+   */
+  boolean mayNeedRepair() {
+    return mayNeedRepair;
+  }
+
+  void setMayNeedRepair(boolean mayBeNeeded) {
+    mayNeedRepair = mayBeNeeded;
   }
 
   JobPlan getPlan() {
@@ -104,6 +117,7 @@ public final class PlanState {
             ledger.getManifests().getReleasedMillis(),
             ledger.getTime().getAppendTimeMillis());
     rowsEndMillis = position.boundaryMillis();
+    mayNeedRepair = false;
     JobPlan previous = plan;
     plan = update.createPlan(previous, position);
     supersededPlans.addUpdate(previous, plan, rowsEndMillis, ledger.getTime().getActiveMillis());

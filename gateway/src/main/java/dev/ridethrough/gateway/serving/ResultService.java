@@ -6,6 +6,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.JobPoller;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.result.codec.ResultRecord;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
@@ -325,6 +326,16 @@ public final class ResultService implements Agent {
     return job == null || queryIndex >= job.getPlan().queries().size()
         ? TimeRanges.EMPTY
         : job.getQuery(queryIndex).getFinalEnds();
+  }
+
+  /** Returns whether a result of any window in {@code ends} is retained. It passes no barrier. */
+  public boolean hasResults(UUID jobId, int queryIndex, TimeRanges ends) {
+    JobResults job = jobs.get(jobId);
+    return job != null
+        && queryIndex < job.getPlan().queries().size()
+        && !WindowEnds.selectWindows(
+                job.getQuery(queryIndex).selectWindows(0, Long.MAX_VALUE), ends)
+            .isEmpty();
   }
 
   /** Returns the end of the newest window of these queries, or 0. It passes no barrier. */

@@ -101,7 +101,8 @@ public final class CountedRows {
     var update = new PlanHistory.AppliedUpdate(Integer.MAX_VALUE, 0, List.of());
     codec.applyPlan(
         plan.withHistory(
-            new PlanHistory(history.lifetimes(), history.epochs(), List.of(), List.of(update))));
+            new PlanHistory(
+                history.lifetimes(), history.epochs(), List.of(), List.of(update), null)));
   }
 
   /** Registers rows before their first request. Their IDs must count up from 0. */

@@ -47,7 +47,12 @@ final class LogSample {
   }
 
   static SimulatedCluster loadCluster(Path file) throws IOException {
-    SimulatedCluster cluster = new SimulatedCluster(2);
+    return loadCluster(file, 2);
+  }
+
+  /** {@code seed} must differ from those that wrote the sample, as it decides the writers' IDs. */
+  static SimulatedCluster loadCluster(Path file, long seed) throws IOException {
+    SimulatedCluster cluster = new SimulatedCluster(seed);
     UUID jobId =
         Files.readAllLines(file).stream()
             .flatMap(line -> Topics.findJobId(line.split(" ", -1)[0]).stream())

@@ -143,7 +143,11 @@ final class CheckpointLoader {
   }
 
   private void selectCheckpoint() {
-    Checkpoint checkpoint = isLatestUnreadable ? chain.previous() : chain.latest();
+    // The input since the previous checkpoint still has the rows that the latest may lack.
+    boolean skipsLatest =
+        isLatestUnreadable
+            || (chain.latest() instanceof Checkpoint latest && target.mayLackRows(latest));
+    Checkpoint checkpoint = skipsLatest ? chain.previous() : chain.latest();
     if (!Objects.equals(checkpoint, selected)) {
       close();
       selected = checkpoint;

@@ -1,9 +1,11 @@
 package dev.ridethrough.worker.checkpoint;
 
+import dev.ridethrough.core.checkpoint.Checkpoint;
 import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import dev.ridethrough.core.checkpoint.OperatorKey;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.SuspectWindows;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.LatenessPlan;
@@ -43,6 +45,11 @@ record CheckpointTarget(JobState job, OperatorKey key, int partition) {
 
   CheckpointChain getChain() {
     return getCheckpoints().getChain(partition);
+  }
+
+  boolean mayLackRows(Checkpoint checkpoint) {
+    return key.queryIndexes().stream()
+        .anyMatch(index -> SuspectWindows.mayLackRows(job, index, checkpoint));
   }
 
   long findNeededStartMillis() {

@@ -271,7 +271,8 @@ final class CheckpointWriter {
                 indexObject.byteCount() + sumBytes(index.streamAllObjects()),
                 indexObject.byteCount() + sumBytes(index.streamAddedObjects()),
                 sumBytes(index.streamRewrittenObjects()),
-                schedule.countInputBytes()));
+                schedule.countInputBytes()),
+            true);
     addedParts.clear();
     schedule.startInterval();
     return true;

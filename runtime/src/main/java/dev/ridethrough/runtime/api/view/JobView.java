@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.api.view;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.Recovery;
+import dev.ridethrough.core.control.SuspectWindows;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
@@ -266,6 +267,12 @@ public record JobView(
                   + " log",
               "start the brokers that stored them, or send the records to a new job"));
     }
+    SuspectWindows.findProblem(
+            job,
+            (index, ends) ->
+                !job.getFinishedEnds(index).containsAll(ends)
+                    || gateway.getResultService().hasResults(job.getId(), index, ends))
+        .ifPresent(problems::add);
     if (job.getOversizedWindows().findReason() instanceof String reason) {
       problems.add(
           new JobProblem(

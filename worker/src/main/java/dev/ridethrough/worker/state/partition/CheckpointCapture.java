@@ -139,7 +139,7 @@ public final class CheckpointCapture {
   /** Returns nothing while some have not been read. */
   public Optional<LateRows> selectLateRows() {
     if (revisions == null) {
-      return Optional.of(new LateRows(timeMillis, null, List.of()));
+      return Optional.of(operator.getLateSlices().selectOpenWindowRows(neededPanes, timeMillis));
     }
 
     // Rows of the open pane that are merged with earlier ones cannot be left out any more.

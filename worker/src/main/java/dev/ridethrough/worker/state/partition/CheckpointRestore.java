@@ -53,7 +53,7 @@ public final class CheckpointRestore {
 
   /** Returns whether {@link #restoreLateRows} must precede any {@link #restoreSlices}. */
   public boolean needsLateRows() {
-    if (findRevisions() == null || window.isCumulative() || lateRowsMillis == getTimeMillis()) {
+    if (window.isCumulative() || lateRowsMillis == getTimeMillis()) {
       return false;
     }
     return (window.isHopping() && findOnTimePanes().hasAny())

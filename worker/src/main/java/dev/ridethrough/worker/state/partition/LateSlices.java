@@ -206,6 +206,30 @@ final class LateSlices {
       }
     }
 
+    return new CheckpointCapture.LateRows(
+        endMillis, lastPosition, listRows(segmentsBySlice, panes, sealedTimeMillis));
+  }
+
+  /**
+   * As {@link #selectRows}, for a job without allowed lateness. Only the open windows count its
+   * late rows, and their copies are complete even where a backup has replaced the input.
+   */
+  CheckpointCapture.LateRows selectOpenWindowRows(TimeRanges panes, long sealedTimeMillis) {
+    Map<Long, List<Segment>> segmentsBySlice = new TreeMap<>();
+    openWindowRows
+        .streamRows(TimeRanges.of(0, sealedTimeMillis))
+        .forEach(
+            late ->
+                segmentsBySlice
+                    .computeIfAbsent(
+                        window.getSliceStart(late.paneStartMillis()), _ -> new ArrayList<>())
+                    .add(late.segment()));
+    return new CheckpointCapture.LateRows(
+        sealedTimeMillis, null, listRows(segmentsBySlice, panes, sealedTimeMillis));
+  }
+
+  private List<StoredRows> listRows(
+      Map<Long, List<Segment>> segmentsBySlice, TimeRanges panes, long sealedTimeMillis) {
     List<StoredRows> rows = new ArrayList<>();
     segmentsBySlice.forEach((start, segments) -> rows.add(new StoredRows(start, null, segments)));
     openWindowRows
@@ -215,7 +239,7 @@ final class LateSlices {
                 new StoredRows(late.paneStartMillis(), late.position(), List.of(late.segment())))
         .forEach(rows::add);
     rows.removeIf(each -> !panes.containsTime(each.startMillis()));
-    return new CheckpointCapture.LateRows(endMillis, lastPosition, rows);
+    return rows;
   }
 
   /** Copies a checkpoint's rows, of whose positions it has read none. Every result counts them. */
@@ -274,7 +298,7 @@ final class LateSlices {
         && neededPanes.containsTime(late.paneStartMillis());
   }
 
-  private void removeRows(TimeRange range) {
+  void removeRows(TimeRange range) {
     mergedRows.removeSlices(range);
     Map<Long, NavigableMap<LatePosition, Segment>> removed =
         recentRowsBySlice.subMap(range.startMillis(), range.endMillis());

@@ -267,6 +267,9 @@ public final class PartitionState {
   public void dropFinishedWindows(List<TimeRanges> finishedEndsByOperator) {
     operators.forEach(
         op -> op.dropFinishedWindows(finishedEndsByOperator.get(op.getPlan().index())));
+    if (plan.hasSplitPanes() && !plan.source().allowsLateness()) {
+      operators.forEach(WindowOperator::dropFinishedLateRows);
+    }
   }
 
   public long getRetainedBytes() {

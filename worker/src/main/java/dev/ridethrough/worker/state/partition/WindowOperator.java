@@ -239,18 +239,22 @@ public final class WindowOperator {
       if (!newPanes.containsTime(startMillis)) {
         continue;
       }
-      if (early.confirmPartials(pane) instanceof List<byte[]> partials) {
-        readyPartials.put(paneLayout.getPaneEnd(startMillis), partials);
+      // An earlier release has sealed parts of panes, which then arrive as several panes.
+      long endMillis = paneLayout.getPaneEnd(startMillis);
+      boolean isWholePane =
+          startMillis == paneLayout.getPaneStart(startMillis) && range.containsTime(endMillis - 1);
+      if (isWholePane && early.confirmPartials(pane) instanceof List<byte[]> partials) {
+        readyPartials.put(endMillis, partials);
         if (!window.isCumulative()) {
           continue;
         }
       }
       List<Segment> segments = pane.listSliceSegments(plan.aggregationIndex(), window);
       if (segment.isExact()) {
-        segments.forEach(each -> addExactPane(startMillis, each));
+        segments.forEach(each -> addExactPane(startMillis, each, isWholePane));
         continue;
       }
-      TimeRanges lossyPane = TimeRanges.of(startMillis, paneLayout.getPaneEnd(startMillis));
+      TimeRanges lossyPane = TimeRanges.of(startMillis, endMillis);
       newPanes = newPanes.subtractRanges(lossyPane);
       // A longer window may rank the omitted keys, so it leaves the pane missing until replay.
       if (!pane.omitsLightKeys() || paneLayout.isOnePane(window, startMillis)) {
@@ -318,6 +322,13 @@ public final class WindowOperator {
   void dropFinishedWindows(TimeRanges ends) {
     finishedEnds = ends;
     dropWindows(ends);
+  }
+
+  /** Releases the late rows of the finished windows, which must be final. */
+  void dropFinishedLateRows() {
+    long startMillis =
+        window.getFirstPaneStart(WindowEnds.findFirstAbsentEnd(window, finishedEnds));
+    TimeRanges.of(0, startMillis).ranges().forEach(lateSlices::removeRows);
   }
 
   /** Marks windows as needing no further partial, and releases the slices that only they need. */
@@ -396,12 +407,14 @@ public final class WindowOperator {
     lateSlices.getOpenWindowRows().replaceRows(range, copies);
   }
 
-  private void addExactPane(long paneStartMillis, Segment segment) {
+  private void addExactPane(long paneStartMillis, Segment segment, boolean isWholePane) {
     long startMillis = window.getSliceStart(paneStartMillis);
     if (segment.isEmpty() || !isNeeded(startMillis)) {
       return;
     }
-    if (paneLayout.isOnePane(window, startMillis) && !tree.getSlices().containsKey(startMillis)) {
+    if (isWholePane
+        && paneLayout.isOnePane(window, startMillis)
+        && !tree.getSlices().containsKey(startMillis)) {
       readyPartials.put(
           paneLayout.getPaneEnd(startMillis),
           tree.encodeSegments(paneLayout.getPaneEnd(startMillis), List.of(segment)));
