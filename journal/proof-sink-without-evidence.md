@@ -18,3 +18,5 @@ The brokers' disks are equal, and after the deletions so is Kafka. The sink must
 
 Both hold, and `SinkFeed.findWrittenPosition` uses the group's position and the last message while either exists. The proof also assumes an expired transactional ID, and the row in the fault model does not.
 So the row is slightly wider, for a Kafka that keeps that ID longer than the group and the messages.
+
+The sink [now stops](bugs/sink-without-evidence.md) in both cases, so the fault model no longer excludes them.

@@ -29,6 +29,8 @@ So a new topic gets all retained results, and the others no repeat. The topics m
 
 ## Limits
 
+Both were [removed later](sink-topic-content.md).
+
 - If Kafka loses a committed transaction, the sink writes those versions again, but their predecessors may be released.
   The same holds for a topic that an update removes and a later one adds again. A row that such a version lacks then stays.
 - A query that moves to a topic which the job already writes gets only its new versions there.

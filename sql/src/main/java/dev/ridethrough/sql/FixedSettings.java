@@ -52,15 +52,6 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
         current.recovery().withDelayTarget(null),
         plan.recovery().withDelayTarget(null),
         "(backup|replay)\\..*");
-    if (plan.resultSink() != null
-        && plan.resultSink().sharesTopic(current.resultSink())
-        && plan.sinkFormat() != current.sinkFormat()) {
-      throw file.getChild("results")
-          .getChild("kafka")
-          .createError(
-              "the topic has messages with format=%s; another format needs another topic"
-                  .formatted(Settings.formatChoice(current.sinkFormat())));
-    }
     checkEqual(current.lifetime(), plan.lifetime(), "time_to_live|hidden");
   }
 

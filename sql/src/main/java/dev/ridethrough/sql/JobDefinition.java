@@ -1,6 +1,6 @@
 package dev.ridethrough.sql;
 
-import dev.ridethrough.core.plan.TablePlan;
+import dev.ridethrough.core.plan.JobPlan;
 import java.util.List;
 
 /**
@@ -31,14 +31,14 @@ public record JobDefinition(
               .formatted(text.length(), Limits.MAX_FILE_LENGTH));
     }
     return SqlScript.isScript(text)
-        ? ScriptTranslator.translateScript(text, List.of())
+        ? ScriptTranslator.translateScript(text, null)
         : new JobDefinition(text, YamlValue.parseDocument(text), List.of());
   }
 
-  /** Returns this definition as an update of a job that has {@code runningTables}. */
-  JobDefinition withRunningTables(List<TablePlan> runningTables) {
+  /** Returns this definition as an update of the job {@code running}. */
+  JobDefinition withRunningPlan(JobPlan running) {
     return root instanceof ScriptValue
-        ? ScriptTranslator.translateScript(sourceText, runningTables)
+        ? ScriptTranslator.translateScript(sourceText, running)
         : this;
   }
 

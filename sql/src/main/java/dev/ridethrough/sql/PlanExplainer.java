@@ -104,7 +104,11 @@ public final class PlanExplainer {
           "sink",
           "Kafka topic "
               + Objects.toString(plan.resultSink().queryTopics(), plan.resultSink().topic())
-              + (plan.hasRowSink() ? ", one message for each row" : ""));
+              + switch (plan.sinkFormat()) {
+                case WINDOWS -> "";
+                case ROWS -> ", one message for each row";
+                case FINAL_ROWS -> ", one message for each final row";
+              });
     }
     addHeading("Source " + source.name());
     if (source.kafka() != null) {

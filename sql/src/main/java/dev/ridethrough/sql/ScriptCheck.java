@@ -1,5 +1,6 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.SinkFormat;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,6 +131,45 @@ final class ScriptCheck {
           table.getLineNumber(),
           "without 'table.local-time-zone' days and time functions follow UTC, and Flink uses its"
               + " machine's zone");
+    }
+  }
+
+  /** Checks a Kafka table that a query writes in {@code format}. */
+  void checkSink(ScriptTable table, SinkFormat format) {
+    if (format != SinkFormat.FINAL_ROWS) {
+      addWarning(
+          table.getLineNumber(),
+          ("unlike in Flink, format=%s writes every version of a result, under its own message key"
+                  + " and with ISO 8601 timestamps")
+              .formatted(Settings.formatChoice(format)));
+      return;
+    }
+    addWarning(
+        table.getLineNumber(),
+        "a new job writes a row once it is final, which is allowed_lateness later than in Flink,"
+            + " and its message has a key and further fields");
+    for (ScriptOption option : table.getOptions()) {
+      if (option.value().equals("upsert-kafka") || option.key().equals("key.fields")) {
+        addRefusal(
+            option.lineNumber(),
+            "a message's key is its window and group, and cannot be a PRIMARY KEY or 'key.fields';"
+                + " use 'kafka' without them, or accept that key and every version of a row with"
+                + " SET 'results.kafka.format' = 'rows'");
+      } else if (option.key().endsWith("json.timestamp-format.standard")
+          && !option.value().equalsIgnoreCase("SQL")) {
+        addRefusal(
+            option.lineNumber(),
+            "timestamps are written in the standard 'SQL'; for other text, insert DATE_FORMAT into"
+                + " a STRING column");
+      }
+    }
+    for (ScriptColumn column : table.getColumns()) {
+      if (column.isInstant()) {
+        addRefusal(
+            column.lineNumber(),
+            "the column %s would be written as a local time; declare it as TIMESTAMP(3)"
+                .formatted(column.name()));
+      }
     }
   }
 

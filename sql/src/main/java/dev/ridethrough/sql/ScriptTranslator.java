@@ -1,6 +1,8 @@
 package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.SinkFormat;
 import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +33,7 @@ final class ScriptTranslator {
   /** The queries and the views that they read. */
   private final List<ScriptQuery> usedQueries;
 
+  private final List<ScriptTable> sinkTables = new ArrayList<>();
   private final ScriptCheck check;
 
   private ScriptTranslator(SqlScript script) {
@@ -43,7 +46,8 @@ final class ScriptTranslator {
     check = new ScriptCheck(usedQueries, warnings);
   }
 
-  static JobDefinition translateScript(String text, List<TablePlan> runningTables) {
+  /** {@code running} is null for a submission. */
+  static JobDefinition translateScript(String text, @Nullable JobPlan running) {
     SqlScript script = SqlScript.parseScript(text);
     if (script.queries().isEmpty() || script.queries().size() > Limits.MAX_QUERY_COUNT) {
       throw new JobFileException(
@@ -53,7 +57,8 @@ final class ScriptTranslator {
               .formatted(Limits.MAX_QUERY_COUNT, script.queries().size()));
     }
     ScriptTranslator translator = new ScriptTranslator(script);
-    translator.putSections(runningTables);
+    translator.putSections(running == null ? List.of() : running.tables());
+    translator.putSinkFormat(running);
     translator.check.checkHints(text);
     return new JobDefinition(
         text, translator.root, List.copyOf(translator.warnings), translator.check.listRefusals());
@@ -285,13 +290,26 @@ final class ScriptTranslator {
 
   private void putSink(ScriptQuery query) {
     ScriptTable table = script.tables().get(ScriptTokens.normalizeName(query.name()));
-    if (table == null || !new ScriptConnector(table, warnings).isKafka(true)) {
-      return;
+    if (table != null && new ScriptConnector(table, warnings).isKafka(true)) {
+      sinkTables.add(table);
+      new ScriptConnector(table, warnings).putSinkOptions(openSink(table), query.name());
     }
+  }
+
+  /** A {@code running} job that writes every version of its rows keeps that format. */
+  private void putSinkFormat(@Nullable JobPlan running) {
+    SinkFormat format =
+        running != null && running.hasRowSink() ? SinkFormat.ROWS : SinkFormat.FINAL_ROWS;
+    for (ScriptTable table : sinkTables) {
+      ScriptValue sink = openSink(table);
+      sink.putDefault("format", Settings.formatChoice(format), table.getLineNumber());
+      check.checkSink(table, SinkSection.readFormat(sink));
+    }
+  }
+
+  private ScriptValue openSink(ScriptTable table) {
     int lineNumber = table.getLineNumber();
-    ScriptValue sink = root.openSection("results", lineNumber).openSection("kafka", lineNumber);
-    sink.putDefault("format", "rows", lineNumber);
-    new ScriptConnector(table, warnings).putSinkOptions(sink, query.name());
+    return root.openSection("results", lineNumber).openSection("kafka", lineNumber);
   }
 
   private ScriptValue openNamedSection(String parentKey, String name, int lineNumber) {

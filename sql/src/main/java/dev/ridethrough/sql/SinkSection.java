@@ -1,5 +1,6 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.SinkFormat;
@@ -38,19 +39,60 @@ final class SinkSection {
   }
 
   /**
-   * Adds the topics of {@code removedNames}, since those queries still publish their last windows.
+   * Returns {@code target} with the topics of {@code removedNames}, since those queries still
+   * publish their last windows. Refuses another format for a topic that the job already writes.
    */
-  static @Nullable KafkaEndpoint retainTopics(
-      @Nullable KafkaEndpoint current, @Nullable KafkaEndpoint updated, List<String> removedNames) {
-    if (current == null
-        || updated == null
-        || updated.queryTopics() == null
-        || !Objects.equals(current.bootstrapServers(), updated.bootstrapServers())) {
-      return updated;
+  static JobPlan retainTopics(
+      DefinitionValue file, JobPlan current, JobPlan target, List<String> removedNames) {
+    KafkaEndpoint running = current.resultSink();
+    KafkaEndpoint updated = target.resultSink();
+    if (running == null) {
+      return target;
     }
-    SortedMap<String, String> topicsByQuery = new TreeMap<>(updated.queryTopics());
-    removedNames.forEach(name -> topicsByQuery.computeIfAbsent(name, current::findTopic));
-    return KafkaEndpoint.ofQueryTopics(topicsByQuery, updated.bootstrapServers());
+    SortedMap<String, String> topicsByQuery = new TreeMap<>();
+    removedNames.forEach(name -> topicsByQuery.computeIfAbsent(name, running::findTopic));
+    if (updated == null) {
+      // A file that drops the single topic of all queries ends the sink on purpose.
+      return running.queryTopics() == null || topicsByQuery.isEmpty()
+          ? target
+          : target.withSink(
+              KafkaEndpoint.ofQueryTopics(topicsByQuery, running.bootstrapServers()),
+              current.sinkFormat());
+    }
+    KafkaEndpoint sink = updated;
+    if (updated.queryTopics() != null
+        && Objects.equals(running.bootstrapServers(), updated.bootstrapServers())) {
+      topicsByQuery.putAll(updated.queryTopics());
+      sink = KafkaEndpoint.ofQueryTopics(topicsByQuery, updated.bootstrapServers());
+    }
+    for (String name : current.listCurrentQueryNames()) {
+      if (removedNames.contains(name)
+          && running.findTopic(name) != null
+          && sink.findTopic(name) == null) {
+        throw file.getChild("results")
+            .getChild("kafka")
+            .createError(
+                ("the removed query %s still writes its last windows to the current"
+                     + " bootstrap_servers; change those in a later update, or use --discard %1$s"
+                     + " (?discard=%1$s)")
+                    .formatted(name));
+      }
+    }
+    if (sink.sharesTopic(running) && target.sinkFormat() != current.sinkFormat()) {
+      String format = Settings.formatChoice(current.sinkFormat());
+      throw file.getChild("results")
+          .getChild("kafka")
+          .createError(
+              updated.sharesTopic(running)
+                  ? "the topic has messages with format=%s; another format needs another topic"
+                      .formatted(format)
+                  : ("the removed queries %s still write to their topics, with format=%s; keep that"
+                          + " format, or delete their results with --discard (?discard=)")
+                      .formatted(
+                          removedNames.stream().filter(topicsByQuery::containsKey).toList(),
+                          format));
+    }
+    return target.withSink(sink, target.sinkFormat());
   }
 
   private static SortedMap<String, String> readQueryTopics(

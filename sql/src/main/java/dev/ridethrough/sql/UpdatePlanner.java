@@ -7,7 +7,6 @@ import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobChange.Kind;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
-import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.TablePlan;
@@ -78,9 +77,9 @@ public final class UpdatePlanner {
       JobDefinition definition,
       Set<String> discardedNames) {
     return new UpdatePlanner(
-            currentDefinition.withRunningTables(current.tables()),
+            currentDefinition.withRunningPlan(current),
             current,
-            definition.withRunningTables(current.tables()),
+            definition.withRunningPlan(current),
             discardedNames)
         .planUpdate(definition.sourceText(), new TreeSet<>(discardedNames));
   }
@@ -119,13 +118,10 @@ public final class UpdatePlanner {
         .filter(index -> target.findQueryIndex(queries.get(index).name()) < 0)
         .forEach(index -> addChange(Kind.QUERY_REMOVED, queries.get(index).name(), null, null));
 
-    KafkaEndpoint sink =
-        SinkSection.retainTopics(current.resultSink(), target.resultSink(), listRemovedNames());
+    JobPlan sinkPlan = SinkSection.retainTopics(file, current, target, listRemovedNames());
     PartitionLayout layout =
         LayoutUpdate.planLayout(file.getChild("source"), current.layout(), target);
-    changes.addAll(
-        SettingChanges.listChanges(
-            current, target.withLayout(layout).withSink(sink, target.sinkFormat())));
+    changes.addAll(SettingChanges.listChanges(current, sinkPlan.withLayout(layout)));
     JobPlan plan =
         new JobPlan(
             current.name(),
@@ -139,11 +135,11 @@ public final class UpdatePlanner {
             List.copyOf(queries),
             target.recovery(),
             target.resultRetentionMillis(),
-            sink,
+            sinkPlan.resultSink(),
             current.lifetime(),
             current.history(),
             target.tables(),
-            target.sinkFormat());
+            sinkPlan.sinkFormat());
     return new JobUpdate(
         sourceText,
         plan,

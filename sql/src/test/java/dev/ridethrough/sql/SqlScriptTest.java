@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.SinkFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -210,7 +211,7 @@ class SqlScriptTest {
     String script = HEADER + insert.formatted("a") + "INSERT INTO unwritten " + SUMS + ";";
     JobPlan plan = planJob(script + insert.formatted("b"));
 
-    assertThat(plan.hasRowSink()).isTrue();
+    assertThat(plan.sinkFormat()).isEqualTo(SinkFormat.FINAL_ROWS);
     assertThat(plan.resultSink().queryTopics()).isEqualTo(Map.of("a", "to-a", "b", "to-b"));
     assertThat(
             UpdatePlanner.planUpdate(script + insert.formatted("b"), plan, script, Set.of())

@@ -5,5 +5,7 @@ public enum SinkFormat {
   /** One version of a window's result. */
   WINDOWS,
   /** One row of a result. */
-  ROWS
+  ROWS,
+  /** One row of a final result. No other version is written. */
+  FINAL_ROWS
 }

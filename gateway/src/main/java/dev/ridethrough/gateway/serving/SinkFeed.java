@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.SinkFormat;
 import dev.ridethrough.core.result.codec.ResultRecord;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.core.result.codec.SinkPosition;
@@ -52,15 +53,24 @@ public final class SinkFeed {
                     .isAfter(SinkPosition.START)));
   }
 
-  /** Fails if the topic has versions that the log lacks, since no continuation is right then. */
+  /**
+   * Fails with {@link ErrorCode#CONFLICT} if the topic has versions that the log lacks, since no
+   * continuation is right then. Also fails if Kafka has deleted the evidence of what was written.
+   *
+   * @param mayBeRestored whether the log may have lost a reservation for the topic in a restore
+   */
   public void openTarget(
-      String topic, SinkTopicState topicState, Callback<SinkSubscription.Target> callback) {
+      String topic,
+      SinkTopicState topicState,
+      boolean mayBeRestored,
+      Callback<SinkSubscription.Target> callback) {
     UUID topicKey = computeTopicKey(topic);
     runAfterBarrier(
         callback,
         () -> {
           ResultRecord.SinkProgress progress = job.getIndex().getSinkProgress(topicKey);
           SinkPosition position = findWrittenPosition(progress, topicState);
+          boolean isSameTopic = progress.topicId().equals(topicState.topicId());
           if (topicState.reservedPosition().isAfter(progress.reserved())
               || (progress.reserved().equals(SinkPosition.START)
                   && hasUnknownLegacyPosition(topicState))) {
@@ -70,10 +80,26 @@ public final class SinkFeed {
                     "the topic has results that a restore from a backup has discarded, and new"
                         + " results would contradict them; set results.kafka.topic to a new topic"
                         + " with `job update`, or delete the topic, and reset its consumers"));
+          } else if (topicState.mayLackMessages()
+              && (mayBeRestored || (isSameTopic && progress.reserved().isAfter(position)))) {
+            callback.handleFailure(
+                new ServingException(
+                    ErrorCode.UNAVAILABLE,
+                    ("Kafka has deleted the sink's position and last messages, so it cannot tell"
+                            + " what it has written; set results.kafka.topic to a new topic, or, if"
+                            + " no backup was restored and consumers accept a repeat, run"
+                            + " `kafka-consumer-groups.sh --reset-offsets --to-latest --execute"
+                            + " --group ridethrough.%s.sink.v3 --topic TOPIC`")
+                        .formatted(job.createHandle(0).jobId())));
           } else {
             callback.handleSuccess(
                 new SinkSubscription.Target(
-                    topicKey, topicState.topicId(), position, topicState.legacyPositions()));
+                    topicKey,
+                    topicState.topicId(),
+                    position,
+                    topicState.legacyPositions(),
+                    Map.of(),
+                    isSameTopic && progress.committed().isAfter(position)));
           }
         });
   }
@@ -163,7 +189,10 @@ public final class SinkFeed {
       position = change.position();
       QueryHandle query = job.createHandle(position.queryIndex());
       String topic = subscription.findTopic(query.getQuery().name(), position);
-      if (topic != null && !job.getPlan().isDiscarded(position.queryIndex())) {
+      if (topic != null
+          && !job.getPlan().isDiscarded(position.queryIndex())
+          && (job.getPlan().sinkFormat() != SinkFormat.FINAL_ROWS
+              || change.version().revision().isFinal())) {
         SupersededVersions superseded = job.getQuery(position.queryIndex()).getSupersededVersions();
         writes.add(
             new SinkSubscription.Write(
@@ -200,6 +229,8 @@ public final class SinkFeed {
     return Objects.equals(
             subscription.queryTopics(),
             plan.resultSink() == null ? null : plan.resultSink().queryTopics())
+        && (plan.resultSink() == null
+            || subscription.targetsByTopic().keySet().containsAll(plan.resultSink().listTopics()))
         && (!plan.hasRowSink() || job.getIndex().retainsSupersededVersions());
   }
 

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,17 +22,31 @@ public record SinkSubscription(
     @Nullable SortedMap<String, String> queryTopics,
     SinkPosition position) {
   /**
-   * One topic as the session has found it. It has the versions up to {@code startPosition}, and
-   * those of each query up to its entry in {@code legacyPositions}.
+   * One topic as the session has found it. It has the versions of each query up to its entry in
+   * {@code queryPositions}, or else {@code startPosition}, and up to its entry in {@code
+   * legacyPositions}.
+   *
+   * @param hasLostTransaction whether the topic lacks versions that Kafka had committed
    */
   public record Target(
       UUID topicKey,
       UUID topicId,
       SinkPosition startPosition,
-      Map<Integer, StreamPosition> legacyPositions) {
+      Map<Integer, StreamPosition> legacyPositions,
+      Map<Integer, SinkPosition> queryPositions,
+      boolean hasLostTransaction) {
+    public Target withQueryPositions(Map<Integer, SinkPosition> positions) {
+      return new Target(
+          topicKey, topicId, startPosition, legacyPositions, positions, hasLostTransaction);
+    }
+
+    Stream<SinkPosition> streamPositions() {
+      return Stream.concat(Stream.of(startPosition), queryPositions.values().stream());
+    }
+
     boolean hasVersion(SinkPosition change) {
       StreamPosition legacy = legacyPositions.get(change.queryIndex());
-      return !change.isAfter(startPosition)
+      return !change.isAfter(queryPositions.getOrDefault(change.queryIndex(), startPosition))
           || (legacy != null
               && !change.isAfter(
                   new SinkPosition(
@@ -53,13 +68,14 @@ public record SinkSubscription(
     }
   }
 
-  /** Starts at the position of the topic that lags most. */
+  /** Starts at the position of the topic or query that lags most. */
   public static SinkSubscription fromTargets(
       Map<String, Target> targetsByTopic, @Nullable SortedMap<String, String> queryTopics) {
     return new SinkSubscription(
         new TreeMap<>(targetsByTopic),
         queryTopics,
-        Collections.min(targetsByTopic.values().stream().map(Target::startPosition).toList()));
+        Collections.min(
+            targetsByTopic.values().stream().flatMap(Target::streamPositions).toList()));
   }
 
   public SinkSubscription moveTo(SinkPosition newPosition) {

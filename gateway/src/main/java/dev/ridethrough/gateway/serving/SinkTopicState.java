@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
  *     or else the start
  * @param reservedPosition no later version was sent, in a committed or an aborted transaction
  * @param legacyPositions by query index, the positions that earlier releases stored
+ * @param mayLackMessages whether Kafka has neither a position nor, of some partition, the messages
+ *     that would show the job's last one
  */
 public record SinkTopicState(
     UUID topicId,
     @Nullable SinkPosition groupPosition,
     SinkPosition messagePosition,
     SinkPosition reservedPosition,
-    Map<Integer, StreamPosition> legacyPositions) {}
+    Map<Integer, StreamPosition> legacyPositions,
+    boolean mayLackMessages) {}

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sink's topic and position outlast a restore of the log, which a second fixture stands for. */
 class RestoredSinkTest {
@@ -69,6 +70,18 @@ class RestoredSinkTest {
     SimulatedSinkTopic legacyTopic = new SimulatedSinkTopic("legacy");
     legacyTopic.legacyPositions =
         Map.of(0, new StreamPosition(restored.query.jobId(), false, 1_000, WINDOW_MILLIS));
+
+    assertThatThrownBy(() -> legacyTopic.copyResults(restored)).hasMessageContaining("restore");
+  }
+
+  @Test
+  @ExpectedToFail("the position has no time, and the log does not know its length at the upgrade")
+  void refusesThePositionOfAnEarlierReleaseThatTheLogHasPassed() {
+    SimulatedSinkTopic legacyTopic = new SimulatedSinkTopic("legacy");
+    legacyTopic.legacyPositions =
+        Map.of(0, new StreamPosition(restored.query.jobId(), false, 20, WINDOW_MILLIS));
+    IntStream.rangeClosed(3, 50)
+        .forEach(number -> restored.publishResult(number * WINDOW_MILLIS, EXACT, "later"));
 
     assertThatThrownBy(() -> legacyTopic.copyResults(restored)).hasMessageContaining("restore");
   }

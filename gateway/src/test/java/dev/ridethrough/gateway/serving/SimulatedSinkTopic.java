@@ -17,6 +17,9 @@ final class SimulatedSinkTopic {
   SinkPosition groupPosition;
   SinkPosition reservedPosition = SinkPosition.START;
   Map<Integer, StreamPosition> legacyPositions = Map.of();
+  boolean mayLackMessages;
+  boolean mayBeRestored;
+  SinkSubscription.Target target;
 
   SimulatedSinkTopic(String name) {
     this.name = name;
@@ -38,9 +41,17 @@ final class SimulatedSinkTopic {
                   messages.getLast().version(), 0, messages.getLast().windowEndMillis());
       var state =
           new SinkTopicState(
-              topicId, groupPosition, messagePosition, reservedPosition, legacyPositions);
-      SinkSubscription.Target target =
-          callFeed(fixture, gateway, (feed, callback) -> feed.openTarget(name, state, callback));
+              topicId,
+              groupPosition,
+              messagePosition,
+              reservedPosition,
+              legacyPositions,
+              mayLackMessages);
+      target =
+          callFeed(
+              fixture,
+              gateway,
+              (feed, callback) -> feed.openTarget(name, state, mayBeRestored, callback));
       SinkSubscription subscription = SinkSubscription.fromTargets(Map.of(name, target), null);
       for (int batchCount = 0; batchCount < maxBatchCount; batchCount++) {
         SinkSubscription current = subscription;

@@ -3,6 +3,7 @@ package dev.ridethrough.gateway.serving;
 import static dev.ridethrough.core.result.ResultStatus.EXACT;
 import static dev.ridethrough.gateway.serving.ResultFixture.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.result.codec.ResultRecord;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
@@ -28,11 +29,28 @@ class SinkFeedTest {
     topic.copyResults(fixture);
     topic.groupPosition = null;
     topic.messages.clear();
+    topic.mayLackMessages = true;
     publishWindow(2);
 
     topic.copyResults(fixture);
 
     assertThat(topic.listWindowNumbers()).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,true"})
+  void stopsWithoutEvidenceOfTheLastTransactionOrOfARestore(int batchCount, boolean mayBeRestored) {
+    publishWindow(1);
+    topic.runSession(fixture, batchCount, true);
+    topic.groupPosition = null;
+    topic.messages.clear();
+    topic.mayLackMessages = true;
+    topic.mayBeRestored = mayBeRestored;
+
+    assertThatThrownBy(() -> topic.copyResults(fixture))
+        .hasMessageContainingAll("cannot tell", fixture.query.jobId() + ".sink.v3");
+
+    assertThat(topic.messages).isEmpty();
   }
 
   @ParameterizedTest
@@ -72,12 +90,14 @@ class SinkFeedTest {
     SinkPosition earlierPosition = topic.groupPosition;
     publishWindow(2);
     topic.copyResults(fixture);
+    assertThat(topic.target.hasLostTransaction()).isFalse();
     topic.messages.removeLast();
     topic.groupPosition = earlierPosition;
 
     topic.copyResults(fixture);
 
     assertThat(topic.listWindowNumbers()).containsExactly(1, 2);
+    assertThat(topic.target.hasLostTransaction()).isTrue();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.sink;
 
-import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.StreamPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,18 +7,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,26 +29,24 @@ import org.jspecify.annotations.Nullable;
  * release can resume after a rollback.
  */
 record PositionGroups(UUID jobId) {
-  private static final String POSITION = "(\\d{1,18})\\.(\\d{1,9})\\.(\\d{1,18})";
-  private static final Pattern METADATA = Pattern.compile(POSITION + "/" + POSITION);
-
-  /** {@code positions} is null if Kafka has none, and {@code legacyPositions} is by query index. */
+  /**
+   * What the groups hold for one topic.
+   *
+   * @param positions null if Kafka has none
+   * @param legacyPositions by query index
+   * @param isReset whether an operator has reset the group's offset, which leaves no metadata
+   */
   record StoredPositions(
-      @Nullable TopicPositions positions, Map<Integer, StreamPosition> legacyPositions) {}
+      @Nullable TopicPositions positions,
+      Map<Integer, StreamPosition> legacyPositions,
+      boolean isReset) {}
 
   @SuppressWarnings("removal") // Only a consumer creates group metadata otherwise.
   void addToTransaction(
       KafkaProducer<?, ?> producer, Map<String, TopicPositions> positionsByTopic) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     positionsByTopic.forEach(
-        (topic, positions) ->
-            offsets.put(
-                new TopicPartition(topic, 0),
-                new OffsetAndMetadata(
-                    0,
-                    formatPosition(positions.committed())
-                        + "/"
-                        + formatPosition(positions.reserved()))));
+        (topic, positions) -> offsets.put(new TopicPartition(topic, 0), createOffset(positions)));
     producer.sendOffsetsToTransaction(offsets, new ConsumerGroupMetadata(formatGroupId("v3")));
   }
 
@@ -68,19 +65,64 @@ record PositionGroups(UUID jobId) {
       }
     }
     String metadata = metadataByGroupId.get(formatGroupId("v3"));
-    return new StoredPositions(metadata == null ? null : parseMetadata(metadata), legacyPositions);
+    boolean isReset = "".equals(metadata);
+    return new StoredPositions(
+        metadata == null || isReset ? null : parseMetadata(metadata), legacyPositions, isReset);
+  }
+
+  /** Makes every later session of this job refuse {@code topic}, until that is deleted. */
+  void markDiverged(Admin admin, String topic) throws ExecutionException, InterruptedException {
+    admin
+        .alterConsumerGroupOffsets(
+            formatGroupId("v3"),
+            Map.of(new TopicPartition(topic, 0), createOffset(TopicPositions.DIVERGED)))
+        .all()
+        .get();
+  }
+
+  /**
+   * Marks the cancelled jobs that have written {@code topic}, because a restore of the log may
+   * revive one. Their writers must be fenced. It skips the groups that it may not use.
+   */
+  static void markRetiredJobs(Admin admin, String topic, List<UUID> retiredJobIds)
+      throws ExecutionException, InterruptedException {
+    if (retiredJobIds.isEmpty()) {
+      return;
+    }
+    List<PositionGroups> retired = retiredJobIds.stream().map(PositionGroups::new).toList();
+    ListConsumerGroupOffsetsResult offsets =
+        admin.listConsumerGroupOffsets(
+            createRequest(retired.stream().map(groups -> groups.formatGroupId("v3")).toList()));
+    for (PositionGroups groups : retired) {
+      try {
+        if (offsets
+                    .partitionsToOffsetAndMetadata(groups.formatGroupId("v3"))
+                    .get()
+                    .get(new TopicPartition(topic, 0))
+                instanceof OffsetAndMetadata offset
+            && !offset.metadata().equals(createOffset(TopicPositions.DIVERGED).metadata())) {
+          groups.markDiverged(admin, topic);
+        }
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof GroupAuthorizationException)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static Map<String, ListConsumerGroupOffsetsSpec> createRequest(List<String> groupIds) {
+    return groupIds.stream()
+        .collect(Collectors.toMap(groupId -> groupId, _ -> new ListConsumerGroupOffsetsSpec()));
   }
 
   private static Map<String, String> readMetadata(
       Admin admin, TopicPartition partition, List<String> groupIds)
       throws ExecutionException, InterruptedException {
-    Map<String, ListConsumerGroupOffsetsSpec> request =
-        groupIds.stream()
-            .collect(Collectors.toMap(groupId -> groupId, _ -> new ListConsumerGroupOffsetsSpec()));
     Map<String, String> metadataByGroupId = new HashMap<>();
     admin
         .listConsumerGroupOffsets(
-            request, new ListConsumerGroupOffsetsOptions().requireStable(true))
+            createRequest(groupIds), new ListConsumerGroupOffsetsOptions().requireStable(true))
         .all()
         .get()
         .forEach(
@@ -93,24 +135,18 @@ record PositionGroups(UUID jobId) {
   }
 
   private TopicPositions parseMetadata(String metadata) {
-    Matcher matcher = METADATA.matcher(metadata);
-    if (!matcher.matches()) {
+    try {
+      return PositionMetadata.parsePositions(metadata);
+    } catch (IllegalArgumentException e) {
       throw new KafkaException(
           "the offset of group=%s has metadata='%s', which is not a sink's position; delete that group"
-              .formatted(formatGroupId("v3"), metadata));
+              .formatted(formatGroupId("v3"), metadata),
+          e);
     }
-    return new TopicPositions(parsePosition(matcher, 1), parsePosition(matcher, 4));
   }
 
-  private static SinkPosition parsePosition(Matcher matcher, int firstGroup) {
-    return new SinkPosition(
-        Long.parseLong(matcher.group(firstGroup)),
-        Integer.parseInt(matcher.group(firstGroup + 1)),
-        Long.parseLong(matcher.group(firstGroup + 2)));
-  }
-
-  private static String formatPosition(SinkPosition position) {
-    return position.version() + "." + position.queryIndex() + "." + position.windowEndMillis();
+  private static OffsetAndMetadata createOffset(TopicPositions positions) {
+    return new OffsetAndMetadata(0, PositionMetadata.formatPositions(positions));
   }
 
   /** Lists the older format first. */

@@ -7,10 +7,15 @@ import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.gateway.serving.SinkSubscription;
 import dev.ridethrough.runtime.result.ResultJsonWriter;
 import dev.ridethrough.runtime.result.RowLayout;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,7 +32,11 @@ import tools.jackson.core.io.SerializedString;
 final class RowRenderer implements MessageRenderer {
   private record Window(int queryIndex, long endMillis) {}
 
+  /** Bounds the heap. The further rows of a replaced window are deleted and then written again. */
+  private static final int MAX_KEY_HASH_COUNT = 32_768;
+
   private final Map<String, TopicPositions> startPositionsByTopic;
+  private final Map<String, UntrackedRows> untrackedRowsByTopic;
   private final Function<ServedResult, IntFunction<byte[]>> recordSourceFactory;
 
   /** The version that this session has last written of each window that is not final. */
@@ -36,8 +45,10 @@ final class RowRenderer implements MessageRenderer {
   /** A failed transaction must end the session, and with it this instance. */
   RowRenderer(
       Map<String, TopicPositions> startPositionsByTopic,
+      Map<String, UntrackedRows> untrackedRowsByTopic,
       Function<ServedResult, IntFunction<byte[]>> recordSourceFactory) {
     this.startPositionsByTopic = startPositionsByTopic;
+    this.untrackedRowsByTopic = untrackedRowsByTopic;
     this.recordSourceFactory = recordSourceFactory;
   }
 
@@ -57,28 +68,55 @@ final class RowRenderer implements MessageRenderer {
                 new ProducerRecord<>(
                     write.topic(), null, System.currentTimeMillis(), key, value, headers));
     try (ResultJsonWriter writer = new ResultJsonWriter(result)) {
-      for (ResultVersion earlier : earlierVersions) {
-        if (!isUnavailable(earlier)) {
-          KeyedRows currentRows = openRows(layout, result);
-          KeyedRows rows = openRows(layout, new ServedResult(result.query(), earlier, List.of()));
-          for (; rows.hasRow(); rows.advanceRow()) {
-            if (isUnavailable(result.version()) || !currentRows.seekRow(rows)) {
-              rowSender.accept(
-                  writer.writeRowKey(rows.getKey(), rows.getRowIndex()).takeBytes(), null);
+      byte[] unavailableKey = writer.writeRowKey(null, 0).takeBytes();
+      AtomicBoolean deletesUnavailableRow = new AtomicBoolean();
+      Consumer<byte[]> deleter =
+          key -> {
+            if (Arrays.equals(key, unavailableKey)) {
+              deletesUnavailableRow.set(true);
+            } else {
+              rowSender.accept(key, null);
             }
-          }
-        }
+          };
+      // Once the topic is read, it shows the rows of the earlier versions too.
+      if (untrackedRowsByTopic.get(write.topic()) instanceof UntrackedRows untrackedRows
+          && untrackedRows.hasRows(unavailableKey)) {
+        Set<UUID> skippedHashes = hashRowKeys(layout, result, writer);
+        untrackedRows.drainWindow(
+            unavailableKey, message -> deleteOnce(message.key(), skippedHashes, deleter));
+      } else {
+        earlierVersions.forEach(earlier -> deleteRows(layout, result, earlier, writer, deleter));
       }
       for (KeyedRows rows = openRows(layout, result); rows.hasRow(); rows.advanceRow()) {
-        List<@Nullable Object> key = isUnavailable(result.version()) ? null : rows.getKey();
         rowSender.accept(
-            writer.writeRowKey(key, rows.getRowIndex()).takeBytes(),
+            renderKey(result, rows, writer),
             writer.writeObject(names, rows.getValues()).takeBytes());
       }
       // This deletion is last, so that the window does not look empty before it has its rows.
-      if (!isUnavailable(result.version())
-          && earlierVersions.stream().anyMatch(RowRenderer::isUnavailable)) {
-        rowSender.accept(writer.writeRowKey(null, 0).takeBytes(), null);
+      if (deletesUnavailableRow.get()) {
+        rowSender.accept(unavailableKey, null);
+      }
+    }
+  }
+
+  /** Deletes the rows of {@code earlier} that {@code result} lacks. */
+  private void deleteRows(
+      RowLayout layout,
+      ServedResult result,
+      ResultVersion earlier,
+      ResultJsonWriter writer,
+      Consumer<byte[]> deleter) {
+    if (isUnavailable(earlier)) {
+      if (!isUnavailable(result.version())) {
+        deleter.accept(writer.writeRowKey(null, 0).takeBytes());
+      }
+      return;
+    }
+    KeyedRows currentRows = openRows(layout, result);
+    KeyedRows rows = openRows(layout, new ServedResult(result.query(), earlier, List.of()));
+    for (; rows.hasRow(); rows.advanceRow()) {
+      if (isUnavailable(result.version()) || !currentRows.seekRow(rows)) {
+        deleter.accept(writer.writeRowKey(rows.getKey(), rows.getRowIndex()).takeBytes());
       }
     }
   }
@@ -104,6 +142,30 @@ final class RowRenderer implements MessageRenderer {
                         .isAfter(reserved)
                     : earlier.version() == written.version())
         .toList();
+  }
+
+  private static void deleteOnce(byte[] key, Set<UUID> skippedHashes, Consumer<byte[]> deleter) {
+    UUID hash = UUID.nameUUIDFromBytes(key);
+    if (!skippedHashes.contains(hash)) {
+      deleter.accept(key);
+    }
+    if (skippedHashes.size() < MAX_KEY_HASH_COUNT) {
+      skippedHashes.add(hash);
+    }
+  }
+
+  private Set<UUID> hashRowKeys(RowLayout layout, ServedResult result, ResultJsonWriter writer) {
+    Set<UUID> hashes = new HashSet<>();
+    KeyedRows rows = openRows(layout, result);
+    for (; rows.hasRow() && hashes.size() < MAX_KEY_HASH_COUNT; rows.advanceRow()) {
+      hashes.add(UUID.nameUUIDFromBytes(renderKey(result, rows, writer)));
+    }
+    return hashes;
+  }
+
+  private static byte[] renderKey(ServedResult result, KeyedRows rows, ResultJsonWriter writer) {
+    List<@Nullable Object> key = isUnavailable(result.version()) ? null : rows.getKey();
+    return writer.writeRowKey(key, rows.getRowIndex()).takeBytes();
   }
 
   private KeyedRows openRows(RowLayout layout, ServedResult result) {

@@ -2,7 +2,9 @@ package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.result.codec.ResultRecord.SinkAssignment;
 import dev.ridethrough.gateway.GatewayNode;
@@ -11,12 +13,14 @@ import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +31,7 @@ final class SinkCoordinator {
   private final NodeIdentity identity;
 
   /** The jobs that existed when this gateway started. A restore of the log ends every gateway. */
-  private volatile @Nullable Set<UUID> initialJobIds;
+  private volatile @Nullable Map<UUID, JobPlan> initialPlansByJobId;
 
   SinkCoordinator(NodeRuntime runtime, GatewayNode gateway) {
     this.caller = new AgentCaller(runtime);
@@ -35,18 +39,19 @@ final class SinkCoordinator {
     this.identity = runtime.getEnvironment().identity();
   }
 
-  SinkSession createSession(Sink sink) {
-    return new SinkSession(caller, gateway.getResultService(), sink);
+  SinkSession createSession(Sink sink, Supplier<MemoryPool.Reservation> memoryFactory) {
+    return new SinkSession(caller, gateway.getResultService(), sink, memoryFactory);
   }
 
   /** Must have returned once before the first session starts. */
   void recordInitialJobs() {
-    if (initialJobIds == null) {
-      initialJobIds =
+    if (initialPlansByJobId == null) {
+      initialPlansByJobId =
           caller.callAndRead(
               gateway::readClusterState,
               (ClusterState state) ->
-                  state.listJobs().stream().map(JobState::getId).collect(Collectors.toSet()));
+                  state.listJobs().stream()
+                      .collect(Collectors.toMap(JobState::getId, JobState::getPlan)));
     }
   }
 
@@ -73,9 +78,9 @@ final class SinkCoordinator {
         sink,
         state ->
             new SinkSession.JobContext(
-                Objects.requireNonNull(state.findJob(sink.jobId())).getPlan().queries().size(),
+                Objects.requireNonNull(state.findJob(sink.jobId())).getPlan(),
                 state.listRetiredJobIds(),
-                Objects.requireNonNull(initialJobIds).contains(sink.jobId())));
+                Objects.requireNonNull(initialPlansByJobId).get(sink.jobId())));
   }
 
   void clearError(Sink sink) {

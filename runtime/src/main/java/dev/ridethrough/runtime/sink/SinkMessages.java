@@ -55,12 +55,7 @@ final class SinkMessages {
 
   /** Returns null unless the job {@code jobId} has written {@code message}. */
   static @Nullable SinkPosition findPosition(ConsumerRecord<byte[], byte[]> message, UUID jobId) {
-    Map<String, String> headers = new HashMap<>();
-    for (Header header : message.headers()) {
-      if (header.value() != null) {
-        headers.put(header.key(), new String(header.value(), UTF_8));
-      }
-    }
+    Map<String, String> headers = readHeaders(message);
     String queryId = headers.getOrDefault(QUERY_ID_HEADER, "");
     String prefix = jobId + "/";
     boolean isRow = headers.containsKey(VERSION_FIELD);
@@ -72,6 +67,27 @@ final class SinkMessages {
         Long.parseLong(fields.getOrDefault(VERSION_FIELD, "")),
         Integer.parseInt(queryId.substring(prefix.length())),
         Instant.parse(fields.getOrDefault(WINDOW_END_FIELD, "")).toEpochMilli());
+  }
+
+  /** Returns null unless {@code message} is a row, and no deletion, of a job of that name. */
+  static @Nullable Long findRowWindowEnd(ConsumerRecord<byte[], byte[]> message, String jobName) {
+    Map<String, String> headers = readHeaders(message);
+    return message.key() != null
+            && message.value() != null
+            && jobName.equals(headers.get(JOB_HEADER))
+            && headers.get(WINDOW_END_FIELD) instanceof String end
+        ? Instant.parse(end).toEpochMilli()
+        : null;
+  }
+
+  private static Map<String, String> readHeaders(ConsumerRecord<byte[], byte[]> message) {
+    Map<String, String> headers = new HashMap<>();
+    for (Header header : message.headers()) {
+      if (header.value() != null) {
+        headers.put(header.key(), new String(header.value(), UTF_8));
+      }
+    }
+    return headers;
   }
 
   private static List<Header> listHeaders(QueryHandle query) {

@@ -70,7 +70,7 @@ final class SinkRunner {
 
   /** Returns after a failure or an interrupt, or if this gateway should not run the sink. */
   void runSession() {
-    try (MemoryPool.Reservation memory = pool.createReservation("Kafka sinks", POOL_SHARE)) {
+    try (MemoryPool.Reservation memory = createReservation()) {
       // A new session fences the running one, so a gateway with a stale view must not start it.
       if (coordinator.readJobContext(sink).isEmpty()) {
         return;
@@ -81,7 +81,7 @@ final class SinkRunner {
         transactionTimeout = Duration.ofMillis(assignment.transactionTimeoutMillis());
       }
       if (memory.tryResize(SESSION_BYTES)) {
-        writeTopic(coordinator.createSession(sink));
+        writeTopic(coordinator.createSession(sink, this::createReservation));
       } else {
         handleFailure(
             "the gateway cannot reserve %d bytes for the sink; increase its heap"
@@ -91,6 +91,10 @@ final class SinkRunner {
     } catch (ServingException e) {
       LOGGER.debug("The sink of job={} cannot reach the log: {}", sink.jobName(), e.getMessage());
     }
+  }
+
+  private MemoryPool.Reservation createReservation() {
+    return pool.createReservation("Kafka sinks", POOL_SHARE);
   }
 
   private void writeTopic(SinkSession session) {

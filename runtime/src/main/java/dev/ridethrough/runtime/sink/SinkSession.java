@@ -1,8 +1,12 @@
 package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.codec.SinkPosition;
+import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ResultService;
+import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.gateway.serving.SinkFeed;
 import dev.ridethrough.gateway.serving.SinkSubscription;
 import dev.ridethrough.gateway.serving.SinkTopicState;
@@ -11,6 +15,7 @@ import dev.ridethrough.runtime.result.RecordLoader;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +23,8 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the versions of a job's {@link SinkFeed} to its topics, one transaction for each batch.
@@ -43,8 +50,17 @@ final class SinkSession {
   private final AgentCaller caller;
   private final ResultService results;
   private final Sink sink;
+  private final Supplier<MemoryPool.Reservation> memoryFactory;
 
-  SinkSession(AgentCaller caller, ResultService results, Sink sink) {
+  private record OpenedTopic(
+      SinkSubscription.Target target, TopicPositions positions, TopicContent content) {}
+
+  SinkSession(
+      AgentCaller caller,
+      ResultService results,
+      Sink sink,
+      Supplier<MemoryPool.Reservation> memoryFactory) {
+    this.memoryFactory = memoryFactory;
     this.caller = caller;
     this.results = results;
     this.sink = sink;
@@ -54,13 +70,21 @@ final class SinkSession {
    * The job after a control barrier.
    *
    * @param retiredJobIds the cancelled and refused jobs of the cluster
-   * @param mayBeRestored false if the job was submitted while this gateway ran, which no restore of
-   *     the log permits
+   * @param initialPlan the job's plan when this gateway started; null if it was submitted later,
+   *     which no restore of the log permits
    */
-  record JobContext(int queryCount, List<UUID> retiredJobIds, boolean mayBeRestored) {}
+  record JobContext(JobPlan plan, List<UUID> retiredJobIds, @Nullable JobPlan initialPlan) {
+    /** Returns whether the log may be from a backup that already knew {@code topic}. */
+    boolean mayBeRestored(String topic, boolean hasLogReservation) {
+      return initialPlan != null
+          && (hasLogReservation
+              || (initialPlan.resultSink() != null
+                  && initialPlan.resultSink().listTopics().contains(topic)));
+    }
+  }
 
   /**
-   * Runs until it fails or is interrupted, or returns at once if the job has been cancelled.
+   * Runs until it fails or is interrupted, or until the job no longer has this sink.
    *
    * @param contextReader yields nothing if the job no longer exists, or has another topic
    * @param fencedJobIds see {@link SinkTopic#fenceRetiredJobs}
@@ -77,33 +101,111 @@ final class SinkSession {
     if (context == null) {
       return;
     }
-    Map<String, SinkSubscription.Target> targetsByTopic = new HashMap<>();
-    Map<String, TopicPositions> positionsByTopic = new HashMap<>();
-    for (String topicName : sink.endpoint().listTopics()) {
-      boolean hasLogReservation =
-          callFeed((feed, callback) -> feed.checkReservation(topicName, callback));
-      SinkTopicState state =
-          topic.readState(topicName, context.queryCount, hasLogReservation, context.mayBeRestored);
-      SinkSubscription.Target target =
-          callFeed((feed, callback) -> feed.openTarget(topicName, state, callback));
-      // The session that stored a position has fenced them.
-      if (state.groupPosition() == null && state.legacyPositions().isEmpty()) {
-        topic.fenceRetiredJobs(context.retiredJobIds, fencedJobIds);
+    Map<String, TopicWriter> writersByTopic = new HashMap<>();
+    try {
+      Map<String, SinkSubscription.Target> targetsByTopic = new HashMap<>();
+      Map<String, TopicPositions> startPositionsByTopic = new HashMap<>();
+      for (String topicName : sink.endpoint().listTopics()) {
+        OpenedTopic opened = openTopic(topic, topicName, context, fencedJobIds);
+        targetsByTopic.put(topicName, opened.target);
+        startPositionsByTopic.put(topicName, opened.positions);
+        UntrackedRows untrackedRows =
+            new UntrackedRows(topic.createScanner(topicName), sink.jobName(), memoryFactory.get());
+        writersByTopic.put(
+            topicName, new TopicWriter(topicName, opened.positions, opened.content, untrackedRows));
       }
-      targetsByTopic.put(topicName, target);
-      positionsByTopic.put(
-          topicName, new TopicPositions(target.startPosition(), state.reservedPosition()));
+      copyBatches(
+          topic,
+          SinkSubscription.fromTargets(targetsByTopic, sink.endpoint().queryTopics()),
+          context.plan,
+          writersByTopic,
+          createRenderer(startPositionsByTopic, writersByTopic),
+          progressHandler);
+    } finally {
+      writersByTopic.values().forEach(writer -> writer.getUntrackedRows().close());
     }
-    MessageRenderer renderer = createRenderer(Map.copyOf(positionsByTopic));
-    SinkSubscription subscription =
-        SinkSubscription.fromTargets(targetsByTopic, sink.endpoint().queryTopics());
+  }
+
+  private OpenedTopic openTopic(
+      SinkTopic topic, String topicName, JobContext context, Set<UUID> fencedJobIds)
+      throws ExecutionException, InterruptedException {
+    JobPlan plan = context.plan;
+    boolean hasLogReservation =
+        callFeed((feed, callback) -> feed.checkReservation(topicName, callback));
+    SinkTopicState state =
+        topic.readState(
+            topicName, plan.queries().size(), hasLogReservation, context.initialPlan != null);
+    SinkSubscription.Target target =
+        openTarget(topic, topicName, state, context.mayBeRestored(topicName, hasLogReservation));
+    TopicContent content = topic.findStoredContent(topicName);
+    if (content == null) {
+      content =
+          TopicContent.createInitial(topicName, state.topicId(), plan, target.startPosition());
+    } else if (content.format() != sink.format()) {
+      throw new KafkaException(
+          "topic=%s has messages with format=%s; another format needs another topic"
+              .formatted(topicName, content.format().name().toLowerCase(Locale.ROOT)));
+    } else if (target.hasLostTransaction()
+        || content.hasReturnedQuery(topicName, plan, target.startPosition())) {
+      content = content.withUntrackedEnd(TopicContent.UNKNOWN_END_MILLIS);
+    }
+    // The session that stored a position has fenced them.
+    if (state.groupPosition() == null && state.legacyPositions().isEmpty()) {
+      topic.fenceRetiredJobs(context.retiredJobIds, fencedJobIds);
+      topic.markRetiredJobs(topicName, context.retiredJobIds);
+    }
+    return new OpenedTopic(
+        target.withQueryPositions(content.selectQueryPositions(topicName, plan)),
+        new TopicPositions(target.startPosition(), state.reservedPosition()),
+        content);
+  }
+
+  private SinkSubscription.Target openTarget(
+      SinkTopic topic, String topicName, SinkTopicState state, boolean mayBeRestored)
+      throws ExecutionException, InterruptedException {
+    try {
+      return callFeed(
+          (feed, callback) -> feed.openTarget(topicName, state, mayBeRestored, callback));
+    } catch (ServingException e) {
+      // Messages and positions expire, and the log grows past an earlier release's position.
+      if (e.getCode() == ErrorCode.CONFLICT
+          && (state.groupPosition() == null
+              || state.reservedPosition().equals(TopicPositions.DIVERGED.reserved()))) {
+        topic.markDiverged(topicName);
+      }
+      throw e;
+    }
+  }
+
+  private void copyBatches(
+      SinkTopic topic,
+      SinkSubscription subscription,
+      JobPlan firstPlan,
+      Map<String, TopicWriter> writersByTopic,
+      MessageRenderer renderer,
+      Runnable progressHandler)
+      throws ExecutionException, InterruptedException {
+    JobPlan plan = firstPlan;
     SinkPosition committed = subscription.position();
     SinkSubscription.Batch batch = SinkSubscription.Batch.createEmpty(subscription);
     while (true) {
+      if (!batch.writes().isEmpty()) {
+        JobPlan batchPlan = batch.writes().getFirst().result().query().plan();
+        if (batchPlan.getVersion() > plan.getVersion()) {
+          if (!sink.isDefinedBy(batchPlan)) {
+            return;
+          }
+          plan = batchPlan;
+        }
+      }
       SinkSubscription.Batch nextBatch = pollBatch(batch.next(), committed);
       committed = batch.next().position();
       TopicPositions reached = new TopicPositions(committed, nextBatch.next().position());
-      positionsByTopic.replaceAll((_, positions) -> positions.selectLater(reached));
+      Map<String, TopicPositions> positionsByTopic = new HashMap<>();
+      for (var entry : writersByTopic.entrySet()) {
+        positionsByTopic.put(
+            entry.getKey(), entry.getValue().prepareTransaction(batch.writes(), plan, reached));
+      }
       topic.writeResults(batch.writes(), positionsByTopic, renderer);
       // A reservation alone does not show that the topic accepts messages.
       if (!batch.writes().isEmpty() || nextBatch.writes().isEmpty()) {
@@ -113,11 +215,18 @@ final class SinkSession {
     }
   }
 
-  private MessageRenderer createRenderer(Map<String, TopicPositions> startPositionsByTopic) {
+  private MessageRenderer createRenderer(
+      Map<String, TopicPositions> startPositionsByTopic, Map<String, TopicWriter> writersByTopic) {
+    Map<String, UntrackedRows> untrackedRowsByTopic = new HashMap<>();
+    writersByTopic.forEach(
+        (topic, writer) -> untrackedRowsByTopic.put(topic, writer.getUntrackedRows()));
     return switch (sink.format()) {
       case ROWS ->
           new RowRenderer(
-              startPositionsByTopic, result -> new RecordLoader(caller, results, result));
+              startPositionsByTopic,
+              untrackedRowsByTopic,
+              result -> new RecordLoader(caller, results, result));
+      case FINAL_ROWS -> new FinalRowRenderer(result -> new RecordLoader(caller, results, result));
       case WINDOWS ->
           (write, maxValueBytes, sender) ->
               new ResultSplitter(

@@ -17,19 +17,23 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTransactionsResult;
 import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +86,10 @@ final class SinkTopic implements AutoCloseable {
   private long nextRenewalNanos = System.nanoTime();
   private @Nullable Long transactionStartNanos;
   private boolean hasFencedWriters;
+  private boolean hasCommitted;
   private final Map<String, SinkPosition> reservedPositionsByTopic = new HashMap<>();
   private final Map<String, Uuid> idsByTopic = new HashMap<>();
+  private final Map<String, TopicContent> storedContentsByTopic = new HashMap<>();
 
   SinkTopic(
       KafkaClientSettings settings,
@@ -185,26 +191,58 @@ final class SinkTopic implements AutoCloseable {
       String topic, int queryCount, boolean hasLogReservation, boolean mayBeRestored)
       throws ExecutionException, InterruptedException {
     PositionGroups.StoredPositions stored = positionGroups.readPositions(admin, topic, queryCount);
+    Uuid kafkaId = Objects.requireNonNull(idsByTopic.get(topic));
+    UUID topicId = new UUID(kafkaId.getMostSignificantBits(), kafkaId.getLeastSignificantBits());
     TopicPositions positions = stored.positions();
+    boolean mayLackMessages = false;
     if (positions == null) {
       // The groups of an earlier release are older, so Kafka would have expired them first.
       boolean mayHaveMessages =
           hasLogReservation || (mayBeRestored && stored.legacyPositions().isEmpty());
-      positions =
+      TopicScanner.Findings findings =
           mayHaveMessages
-              ? new TopicScanner(distantSettings, topic, jobId).findLastPositions()
-              : TopicPositions.START;
+              ? createScanner(topic).findLastPositions()
+              : new TopicScanner.Findings(TopicPositions.START, false);
+      positions = findings.positions();
+      mayLackMessages = findings.mayLackMessages() && !stored.isReset();
+    } else if (positions.content() instanceof TopicContent content) {
+      if (content.topicId().equals(topicId)) {
+        storedContentsByTopic.put(topic, content);
+      } else {
+        // A session stored the position of a deleted topic after Kafka had removed it.
+        positions = TopicPositions.START;
+      }
     }
     boolean hasGroup = stored.positions() != null;
     // A reservation that only the scan has found is not stored yet.
     reservedPositionsByTopic.put(topic, hasGroup ? positions.reserved() : SinkPosition.START);
-    Uuid topicId = Objects.requireNonNull(idsByTopic.get(topic));
     return new SinkTopicState(
-        new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()),
+        topicId,
         hasGroup ? positions.committed() : null,
         hasGroup ? SinkPosition.START : positions.committed(),
         positions.reserved(),
-        stored.legacyPositions());
+        stored.legacyPositions(),
+        mayLackMessages);
+  }
+
+  /** Returns the description that {@link #readState} has found, or null. */
+  @Nullable TopicContent findStoredContent(String topic) {
+    return storedContentsByTopic.get(topic);
+  }
+
+  TopicScanner createScanner(String topic) {
+    return new TopicScanner(distantSettings, topic, jobId);
+  }
+
+  /** See {@link PositionGroups#markDiverged}. */
+  void markDiverged(String topic) throws ExecutionException, InterruptedException {
+    positionGroups.markDiverged(admin, topic);
+  }
+
+  /** See {@link PositionGroups#markRetiredJobs}. */
+  void markRetiredJobs(String topic, List<UUID> retiredJobIds)
+      throws ExecutionException, InterruptedException {
+    PositionGroups.markRetiredJobs(admin, topic, retiredJobIds);
   }
 
   /**
@@ -214,7 +252,8 @@ final class SinkTopic implements AutoCloseable {
   void writeResults(
       List<SinkSubscription.Write> writes,
       Map<String, TopicPositions> positionsByTopic,
-      MessageRenderer renderer) {
+      MessageRenderer renderer)
+      throws ExecutionException, InterruptedException {
     boolean reservesMore =
         positionsByTopic.entrySet().stream()
             .anyMatch(
@@ -235,8 +274,15 @@ final class SinkTopic implements AutoCloseable {
     for (SinkSubscription.Write write : writes) {
       renderer.renderMessages(write, maxMessageBytes - RECORD_OVERHEAD_BYTES, this::sendMessage);
     }
+    // The producer would continue in a recreated topic. The IDs are checked after the last message
+    // has arrived, during the round trip of the positions. An idle sink checks at each renewal.
+    producer.flush();
+    Map<String, Future<TopicDescription>> descriptions =
+        writes.isEmpty() && (reservesMore || !hasCommitted) ? Map.of() : describeTopicIds();
     positionGroups.addToTransaction(producer, positionsByTopic);
+    checkTopicIds(descriptions);
     producer.commitTransaction();
+    hasCommitted = true;
     transactionStartNanos = null;
     positionsByTopic.forEach(
         (topic, positions) -> reservedPositionsByTopic.put(topic, positions.reserved()));
@@ -264,10 +310,56 @@ final class SinkTopic implements AutoCloseable {
     }
   }
 
+  /** Takes one round trip, and a description by name takes two. */
+  private Map<String, Future<TopicDescription>> describeTopicIds() {
+    var descriptionsById =
+        admin.describeTopics(TopicCollection.ofTopicIds(idsByTopic.values())).topicIdValues();
+    Map<String, Future<TopicDescription>> descriptions = new HashMap<>();
+    idsByTopic.forEach(
+        (topic, id) -> {
+          if (!id.equals(Uuid.ZERO_UUID)) {
+            descriptions.put(topic, descriptionsById.get(id));
+          }
+        });
+    return descriptions;
+  }
+
+  private static void checkTopicIds(Map<String, Future<TopicDescription>> descriptionsByTopic)
+      throws ExecutionException, InterruptedException {
+    for (var entry : descriptionsByTopic.entrySet()) {
+      try {
+        entry.getValue().get();
+      } catch (ExecutionException e) {
+        switch (e.getCause()) {
+          case UnknownTopicIdException _ ->
+              throw new KafkaException(
+                  "topic=%s was deleted; a new topic of that name gets all retained results"
+                      .formatted(entry.getKey()),
+                  e);
+          // Kafka before 3.1 cannot describe a topic by its ID.
+          case UnsupportedVersionException _ -> {}
+          case null, default -> throw e;
+        }
+      }
+    }
+  }
+
   private short chooseReplicaCount(String topic) throws ExecutionException, InterruptedException {
-    int brokerCount = admin.describeCluster().nodes().get().size();
     return (short)
-        Math.max(findDefaultReplicaCount(topic), Math.min(TARGET_REPLICA_COUNT, brokerCount));
+        Math.max(findDefaultReplicaCount(topic), Math.min(TARGET_REPLICA_COUNT, countBrokers()));
+  }
+
+  /** Includes the brokers that are down, which Kafka before 4.0 cannot list. */
+  private int countBrokers() throws ExecutionException, InterruptedException {
+    try {
+      DescribeClusterOptions options = new DescribeClusterOptions().includeFencedBrokers(true);
+      return admin.describeCluster(options).nodes().get().size();
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof UnsupportedVersionException)) {
+        throw e;
+      }
+      return admin.describeCluster().nodes().get().size();
+    }
   }
 
   /**

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -14,80 +16,106 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * Finds a job's last messages in its topic, for a sink whose positions Kafka lacks. It reads the
- * whole topic, since a message's timestamp says nothing certain about its order.
+ * Reads a sink's topic, where the stored positions do not show what it holds. It reads the whole
+ * topic, since a message's timestamp says nothing certain about its order.
  */
 record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
   /**
-   * Returns the highest positions of the job's committed messages, and of all its messages. The
-   * job's own transactions must have ended.
+   * The outcome of a search for the job's messages.
+   *
+   * @param positions the highest of its committed messages, and of all its messages
+   * @param mayLackMessages whether Kafka has deleted messages of a partition that has none of them
+   */
+  record Findings(TopicPositions positions, boolean mayLackMessages) {}
+
+  /**
+   * The job's own transactions must have ended.
    *
    * <p>Another writer's open transaction hides later messages from {@code read_committed}. So a
    * first pass finds the job's messages, and the second waits only for those.
    */
-  TopicPositions findLastPositions() {
+  Findings findLastPositions() {
     Map<TopicPartition, Long> startOffsets = new HashMap<>();
     Map<TopicPartition, Long> endOffsets = new HashMap<>();
-    SinkPosition sentPosition;
-    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_uncommitted")) {
+    AtomicReference<SinkPosition> sent = new AtomicReference<>(SinkPosition.START);
+    Map<TopicPartition, Long> logStartOffsets =
+        scanTopic(
+            message -> {
+              if (SinkMessages.findPosition(message, jobId) instanceof SinkPosition position) {
+                TopicPartition partition = new TopicPartition(topic, message.partition());
+                startOffsets.putIfAbsent(partition, message.offset());
+                endOffsets.put(partition, message.offset() + 1);
+                sent.updateAndGet(position::selectLater);
+              }
+            });
+    boolean mayLackMessages =
+        logStartOffsets.entrySet().stream()
+            .anyMatch(entry -> entry.getValue() > 0 && !startOffsets.containsKey(entry.getKey()));
+    if (startOffsets.isEmpty()) {
+      return new Findings(TopicPositions.START, mayLackMessages);
+    }
+    AtomicReference<SinkPosition> committed = new AtomicReference<>(SinkPosition.START);
+    try (var consumer = new KafkaConsumer<byte[], byte[]>(createProperties("read_committed"))) {
+      readMessages(
+          consumer,
+          startOffsets,
+          endOffsets,
+          message -> {
+            if (SinkMessages.findPosition(message, jobId) instanceof SinkPosition position) {
+              committed.updateAndGet(position::selectLater);
+            }
+          });
+    }
+    return new Findings(
+        new TopicPositions(
+            Objects.requireNonNull(committed.get()), Objects.requireNonNull(sent.get())),
+        mayLackMessages);
+  }
+
+  /** Passes on all messages, aborted ones included, and returns each partition's start offset. */
+  Map<TopicPartition, Long> scanTopic(Consumer<ConsumerRecord<byte[], byte[]>> handler) {
+    try (var consumer = new KafkaConsumer<byte[], byte[]>(createProperties("read_uncommitted"))) {
       List<TopicPartition> partitions =
           consumer.partitionsFor(topic).stream()
               .map(partition -> new TopicPartition(topic, partition.partition()))
               .toList();
-      sentPosition =
-          scanMessages(
-              consumer,
-              consumer.beginningOffsets(partitions),
-              consumer.endOffsets(partitions),
-              message -> {
-                TopicPartition partition = new TopicPartition(topic, message.partition());
-                startOffsets.putIfAbsent(partition, message.offset());
-                endOffsets.put(partition, message.offset() + 1);
-              });
-    }
-    if (startOffsets.isEmpty()) {
-      return TopicPositions.START;
-    }
-    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_committed")) {
-      return new TopicPositions(
-          scanMessages(consumer, startOffsets, endOffsets, _ -> {}), sentPosition);
+      Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(partitions);
+      readMessages(consumer, startOffsets, consumer.endOffsets(partitions), handler);
+      return startOffsets;
     }
   }
 
-  /**
-   * Passes the job's messages to {@code handler}, at least those before {@code endOffsets}, and
-   * returns their highest position.
-   */
-  private SinkPosition scanMessages(
+  /** Creates a consumer for many short ranges, which a waiting fetch at the end would delay. */
+  KafkaConsumer<byte[], byte[]> createRangeConsumer() {
+    Map<String, Object> properties = createProperties("read_uncommitted");
+    properties.put("fetch.max.wait.ms", 0);
+    return new KafkaConsumer<>(properties);
+  }
+
+  /** Passes on the messages from {@code startOffsets}, at least those before {@code endOffsets}. */
+  static void readMessages(
       KafkaConsumer<byte[], byte[]> consumer,
       Map<TopicPartition, Long> startOffsets,
       Map<TopicPartition, Long> endOffsets,
       Consumer<ConsumerRecord<byte[], byte[]>> handler) {
-    SinkPosition lastPosition = SinkPosition.START;
     consumer.assign(startOffsets.keySet());
     startOffsets.forEach(consumer::seek);
     long progressNanos = System.nanoTime();
     for (long unreadCount = countUnreadOffsets(consumer, endOffsets); unreadCount > 0; ) {
-      for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL_TIMEOUT)) {
-        if (SinkMessages.findPosition(message, jobId) instanceof SinkPosition position) {
-          handler.accept(message);
-          lastPosition = lastPosition.selectLater(position);
-        }
-      }
+      consumer.poll(POLL_TIMEOUT).forEach(handler);
       long previousCount = unreadCount;
       unreadCount = countUnreadOffsets(consumer, endOffsets);
       if (unreadCount < previousCount) {
         progressNanos = System.nanoTime();
       } else if (System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos()) {
         throw new TimeoutException(
-            "Kafka has no position of the sink, and has not returned its last messages within %d s; another writer may have an open transaction"
+            "the sink must read its topic, and Kafka has not returned the next messages within %d s; another writer may have an open transaction"
                 .formatted(STALL_TIMEOUT.toSeconds()));
       }
     }
-    return lastPosition;
   }
 
   private static long countUnreadOffsets(
@@ -97,12 +125,12 @@ record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
         .sum();
   }
 
-  private KafkaConsumer<byte[], byte[]> createConsumer(String isolationLevel) {
+  private Map<String, Object> createProperties(String isolationLevel) {
     Map<String, Object> properties = settings.createConsumerProperties();
     properties.put("isolation.level", isolationLevel);
     properties.put("fetch.max.bytes", SinkTopic.MAX_MESSAGE_BYTES);
     // Bounds the decompressed messages, which the session's memory reservation must cover.
     properties.put("max.poll.records", 2);
-    return new KafkaConsumer<>(properties);
+    return properties;
   }
 }

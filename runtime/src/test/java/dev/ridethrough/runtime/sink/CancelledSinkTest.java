@@ -68,7 +68,7 @@ class CancelledSinkTest {
   void endsSessionIfJobIsCancelledOnceItHasItsProducerEpoch() throws Exception {
     List<Boolean> fenceStatesAtBarrier = new ArrayList<>();
     try (SinkTopic topic = createSinkTopic()) {
-      new SinkSession(null, null, null)
+      new SinkSession(null, null, null, null)
           .copyResults(
               topic,
               () -> {

@@ -106,6 +106,7 @@ class RowRendererTest {
         log.isEmpty() ? SinkPosition.START : new SinkPosition(reservedVersion, 0, 1_000);
     return new RowRenderer(
         Map.of("output", new TopicPositions(SinkPosition.START, reserved)),
+        Map.of(),
         result -> index -> log.get(result.version().fragmentOffsets().get(index).intValue()));
   }
 

@@ -2,18 +2,22 @@ package dev.ridethrough.runtime.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.plan.SinkFormat;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.SinkTopicState;
 import dev.ridethrough.gateway.serving.StreamPosition;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -49,9 +53,9 @@ class SinkTopicTest {
   @Test
   void readsThePositionsOfEarlierReleasesWithoutChangingThem() throws Exception {
     try (SinkTopic topic = openTopic("upgraded")) {
-      storeMetadata("0", JOB_ID + ".c7.10000");
-      storeMetadata("1", JOB_ID + ".c3.10000");
-      storeMetadata("1.v2", JOB_ID + ".c9.20000.t21000");
+      storeMetadata("upgraded", "0", JOB_ID + ".c7.10000");
+      storeMetadata("upgraded", "1", JOB_ID + ".c3.10000");
+      storeMetadata("upgraded", "1.v2", JOB_ID + ".c9.20000.t21000");
       Map<Integer, StreamPosition> expected =
           Map.of(
               0,
@@ -90,6 +94,27 @@ class SinkTopicTest {
   }
 
   @Test
+  void countsAStoppedBrokerForTheReplicasOfAMissingTopic(@TempDir Path directory) throws Exception {
+    try (EmbeddedKafka otherKafka = new EmbeddedKafka(directory);
+        Admin otherAdmin = Admin.create(otherKafka.createSettings().createAdminProperties())) {
+      otherKafka.startBroker(1);
+      otherKafka.stopBroker(1);
+      while (otherAdmin.describeCluster().nodes().get().size() > 1) {
+        Thread.sleep(10);
+      }
+
+      openTopic(otherKafka, "outage").close();
+      while (!otherAdmin.listTopics().names().get().contains("outage")) {
+        Thread.sleep(10);
+      }
+
+      var description =
+          otherAdmin.describeTopics(List.of("outage")).allTopicNames().get().get("outage");
+      assertThat(description.partitions().getFirst().replicas()).hasSize(2);
+    }
+  }
+
+  @Test
   void findsTheLastMessagesOfItsJobAtAnyTimestampWithoutAGroupPosition() throws Exception {
     admin.createTopics(List.of(new NewTopic("shared", 2, (short) 1))).all().get();
     Map<String, Object> properties = kafka.createSettings().createProducerProperties();
@@ -120,6 +145,80 @@ class SinkTopicTest {
     }
   }
 
+  @Test
+  void commitsNothingToATopicThatWasRecreatedDuringTheSession(@TempDir Path directory)
+      throws Exception {
+    try (EmbeddedKafka otherKafka = new EmbeddedKafka(directory);
+        Admin otherAdmin = Admin.create(otherKafka.createSettings().createAdminProperties());
+        SinkTopic topic = openTopic(otherKafka, "recreated")) {
+      otherAdmin.deleteTopics(List.of("recreated")).all().get();
+      otherKafka.createTopic("recreated", 0);
+      otherKafka.createTopic("later", 0);
+      while (!otherAdmin.listTopics().names().get().contains("later")) {
+        Thread.sleep(10);
+      }
+
+      assertThatThrownBy(
+              () ->
+                  topic.writeResults(
+                      Collections.singletonList(null),
+                      Map.of("recreated", TopicPositions.START),
+                      (_, _, sender) ->
+                          sender.accept(new ProducerRecord<>("recreated", new byte[1]))))
+          .hasMessageContaining("topic=recreated was deleted");
+    }
+  }
+
+  @Test
+  void ignoresThePositionOfAnotherTopicId() throws Exception {
+    SinkPosition position = new SinkPosition(7, 0, 10_000);
+    var content = new TopicContent(new UUID(7, 7), SinkFormat.WINDOWS, Map.of(0, position), 0, 0);
+    try (SinkTopic topic = openTopic("successor")) {
+      storeMetadata(
+          "successor",
+          "v3",
+          PositionMetadata.formatPositions(new TopicPositions(position, position, content)));
+
+      assertThat(topic.readState("successor", 1, true, false).groupPosition())
+          .isEqualTo(SinkPosition.START);
+    }
+  }
+
+  @Test
+  void reportsDeletedMessagesUntilAnOperatorResetsTheGroup() throws Exception {
+    try (SinkTopic topic = openTopic("expired");
+        var producer =
+            new KafkaProducer<byte[], byte[]>(kafka.createSettings().createProducerProperties())) {
+      producer.send(new ProducerRecord<>("expired", new byte[1])).get();
+      assertThat(topic.readState("expired", 1, true, true).mayLackMessages()).isFalse();
+
+      admin
+          .deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+      assertThat(topic.readState("expired", 1, true, true).mayLackMessages()).isTrue();
+
+      storeMetadata("expired", "v3", "");
+      assertThat(topic.readState("expired", 1, true, true).mayLackMessages()).isFalse();
+    }
+  }
+
+  @Test
+  void marksOnlyTheTopicThatACancelledJobHasWritten() throws Exception {
+    try (SinkTopic topic = openTopic("replaced");
+        SinkTopic otherTopic = openTopic("untouched")) {
+      storeMetadata("replaced", "v3", "1.0.10000/1.0.10000");
+      List<UUID> retiredJobIds = List.of(new UUID(5, 5), JOB_ID);
+
+      topic.markRetiredJobs("replaced", retiredJobIds);
+      topic.markRetiredJobs("untouched", retiredJobIds);
+
+      assertThat(topic.readState("replaced", 1, true, true).reservedPosition())
+          .isEqualTo(TopicPositions.DIVERGED.reserved());
+      assertThat(otherTopic.readState("untouched", 1, false, false).groupPosition()).isNull();
+    }
+  }
+
   private static ProducerRecord<byte[], byte[]> createMessage(
       int partition, String queryId, long version) {
     String json =
@@ -137,9 +236,13 @@ class SinkTopicTest {
   }
 
   private static SinkTopic openTopic(String name) throws Exception {
+    return openTopic(kafka, name);
+  }
+
+  private static SinkTopic openTopic(EmbeddedKafka cluster, String name) throws Exception {
     SinkTopic topic =
         new SinkTopic(
-            kafka.createSettings(),
+            cluster.createSettings(),
             List.of(name),
             JOB_ID,
             SinkTopic.MAX_MESSAGE_BYTES,
@@ -148,11 +251,12 @@ class SinkTopicTest {
     return topic;
   }
 
-  private static void storeMetadata(String groupSuffix, String metadata) throws Exception {
+  private static void storeMetadata(String topic, String groupSuffix, String metadata)
+      throws Exception {
     admin
         .alterConsumerGroupOffsets(
             "ridethrough." + JOB_ID + ".sink." + groupSuffix,
-            Map.of(new TopicPartition("upgraded", 0), new OffsetAndMetadata(0, metadata)))
+            Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0, metadata)))
         .all()
         .get();
   }

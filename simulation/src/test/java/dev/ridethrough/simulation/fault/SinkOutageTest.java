@@ -186,9 +186,9 @@ class SinkOutageTest {
     long endMillis = scheduler.getEpochMillis() + seconds * 1_000L;
     var state =
         new SinkTopicState(
-            new UUID(1, 1), sinkPosition, SinkPosition.START, SinkPosition.START, Map.of());
+            new UUID(1, 1), sinkPosition, SinkPosition.START, SinkPosition.START, Map.of(), false);
     SinkSubscription.Target target =
-        callFeed((feed, callback) -> feed.openTarget("output", state, callback));
+        callFeed((feed, callback) -> feed.openTarget("output", state, false, callback));
     SinkSubscription subscription = SinkSubscription.fromTargets(Map.of("output", target), null);
     while (scheduler.getEpochMillis() < endMillis) {
       subscription = commitBatch(subscription);

@@ -19,6 +19,7 @@ class KafkaRowSinkIT {
   private static final String SOURCE =
       """
       SET 'pipeline.name' = '%1$s';
+      SET 'results.kafka.format' = 'rows';
       CREATE TABLE events (id BIGINT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
         WITH ('allowed_lateness' = '1h', 'revision_interval' = '1s');
       CREATE MATERIALIZED VIEW unwritten AS SELECT COUNT(*) AS n
