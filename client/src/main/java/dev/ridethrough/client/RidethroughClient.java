@@ -83,7 +83,7 @@ public final class RidethroughClient {
         gateways, preferredIndex, cachedJobIds, fixedJobId, instanceId.toString());
   }
 
-  /** Returns once the producer holds the job's open windows. */
+  /** Returns once the producer holds the windows that the job's time has not passed. */
   public Producer createProducer(ProducerOptions options) {
     return new Producer(this, options);
   }
@@ -290,7 +290,7 @@ public final class RidethroughClient {
     registerProducer(job, producerId, watermark);
   }
 
-  /** Without a watermark, a new producer holds every open window until it has one. */
+  /** Without a watermark, a new producer holds windows until it has one. */
   void registerProducer(String job, String producerId, @Nullable Instant watermark) {
     sendProducerRequest(job, () -> createProducerHeaders(producerId, watermark), new byte[0])
         .requireSuccess();

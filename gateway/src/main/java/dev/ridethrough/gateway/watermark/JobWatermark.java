@@ -166,8 +166,11 @@ public final class JobWatermark {
   }
 
   public long computeWatermark(long clockMillis) {
-    long unheldMillis = Math.min(computeProgress(clockMillis), clockMillis - getDelayMillis());
-    return Math.max(forcedMillis, Math.min(unheldMillis, getHoldMillis()));
+    return Math.max(forcedMillis, Math.min(computeUnheldWatermark(clockMillis), getHoldMillis()));
+  }
+
+  long computeUnheldWatermark(long clockMillis) {
+    return Math.min(computeProgress(clockMillis), clockMillis - getDelayMillis());
   }
 
   /** Returns the producer or source topic that limits the watermark, if any does. */

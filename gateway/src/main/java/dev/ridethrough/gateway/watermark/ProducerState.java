@@ -156,6 +156,14 @@ public final class ProducerState {
     }
   }
 
+  /** Until its first batch is answered, that batch may have records of any open window. */
+  void announceSequence(long sequence, long closingMillis) {
+    if (origin == WatermarkOrigin.PROVISIONAL && run.getNextSequence() == 0) {
+      watermarkMillis = Math.min(watermarkMillis, closingMillis);
+    }
+    run.announceSequence(sequence);
+  }
+
   void applyCommit(
       ProducerHeaders headers, Commit commit, JobWatermark jobWatermark, long closingMillis) {
     EventTimeSummary summary = commit.summary();

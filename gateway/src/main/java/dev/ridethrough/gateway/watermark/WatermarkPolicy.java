@@ -147,8 +147,9 @@ public final class WatermarkPolicy {
 
   private void observeCommand(LedgerCommand command, CommandOutcome outcome, long clockMillis) {
     switch (command) {
-      case Commit commit -> observeCommit(commit, outcome);
-      case LedgerCommand.CommitSource source -> observeCommit(source.commit(), outcome);
+      case Commit commit -> observeCommit(commit, outcome, clockMillis);
+      case LedgerCommand.CommitSource source ->
+          observeCommit(source.commit(), outcome, clockMillis);
       case LedgerCommand.RenewProducer(ProducerKey key) -> {
         if (producers.registerProducer(key, closingMillis) instanceof ProducerState producer) {
           producer.restartTimeout(time.getActiveMillis());
@@ -156,7 +157,7 @@ public final class WatermarkPolicy {
       }
       case LedgerCommand.AnnounceSequence(ProducerKey key, long sequence) -> {
         if (producers.registerProducer(key, closingMillis) instanceof ProducerState producer) {
-          producer.getRun().announceSequence(sequence);
+          producer.announceSequence(sequence, closingMillis);
         }
       }
       // The producers of a removed gateway need time to find another.
@@ -172,7 +173,7 @@ public final class WatermarkPolicy {
     }
   }
 
-  private void observeCommit(Commit commit, CommandOutcome outcome) {
+  private void observeCommit(Commit commit, CommandOutcome outcome, long clockMillis) {
     ProducerHeaders headers = commit.producer();
     if (commit.summary() != null && outcome != CommandOutcome.SUPERSEDED) {
       TimeRanges newPanes =
@@ -180,11 +181,22 @@ public final class WatermarkPolicy {
       watermark.addBatch(commit.summary(), newPanes, headers);
     }
     if (headers != null
-        && producers.registerProducer(headers.getKey(), closingMillis)
+        && producers.registerProducer(
+                headers.getKey(), findInitialHold(commit, headers, clockMillis))
             instanceof ProducerState producer) {
       producer.applyCommit(headers, commit, watermark, closingMillis);
       producers.addDeclaredWatermark(producer.getDeclaredWatermarkMillis());
     }
+  }
+
+  /**
+   * A bare registration precedes its producer's records. If it held the windows that only other
+   * producers keep open, overlapping short-lived producers would pass one hold on for ever.
+   */
+  private long findInitialHold(Commit commit, ProducerHeaders headers, long clockMillis) {
+    return headers.sequence() == null && commit.summary() == null
+        ? Math.max(closingMillis, watermark.computeUnheldWatermark(clockMillis))
+        : closingMillis;
   }
 
   private void decideWatermark(long timeMillis) {

@@ -148,6 +148,38 @@ class ProducerProgressTest {
         .isEqualTo(Instant.ofEpochMilli(HISTORY_MILLIS + 40_000));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "mode: live"})
+  void closesWindowsWhileShortLivedProducersOverlap(String sourceSetting) {
+    fixture = new IngestFixture(1, IngestFixture.planJob(sourceSetting, 1));
+    for (int index = 0; index < 60; index++) {
+      fixture.postRows(new ProducerHeaders("p" + (index + 2), null, null));
+      fixture.scheduler.runFor(300);
+      assertThat(
+              fixture.postRows(createHeaders("p" + index, 0), fixture.scheduler.getEpochMillis()))
+          .isEmpty();
+      deleteProducer(new ProducerKey("p" + index));
+    }
+
+    assertThat(fixture.runAndGetSealed(0))
+        .isGreaterThan(fixture.scheduler.getEpochMillis() - 4_000);
+  }
+
+  @Test
+  void holdsEveryOpenWindowOnceFirstBatchOfRegisteredProducerIsInFlight() {
+    fixture.postHeartbeat("slow", HISTORY_MILLIS);
+    fixture.postHeartbeat("fast", HISTORY_MILLIS + 60_000);
+    fixture.postRows(new ProducerHeaders("a", null, null));
+    ProducerHeaders headers = createNextHeaders();
+    fixture.callGateway(
+        0, (gateway, _) -> gateway.service().registerRequest(JOB_ID, headers, true));
+    fixture.scheduler.runFor(200);
+    deleteProducer(new ProducerKey("slow"));
+    fixture.scheduler.runFor(500);
+
+    assertThat(fixture.postHistory(headers, 21, 22)).isEmpty();
+  }
+
   @Test
   void holdsOpenWindowsForProducerThatRegistersWithoutWatermark() {
     fixture.postRows(new ProducerHeaders("a", null, null));
