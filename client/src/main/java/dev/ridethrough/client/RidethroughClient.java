@@ -272,10 +272,27 @@ public final class RidethroughClient {
    * often it is sent, it applies once. The reply has "accepted" and "effective_at".
    */
   public JsonNode changeTable(String job, String table, EncodedBatch batch, boolean deletes) {
+    return postTableRows(job, table, batch, deletes ? "?action=delete" : "");
+  }
+
+  /**
+   * The same for one part of a load, whose batches have their own producer ID and consecutive
+   * sequences from 0. In a table with valid_from, all parts apply with the last one.
+   */
+  public JsonNode loadTablePart(
+      String job, String table, EncodedBatch batch, boolean deletes, boolean isLast) {
+    return postTableRows(
+        job,
+        table,
+        batch,
+        (isLast ? "?part=last" : "?part=more") + (deletes ? "&action=delete" : ""));
+  }
+
+  private JsonNode postTableRows(String job, String table, EncodedBatch batch, String query) {
     Map<String, String> headers = createProducerHeaders(batch.producerId(), null);
     headers.put("Producer-Sequence", Long.toString(batch.sequence()));
     headers.put("Content-Type", batch.contentType());
-    String path = ApiRequest.formatTablePath(job, table) + (deletes ? "?action=delete" : "");
+    String path = ApiRequest.formatTablePath(job, table) + query;
     Response response =
         sendToJob(
                 job,

@@ -38,9 +38,10 @@ final class AvroReader {
     this.target = target;
   }
 
-  static FieldReader compileSchema(Schema schema, RecordTarget target) {
+  /** {@code path} is empty for a record, and else the column of a single value. */
+  static FieldReader compileSchema(Schema schema, String path, RecordTarget target) {
     AvroReader compiler = new AvroReader(target);
-    FieldReader fields = compiler.compileValue(schema, "");
+    FieldReader fields = compiler.compileValue(schema, path);
     return target.createRecordReader(
         input -> {
           compiler.remainingValueCount = MAX_VALUES_PER_BYTE * (input.getRemainingBytes() + 64L);

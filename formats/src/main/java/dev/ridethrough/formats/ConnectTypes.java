@@ -48,6 +48,17 @@ public final class ConnectTypes {
     isEmpty = !isEnvelope && !containsType(root);
   }
 
+  /** Returns the types of a record whose only field is this one's value at {@code path}. */
+  ConnectTypes selectValue(String path, String fieldName) {
+    FieldType type = findType(path);
+    if (type.equals(FieldType.PLAIN)) {
+      return NONE;
+    }
+    ConnectTypes selected = fromEnvelopeSchema(NONE.root);
+    selected.typesByPath.put(fieldName, type);
+    return selected;
+  }
+
   /** Reads a JSON Schema, in which a type's name is its title. */
   static ConnectTypes fromJsonSchema(JsonNode schema) {
     return new ConnectTypes(schema, false);

@@ -50,14 +50,18 @@ public record InputSchema(
 
   /** Returns the schema of a table's rows or, if {@code isKeyOnly}, of their keys. */
   public static InputSchema fromTable(TablePlan table, boolean isKeyOnly) {
-    SourcePlan source = table.createParserSource(isKeyOnly);
+    return fromTableSource(table.createParserSource(isKeyOnly));
+  }
+
+  /** {@code source} is from a {@link TablePlan}. */
+  public static InputSchema fromTableSource(SourcePlan source) {
     int columnCount = source.columns().size();
     EpochRules rules =
         new EpochRules(
             0,
             InputEpoch.CURRENT_PARSER_VERSION,
             IntStream.range(0, columnCount).boxed().collect(Collectors.toSet()),
-            table.optionalColumns(),
+            source.optionalColumns(),
             source.textFormat().roundedColumns(),
             PaneLayout.createUniform(1),
             true);

@@ -11,7 +11,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Parses Kafka messages to one row each. A message is a JSON object, or has the framing of a schema
@@ -21,12 +27,20 @@ import org.jspecify.annotations.Nullable;
 public final class MessageParser {
   public static final String SCHEMA_ID_HEADER = "__value_schema_id";
 
+  public static final String KEY_SCHEMA_ID_HEADER = "__key_schema_id";
+
   /** {@link #formatMessage} needs at most this many bytes of a message. */
   public static final int MAX_FORMATTED_BYTES = 4 * RowBatch.MAX_ROW_TEXT_LENGTH;
+
+  static final String COMPOSITE_KEY_ERROR = "it is not a single value";
 
   private static final int ID_FRAME_BYTES = 1 + Integer.BYTES;
   private static final int GUID_FRAME_BYTES = 1 + 2 * Long.BYTES;
   private static final int MAX_CACHED_READERS = 256;
+
+  private static final int MAX_KEY_DEPTH = 16;
+  private static final ObjectReader KEY_READER =
+      JsonMapper.shared().reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   /** Adds one row for the bytes after the framing. */
   private interface PayloadParser {
@@ -39,7 +53,19 @@ public final class MessageParser {
   private final ColumnVector[] textVectors;
   private final Map<SchemaId, PayloadParser> parsersBySchemaId = new HashMap<>();
 
+  /** The column of a message key's only value; empty in a parser of records. */
+  private final String keyColumnName;
+
   public MessageParser(InputSchema schema, int expectedCount, @Nullable SchemaResolver registry) {
+    this(schema, expectedCount, registry, "");
+  }
+
+  private MessageParser(
+      InputSchema schema,
+      int expectedCount,
+      @Nullable SchemaResolver registry,
+      String keyColumnName) {
+    this.keyColumnName = keyColumnName;
     this.registry = registry;
     builder = new BatchBuilder(schema, expectedCount);
     json = new JsonRecordParser(builder, true);
@@ -50,9 +76,21 @@ public final class MessageParser {
             .toArray(ColumnVector[]::new);
   }
 
-  /** Returns a message for the list of rejected records: in Base64 if it is framed. */
-  public static String formatMessage(byte[] bytes, int start, int end) {
-    return isFramed(bytes, start, end)
+  /**
+   * Returns a parser of message keys, for a {@code schema} with one column. A key is one value,
+   * which may be inside records of one field with any name, or the payload of a Connect envelope.
+   */
+  public static MessageParser createKeyParser(
+      InputSchema schema, @Nullable SchemaResolver registry) {
+    return new MessageParser(schema, 0, registry, schema.source().columns().getFirst().name());
+  }
+
+  /**
+   * Returns a message for the list of rejected records: in Base64 if it is framed, or {@code
+   * hasSchemaHeader}.
+   */
+  public static String formatMessage(byte[] bytes, int start, int end, boolean hasSchemaHeader) {
+    return hasSchemaHeader || isFramed(bytes, start, end)
         ? Base64.getEncoder().encodeToString(Arrays.copyOfRange(bytes, start, end))
         : Utf8.decodeRecord(bytes, start, end);
   }
@@ -74,7 +112,9 @@ public final class MessageParser {
   /** The same for a message whose framing is in the header {@link #SCHEMA_ID_HEADER}. */
   public void parseMessage(byte[] frame, byte[] bytes, int start, int end) {
     if (!isFramed(frame, 0, frame.length)) {
-      rejectMessage("the header " + SCHEMA_ID_HEADER + " has no schema ID");
+      rejectMessage(
+          "the header %s has no schema ID"
+              .formatted(keyColumnName.isEmpty() ? SCHEMA_ID_HEADER : KEY_SCHEMA_ID_HEADER));
       return;
     }
     ByteBuffer message = ByteBuffer.allocate(frame.length + end - start);
@@ -116,6 +156,8 @@ public final class MessageParser {
   private void parseJson(byte[] bytes, int start, int end, ConnectTypes types) {
     if (start == end) {
       rejectMessage("the message has no value");
+    } else if (!keyColumnName.isEmpty()) {
+      parseJsonKey(bytes, start, end, types);
     } else {
       json.parseRecord(
           bytes,
@@ -123,6 +165,48 @@ public final class MessageParser {
           end,
           types);
     }
+  }
+
+  private void parseJsonKey(byte[] bytes, int start, int end, ConnectTypes schemaTypes) {
+    JsonNode value;
+    try {
+      value = KEY_READER.readTree(bytes, start, end - start);
+    } catch (JacksonException _) {
+      rejectMessage("it is not valid JSON");
+      return;
+    }
+    ConnectTypes types = schemaTypes;
+    String path = "";
+    if (value.size() == 2 && value.has("schema") && value.has("payload")) {
+      types = ConnectTypes.fromEnvelopeSchema(value.path("schema"));
+      path = "payload";
+      value = value.path(path);
+    }
+    while (value.isObject() && value.size() == 1) {
+      path = RecordTarget.joinPath(path, value.propertyNames().iterator().next());
+      value = value.iterator().next();
+    }
+    types = types.selectValue(path, keyColumnName);
+    if (value.isContainer() && types.isEmpty()) {
+      rejectMessage(COMPOSITE_KEY_ERROR);
+      return;
+    }
+    byte[] record = JsonMapper.shared().writeValueAsBytes(Map.of(keyColumnName, value));
+    json.parseRecord(record, 0, record.length, types);
+  }
+
+  /** A record of one field has the same encoding as that field. The depth ends a recursive type. */
+  private Schema unwrapKey(Schema schema) {
+    Schema type = schema;
+    for (int depth = 0;
+        !keyColumnName.isEmpty()
+            && depth < MAX_KEY_DEPTH
+            && type.getType() == Schema.Type.RECORD
+            && type.getFields().size() == 1;
+        depth++) {
+      type = type.getFields().getFirst().schema();
+    }
+    return type;
   }
 
   private PayloadParser findParser(SchemaId schemaId) {
@@ -147,9 +231,12 @@ public final class MessageParser {
       case WriterSchema.Json(ConnectTypes types) ->
           (bytes, start, end) -> parseJson(bytes, start, end, types);
       case WriterSchema.Avro avro ->
-          wrapReader(AvroReader.compileSchema(avro.schema(), new RecordTarget(builder)), schemaId);
+          wrapReader(
+              AvroReader.compileSchema(
+                  unwrapKey(avro.schema()), keyColumnName, new RecordTarget(builder)),
+              schemaId);
       case WriterSchema.Protobuf protobuf ->
-          wrapReader(ProtobufReader.compileFile(protobuf.file(), builder), schemaId);
+          wrapReader(ProtobufReader.compileFile(protobuf.file(), keyColumnName, builder), schemaId);
     };
   }
 

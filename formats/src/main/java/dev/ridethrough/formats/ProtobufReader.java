@@ -82,14 +82,23 @@ final class ProtobufReader implements FieldReader {
     type.getRealOneofs().forEach(oneof -> addOneof(oneof.getFields(), paths));
   }
 
-  /** Returns a reader of the registry's message indexes, and of the message that they select. */
-  static FieldReader compileFile(FileDescriptor file, BatchBuilder builder) {
+  /**
+   * Returns a reader of the registry's message indexes, and of the message that they select. {@code
+   * path} is empty for a record, and else the column of the message's only field.
+   */
+  static FieldReader compileFile(FileDescriptor file, String path, BatchBuilder builder) {
     Map<Descriptor, FieldReader> readers = new HashMap<>();
     List<Descriptor> topLevelTypes = file.getMessageTypes();
     Function<Descriptor, FieldReader> compiler =
         type -> {
           RecordTarget target = new RecordTarget(builder);
-          return target.createRecordReader(compileMessage(type, "", target));
+          if (!path.isEmpty() && type.getFields().size() != 1) {
+            return FieldReader.createRefusal(MessageParser.COMPOSITE_KEY_ERROR);
+          }
+          return target.createRecordReader(
+              path.isEmpty()
+                  ? compileMessage(type, "", target)
+                  : new ProtobufReader(type, _ -> path, target));
         };
     return input -> {
       // The usual indexes, [0], are written as a count of 0, which also reads as that index.

@@ -7,6 +7,7 @@ import dev.ridethrough.core.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,9 @@ final class SettingChanges {
                   Objects.requireNonNull(plan.resultSink()).bootstrapServers(), DEFAULT_TEXT));
     }
     settings.compareSetting("tables", plan -> TablePlan.listNames(plan.tables()));
+    for (int index = 0; index < current.tables().size(); index++) {
+      settings.compareTable(index);
+    }
     return List.copyOf(settings.changes);
   }
 
@@ -96,15 +100,28 @@ final class SettingChanges {
                   Objects.requireNonNull(plan.source().lateness()).revisionIntervalMillis()));
     }
     if (current.source().kafka() != null) {
-      compareKafkaSetting("compacted", KafkaEndpoint::compacted);
-      compareKafkaSetting("subject", kafka -> Objects.toString(kafka.subject(), DEFAULT_TEXT));
-      compareKafkaSetting("unknown_schema", kafka -> Settings.formatChoice(kafka.unknownSchema()));
+      compareKafkaSettings("source", plan -> plan.source().kafka());
     }
   }
 
-  private void compareKafkaSetting(String key, Function<KafkaEndpoint, Object> getter) {
-    compareSetting(
-        "source.kafka." + key, plan -> getter.apply(Objects.requireNonNull(plan.source().kafka())));
+  private void compareTable(int index) {
+    TablePlan table = current.tables().get(index);
+    if (table.kafka() != null) {
+      compareKafkaSettings("tables." + table.name(), plan -> plan.tables().get(index).kafka());
+    }
+  }
+
+  private void compareKafkaSettings(
+      String section, Function<JobPlan, @Nullable KafkaEndpoint> selector) {
+    BiConsumer<String, Function<KafkaEndpoint, Object>> comparison =
+        (key, getter) ->
+            compareSetting(
+                section + ".kafka." + key,
+                plan -> getter.apply(Objects.requireNonNull(selector.apply(plan))));
+    comparison.accept("compacted", KafkaEndpoint::compacted);
+    comparison.accept("subject", kafka -> Objects.toString(kafka.subject(), DEFAULT_TEXT));
+    comparison.accept("unknown_schema", kafka -> Settings.formatChoice(kafka.unknownSchema()));
+    comparison.accept("skip_invalid", kafka -> kafka.skipInvalid() != null);
   }
 
   private void compareSetting(String key, Function<JobPlan, Object> getter) {

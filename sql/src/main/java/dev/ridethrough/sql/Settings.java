@@ -147,7 +147,8 @@ public final class Settings {
     return name;
   }
 
-  private static KafkaEndpoint readKafkaKeys(DefinitionValue value) {
+  /** The caller has checked the keys. */
+  static KafkaEndpoint readKafkaKeys(DefinitionValue value) {
     String name = readTopicName(value.getChild("topic"));
     Optional<String> registryUrls =
         value.findChild("schema_registry").map(Settings::readRegistryUrls);
@@ -174,7 +175,12 @@ public final class Settings {
             .findChild("unknown_schema")
             .map(action -> readChoice(action, UnknownSchemaAction.values()))
             .orElse(UnknownSchemaAction.PAUSE),
-        null);
+        null,
+        value
+            .findChild("skip_invalid")
+            .map(Settings::readBoolean)
+            .filter(isSet -> isSet)
+            .orElse(null));
   }
 
   private static String readSubject(DefinitionValue value) {

@@ -46,8 +46,12 @@ final class TableSection {
           int index = TablePlan.findIndex(runningTables, name);
           if (index < 0) {
             tables.add(table);
-          } else if (runningTables.get(index).withState(false, false).equals(table)) {
-            tables.set(index, runningTables.get(index));
+          } else if (runningTables
+              .get(index)
+              .withUpdatableSettings(table)
+              .withState(false, false)
+              .equals(table)) {
+            tables.set(index, runningTables.get(index).withUpdatableSettings(table));
           } else {
             throw value.createError(
                 "an update cannot change a table; add one with another name, load it, and then"
@@ -162,13 +166,15 @@ final class TableSection {
             .findChild("kafka")
             .map(
                 value ->
-                    Settings.readKafkaSource(
+                    Settings.readKafkaKeys(
                         value.checkKeys(
                             "topic",
                             "bootstrap_servers",
                             "schema_registry",
                             "subject",
-                            "unknown_schema")))
+                            "unknown_schema",
+                            "compacted",
+                            "skip_invalid")))
             .orElse(null);
     return new TablePlan(
         name, columns, keyIndex, validFromIndex, false, kafka, format, optionalColumns, false);

@@ -75,6 +75,7 @@ class SourceSettingsTest {
                 "s",
                 true,
                 UnknownSchemaAction.REJECT,
+                null,
                 null));
   }
 

@@ -25,7 +25,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Sends files to a table in requests of a few MB. Later rows win, so one request is in flight while
- * the next is read. The load stops before the request with the first invalid row.
+ * the next is read. The load stops before the request with the first invalid row. An empty request
+ * ends it.
  */
 public final class TableLoader {
   private static final int BATCH_BYTES = 4 << 20;
@@ -60,22 +61,30 @@ public final class TableLoader {
 
   /** Throws {@link ConfigurationException}, which tells how many rows were loaded before. */
   public Report loadFiles(List<InputFile> files) {
-    for (InputFile file : files) {
-      try (InputStream input = file.openStream(_ -> {})) {
-        readFile(file, input);
-        sender.awaitCompletion();
-      } catch (IOException | MalformedBatchException | ClientException cause) {
-        sender.close();
-        throw new ConfigurationException(
-            String.format(
-                Locale.ROOT,
-                "%s: %s. %,d rows before it were %s; it is safe to run the command again",
-                file.path(),
-                cause.getMessage(),
-                report.rowCount,
-                deletes ? "deleted" : "loaded"),
-            cause);
+    String subject = "table=" + table.name();
+    try {
+      for (InputFile file : files) {
+        subject = file.path().toString();
+        try (InputStream input = file.openStream(_ -> {})) {
+          readFile(file, input);
+          sender.awaitCompletion();
+        }
       }
+      sendBody(InputFormat.NDJSON, new byte[0], true);
+      sender.awaitCompletion();
+    } catch (IOException | MalformedBatchException | ClientException cause) {
+      sender.close();
+      String verb = deletes ? "deleted" : "loaded";
+      throw new ConfigurationException(
+          "%s: %s. %s; it is safe to run the command again"
+              .formatted(
+                  subject,
+                  cause.getMessage(),
+                  table.validFromIndex() == null
+                      ? String.format(
+                          Locale.ROOT, "%,d rows before it were %s", report.rowCount, verb)
+                      : "The rows of this table are %s all together or not at all".formatted(verb)),
+          cause);
     }
     return report;
   }
@@ -84,19 +93,19 @@ public final class TableLoader {
     if (file.format() == InputFormat.ARROW) {
       for (ArrowStreamSplitter splitter = new ArrowStreamSplitter(input, BATCH_BYTES);
           splitter.hasNextPart(); ) {
-        sendBody(InputFormat.ARROW, splitter.readPart());
+        sendBody(InputFormat.ARROW, splitter.readPart(), false);
       }
     } else {
       new TextFile(file.format()).readRecords(input);
     }
   }
 
-  private void sendBody(InputFormat format, byte[] body) {
+  private void sendBody(InputFormat format, byte[] body, boolean isLast) {
     EncodedBatch batch =
         new EncodedBatch(producerId, nextSequence++, null, format.getMediaType(), body);
     sender.startTask(
         () -> {
-          JsonNode reply = client.changeTable(job, table.name(), batch, deletes);
+          JsonNode reply = client.loadTablePart(job, table.name(), batch, deletes, isLast);
           Set<String> warnings = new TreeSet<>(report.warnings);
           reply.path("warnings").forEach(warning -> warnings.add(warning.asString()));
           report =
@@ -150,7 +159,8 @@ public final class TableLoader {
       if (records.size() > 0) {
         sendBody(
             format == InputFormat.CSV ? InputFormat.CSV : InputFormat.NDJSON,
-            records.toByteArray());
+            records.toByteArray(),
+            false);
         records.reset();
       }
     }

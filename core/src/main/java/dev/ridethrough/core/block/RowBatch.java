@@ -154,7 +154,7 @@ public final class RowBatch {
       String message =
           source.columns().get(source.partitionKeyIndex()).name()
               + " is the primary key and must not be NULL or missing";
-      IntStream.range(0, keys.hasNulls() ? rowCount : 0)
+      IntStream.range(0, keys.hasNulls() && !source.allowsNullKey() ? rowCount : 0)
           .filter(keys::isNull)
           .forEach(row -> rejectRow(row, message));
       return;

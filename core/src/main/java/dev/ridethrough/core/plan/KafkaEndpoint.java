@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param compacted true if the job file declares that the source's offsets may have gaps
  * @param queryTopics the topic of each query that a sink writes, by the query's name; null if it
  *     writes all queries to {@code topic}
+ * @param skipInvalid true if a table accepts the loss of an invalid message, and otherwise null
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record KafkaEndpoint(
@@ -35,7 +36,8 @@ public record KafkaEndpoint(
     @Nullable String subject,
     Boolean compacted,
     UnknownSchemaAction unknownSchema,
-    @Nullable SortedMap<String, String> queryTopics) {
+    @Nullable SortedMap<String, String> queryTopics,
+    @Nullable Boolean skipInvalid) {
   /** Applies the defaults of the fields that a plan before format version 4 lacks. */
   public KafkaEndpoint {
     compacted = Objects.requireNonNullElse(compacted, false);
@@ -59,6 +61,7 @@ public record KafkaEndpoint(
         null,
         false,
         UnknownSchemaAction.PAUSE,
+        null,
         null);
   }
 
@@ -79,7 +82,27 @@ public record KafkaEndpoint(
         updated.subject,
         updated.compacted,
         updated.unknownSchema,
-        queryTopics);
+        queryTopics,
+        updated.skipInvalid);
+  }
+
+  /** Returns the endpoint whose subject is that of the message keys, in the same context. */
+  public KafkaEndpoint selectKeySubject() {
+    String context =
+        subject != null && subject.startsWith(":.") ? ":" + subject.split(":", -1)[1] + ":" : "";
+    return new KafkaEndpoint(
+        topic,
+        bootstrapServers,
+        idleTimeoutMillis,
+        start,
+        schemaRegistry,
+        requiresTimeZone,
+        end,
+        context + topic + "-key",
+        compacted,
+        unknownSchema,
+        queryTopics,
+        skipInvalid);
   }
 
   /** Returns a sink that writes only the queries of {@code topicsByQuery}, which is not empty. */
@@ -96,7 +119,8 @@ public record KafkaEndpoint(
         null,
         false,
         UnknownSchemaAction.PAUSE,
-        topicsByQuery);
+        topicsByQuery,
+        null);
   }
 
   public List<String> listTopics() {

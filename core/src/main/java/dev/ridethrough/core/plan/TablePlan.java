@@ -3,6 +3,7 @@ package dev.ridethrough.core.plan;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,11 @@ public record TablePlan(
     return columns.get(primaryKeyIndex);
   }
 
+  @JsonIgnore
+  public long getMaxKeyCount() {
+    return partitioned ? MAX_PARTITIONED_KEY_COUNT : MAX_COPIED_KEY_COUNT;
+  }
+
   public TablePlan withState(boolean isPartitioned, boolean isRemoved) {
     return new TablePlan(
         name,
@@ -64,6 +70,43 @@ public record TablePlan(
         textFormat,
         optionalColumns,
         isRemoved);
+  }
+
+  /** Returns this table with those settings of {@code updated} that an update may change. */
+  public TablePlan withUpdatableSettings(TablePlan updated) {
+    return new TablePlan(
+        name,
+        columns,
+        primaryKeyIndex,
+        validFromIndex,
+        partitioned,
+        kafka == null || updated.kafka == null ? kafka : kafka.withUpdatableSettings(updated.kafka),
+        textFormat,
+        optionalColumns,
+        removed);
+  }
+
+  /**
+   * Returns a source that serves only to parse the values of Kafka messages. They may lack the
+   * primary key, and {@code extraColumns}, which follow the table's.
+   */
+  public SourcePlan createMessageSource(List<Column> extraColumns) {
+    Stream<String> addedNames =
+        Stream.concat(Stream.of(getKeyColumn()), extraColumns.stream()).map(Column::name);
+    return new SourcePlan(
+        name,
+        Stream.concat(columns.stream(), extraColumns.stream()).toList(),
+        primaryKeyIndex,
+        NO_EVENT_TIME,
+        0,
+        0,
+        0,
+        textFormat,
+        kafka,
+        null,
+        null,
+        Stream.concat(optionalColumns.stream(), addedNames).toList(),
+        true);
   }
 
   /** Returns a source that serves only to parse rows or, if {@code isKeyOnly}, their keys. */

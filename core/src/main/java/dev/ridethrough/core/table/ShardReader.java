@@ -237,6 +237,13 @@ public final class ShardReader<S extends TableSink> {
       for (long offset : change.offsets()) {
         steps.add(() -> applyRows(changeRows, offset, change.effectiveMillis(), sinks));
       }
+      if (changeRows.get(change.offsets().getFirst()) instanceof TableRecord.Rows first
+          && first.isReplacementMarker()) {
+        sinks.forEach(
+            sink ->
+                steps.add(
+                    () -> sink.finishReplacement(first.tableIndex(), change.effectiveMillis())));
+      }
     }
     steps.add(
         () -> {
@@ -259,6 +266,10 @@ public final class ShardReader<S extends TableSink> {
       throw new FormatException(
           "a table shard has no rows at offset=%d, which a record before nextOffset=%d lists"
               .formatted(offset, nextOffset));
+    }
+    if (rows.isReplacementMarker()) {
+      sinks.forEach(sink -> sink.startReplacement(rows.tableIndex(), effectiveMillis));
+      return;
     }
     TablePlan table = planSupplier.get().tables().get(rows.tableIndex());
     Block block = PlainBlocks.decodeBlock(TableShards.listStoredColumns(table), rows.block());

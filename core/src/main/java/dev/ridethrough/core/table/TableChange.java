@@ -8,8 +8,10 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.TablePlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,6 +33,30 @@ public record TableChange(int tableIndex, int rowCount, List<List<byte[]>> recor
                     row, "its values exceed %d bytes".formatted(PlainBlocks.MAX_ROW_BYTES)));
   }
 
+  /** Returns a change without rows. */
+  public static TableChange createEmpty(JobPlan plan, int tableIndex) {
+    return new TableChange(
+        tableIndex, 0, Collections.nCopies(TableShards.fromPlan(plan).getShardCount(), List.of()));
+  }
+
+  /** Returns the start of a change that deletes every key for which it has no later row. */
+  public static TableChange encodeReplacement(JobPlan plan, int tableIndex) {
+    TableShards shards = TableShards.fromPlan(plan);
+    boolean isPartitioned = plan.tables().get(tableIndex).partitioned();
+    List<byte[]> marker =
+        List.of(TableRecord.Rows.createReplacementMarker(tableIndex).encodeRecord());
+    return new TableChange(
+        tableIndex,
+        0,
+        IntStream.range(0, shards.getShardCount())
+            .mapToObj(
+                shard ->
+                    isPartitioned == (shard == shards.getCopiedShard())
+                        ? List.<byte[]>of()
+                        : marker)
+            .toList());
+  }
+
   /** Encodes the deletion of {@code keys}, none of which is NULL. */
   public static TableChange encodeDeletion(JobPlan plan, int tableIndex, ColumnVector keys) {
     TablePlan table = plan.tables().get(tableIndex);
@@ -47,9 +73,19 @@ public record TableChange(int tableIndex, int rowCount, List<List<byte[]>> recor
   /** {@code columns} are the table's. No key is NULL, and a deletion has no other value. */
   public static TableChange encodeChange(
       JobPlan plan, int tableIndex, List<ColumnVector> columns, IntPredicate isDeletion) {
+    return encodeChange(plan, tableIndex, columns, isDeletion, _ -> 0);
+  }
+
+  /** In a table with valid_from, a deletion does not apply before its {@code deletionMillis}. */
+  public static TableChange encodeChange(
+      JobPlan plan,
+      int tableIndex,
+      List<ColumnVector> columns,
+      IntPredicate isDeletion,
+      IntToLongFunction deletionMillis) {
     TablePlan table = plan.tables().get(tableIndex);
     TableShards shards = TableShards.fromPlan(plan);
-    List<ColumnVector> stored = appendStoredColumns(table, columns, isDeletion);
+    List<ColumnVector> stored = appendStoredColumns(table, columns, isDeletion, deletionMillis);
     int partitionCount = shards.getPartitionCount(table);
     int[] partitions =
         PlainBlocks.computePartitions(columns.get(table.primaryKeyIndex()), partitionCount);
@@ -74,7 +110,10 @@ public record TableChange(int tableIndex, int rowCount, List<List<byte[]>> recor
   }
 
   private static List<ColumnVector> appendStoredColumns(
-      TablePlan table, List<ColumnVector> columns, IntPredicate isDeletion) {
+      TablePlan table,
+      List<ColumnVector> columns,
+      IntPredicate isDeletion,
+      IntToLongFunction deletionMillis) {
     int rowCount = columns.getFirst().getRowCount();
     List<ColumnVector> stored = new ArrayList<>(columns);
     TableShards.listStoredColumns(table).stream()
@@ -86,9 +125,13 @@ public record TableChange(int tableIndex, int rowCount, List<List<byte[]>> recor
       stored
           .get(columns.size())
           .appendLong(
-              validFromIndex == null || deletes
+              validFromIndex == null
                   ? 0
-                  : Math.max(0, columns.get(validFromIndex).getLong(row)));
+                  : Math.max(
+                      0,
+                      deletes
+                          ? deletionMillis.applyAsLong(row)
+                          : columns.get(validFromIndex).getLong(row)));
       stored.getLast().appendLong(deletes ? 1 : 0);
     }
     return stored;

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * gateway appends a {@link Publication} to every shard. A record may be stored more than once.
  */
 public sealed interface TableRecord {
-  int VERSION = 1;
+  int VERSION = 2;
+
+  /** Only a replacement marker needs a later one. */
+  int FIRST_VERSION = 1;
+
   int ROWS_TAG = 1;
   int PUBLICATION_TAG = 2;
   int SNAPSHOT_TAG = 3;
@@ -29,7 +33,16 @@ public sealed interface TableRecord {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Rows(int tableIndex, @Nullable Integer snapshotPartition, byte[] block)
-      implements TableRecord {}
+      implements TableRecord {
+    /** Returns the first record of a change that replaces all rows of a table. It has no block. */
+    static Rows createReplacementMarker(int tableIndex) {
+      return new Rows(tableIndex, null, new byte[0]);
+    }
+
+    public boolean isReplacementMarker() {
+      return block.length == 0;
+    }
+  }
 
   /**
    * The part of one committed change that is in one shard.
@@ -87,7 +100,7 @@ public sealed interface TableRecord {
   }
 
   static TableRecord decodeRecord(ByteReader reader) {
-    reader.checkVersion("table record", VERSION);
+    reader.readVersion("table record", VERSION);
     int tag = reader.readByte();
     return switch (tag) {
       case ROWS_TAG ->
@@ -113,7 +126,12 @@ public sealed interface TableRecord {
   }
 
   default byte[] encodeRecord() {
-    ByteWriter writer = new ByteWriter().writeByte(VERSION);
+    ByteWriter writer =
+        new ByteWriter()
+            .writeByte(
+                this instanceof Rows marker && marker.isReplacementMarker()
+                    ? VERSION
+                    : FIRST_VERSION);
     switch (this) {
       case Rows rows ->
           writer

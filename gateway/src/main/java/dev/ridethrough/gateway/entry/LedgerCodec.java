@@ -246,7 +246,7 @@ public final class LedgerCodec {
               reader.readVarLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
       case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
-      case COMMIT_TABLE_TAG -> new LedgerCommand.CommitTable(TableCommit.readFrom(reader));
+      case COMMIT_TABLE_TAG -> new LedgerCommand.CommitTable(TableCommit.readFrom(reader, version));
       case SET_TABLE_ERROR_TAG ->
           new LedgerCommand.SetTableError(
               reader.readVarInt(), reader.readOptional(reader::readString));

@@ -66,7 +66,10 @@ public final class SourceIngest {
     LedgerState state = ingest.getState();
     SourceState source = getSource();
     long activeMillis = state.getTime().getActiveMillis();
-    String refusal = source.hasEnded() ? null : ingest.getPipeline().findSourceRefusal(endpoint);
+    String refusal = state.getTableTopics().findSourceRefusal(state.getPlan(), source);
+    if (refusal == null && !source.hasEnded()) {
+      refusal = ingest.getPipeline().findSourceRefusal(endpoint);
+    }
     if (refusal != null) {
       showError("reading topic=%s is paused: %s".formatted(endpoint.topic(), refusal));
     } else if (source.hasEnded()

@@ -60,8 +60,8 @@ final class LedgerSnapshotCodec {
     state.getLoads().readFrom(reader);
     state.getLoads().readSummaries(reader);
     state.getSource().readFrom(reader);
-    state.getTables().readFrom(reader);
-    state.getTableTopics().readFrom(reader, state.getPlan());
+    state.getTables().readFrom(reader, version);
+    state.getTableTopics().readFrom(reader, version, state.getPlan());
     readEndpointErrors(reader, state);
   }
 

@@ -2,20 +2,30 @@ package dev.ridethrough.gateway.ledger;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.DerivedColumn;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.Lookup;
+import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.gateway.entry.TableCommit;
 import dev.ridethrough.gateway.entry.TableTopic;
+import dev.ridethrough.gateway.source.SourceState;
+import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The part of the ledger's state that follows the Kafka topics of a job's tables. */
+/** The part of the ledger's state that follows the loads and Kafka topics of a job's tables. */
 public final class TableTopics {
   private final int submittedTableCount;
   private final SortedMap<Integer, TableTopic> topicsByTable = new TreeMap<>();
   private final SortedMap<Integer, String> errorsByTable = new TreeMap<>();
+
+  /** The tables without a topic that have had a whole load. */
+  private final BitSet writtenTables = new BitSet();
 
   TableTopics(JobPlan submittedPlan) {
     submittedTableCount = submittedPlan.tables().size();
@@ -43,6 +53,36 @@ public final class TableTopics {
     return null;
   }
 
+  /**
+   * Returns whether the job's Kafka source must wait for a table that is written over HTTP. Nobody
+   * can load that before the job exists.
+   */
+  public boolean holdsSource(JobPlan plan, int tableIndex, SourceState source) {
+    TablePlan table = plan.tables().get(tableIndex);
+    return plan.source().kafka() != null
+        && source.getRowsEndMillis() == 0
+        && !source.hasEnded()
+        && tableIndex < submittedTableCount
+        && table.kafka() == null
+        && !table.removed()
+        && !writtenTables.get(tableIndex)
+        && Stream.concat(
+                plan.derivedColumns().stream().map(DerivedColumn::expression),
+                plan.queries().stream().flatMap(QueryPlan::streamExpressions))
+            .flatMap(Lookup::streamLookups)
+            .anyMatch(lookup -> lookup.tableIndex() == tableIndex);
+  }
+
+  /** Returns why the job's Kafka source must not be read yet, apart from {@link #findRefusal}. */
+  public @Nullable String findSourceRefusal(JobPlan plan, SourceState source) {
+    return IntStream.range(0, submittedTableCount)
+        .filter(index -> holdsSource(plan, index, source))
+        .mapToObj(
+            index -> "table=%s has not been loaded".formatted(plan.tables().get(index).name()))
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns false if another reader has committed since this one read. */
   boolean canAdvance(TableCommit commit) {
     return commit.topic() == null
@@ -52,6 +92,8 @@ public final class TableTopics {
   void applyCommit(TableCommit commit) {
     if (commit.topic() != null) {
       topicsByTable.put(commit.tableIndex(), commit.topic());
+    } else if (commit.part() == null || commit.part().isLast()) {
+      writtenTables.set(commit.tableIndex());
     }
   }
 
@@ -60,17 +102,21 @@ public final class TableTopics {
   }
 
   /** A job without tables stores nothing. */
-  void readFrom(ByteReader reader, JobPlan plan) {
+  void readFrom(ByteReader reader, int version, JobPlan plan) {
     for (int index = 0; index < plan.tables().size(); index++) {
-      topicsByTable.put(index, TableTopic.readFrom(reader));
+      topicsByTable.put(index, TableTopic.readFrom(reader, version));
       setError(index, reader.readOptional(reader::readString));
+      writtenTables.set(
+          index, version < TableTopic.FIRST_VERSION_WITH_STAGE || reader.readBoolean());
     }
   }
 
   void writeTo(ByteWriter writer, JobPlan plan) {
     for (int index = 0; index < plan.tables().size(); index++) {
       getTopic(index).writeTo(writer);
-      writer.writeOptional(findError(index), writer::writeString);
+      writer
+          .writeOptional(findError(index), writer::writeString)
+          .writeBoolean(writtenTables.get(index));
     }
   }
 }

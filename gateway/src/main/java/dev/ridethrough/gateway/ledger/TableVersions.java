@@ -10,6 +10,7 @@ import dev.ridethrough.core.table.TableShards;
 import dev.ridethrough.gateway.entry.CommandOutcome;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.TableCommit;
+import dev.ridethrough.gateway.entry.TableTopic;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -42,6 +43,7 @@ public final class TableVersions {
   }
 
   private final TableResponses responses = new TableResponses();
+  private final StagedLoads stagedLoads = new StagedLoads();
   private final Deque<CommittedChange> unpublishedChanges = new ArrayDeque<>();
 
   /** For an effective time, a version that includes all changes before the next one. */
@@ -70,6 +72,10 @@ public final class TableVersions {
 
   public TableResponses getResponses() {
     return responses;
+  }
+
+  public StagedLoads getStagedLoads() {
+    return stagedLoads;
   }
 
   public long getVersion() {
@@ -133,7 +139,9 @@ public final class TableVersions {
   public long estimateHeapBytes() {
     return responses.estimateHeapBytes()
         + (long) 32
-            * (unpublishedOffsetCount + unpublishedChanges.size() * (endOffsets.length + 2));
+            * (unpublishedOffsetCount
+                + stagedLoads.countOffsets()
+                + unpublishedChanges.size() * (endOffsets.length + 2));
   }
 
   void addRows(LedgerCommand.Commit commit) {
@@ -152,10 +160,23 @@ public final class TableVersions {
         || unpublishedOffsetCount >= MAX_UNPUBLISHED_OFFSET_COUNT) {
       return CommandOutcome.IGNORED;
     }
+    stagedLoads.removeExpiredLoads(appendTimeMillis);
+    List<List<Long>> offsetsByShard = commit.offsetsByShard();
+    if (commit.part() instanceof TableCommit.Part part && part.isAtomic()) {
+      if (!stagedLoads.canAddPart(part)) {
+        return CommandOutcome.IGNORED;
+      }
+      offsetsByShard = stagedLoads.addPart(commit, part, appendTimeMillis);
+      if (!part.isLast()) {
+        responses.addResponse(commit, 0);
+        advanceFences(commit, appendTimeMillis);
+        return CommandOutcome.APPLIED;
+      }
+    }
     if (rowsEndMillis > 0) {
       effectiveMillis = Math.max(effectiveMillis, Math.max(rowsEndMillis, minEffectiveMillis));
     }
-    addChange(new CommittedChange(++version, effectiveMillis, commit.offsetsByShard()));
+    addChange(new CommittedChange(++version, effectiveMillis, offsetsByShard));
     responses.addResponse(commit, effectiveMillis);
     versionsByTime.put(effectiveMillis, version);
     if (versionsByTime.size() > MAX_EFFECTIVE_TIME_COUNT) {
@@ -173,7 +194,7 @@ public final class TableVersions {
     }
   }
 
-  void readFrom(ByteReader reader) {
+  void readFrom(ByteReader reader, int formatVersion) {
     rowsEndMillis = reader.readVarLong();
     version = reader.readVarLong();
     effectiveMillis = reader.readVarLong();
@@ -192,6 +213,9 @@ public final class TableVersions {
               reader.readList(() -> reader.readList(reader::readVarLong))));
     }
     responses.readFrom(reader);
+    if (formatVersion >= TableTopic.FIRST_VERSION_WITH_STAGE) {
+      stagedLoads.readFrom(reader);
+    }
   }
 
   void writeTo(ByteWriter writer) {
@@ -216,6 +240,7 @@ public final class TableVersions {
                     change.offsetsByShard,
                     offsets -> writer.writeList(offsets, writer::writeVarLong)));
     responses.writeTo(writer);
+    stagedLoads.writeTo(writer);
   }
 
   private void addChange(CommittedChange change) {
@@ -240,7 +265,9 @@ public final class TableVersions {
     }
     if (Math.abs(appendTimeMillis - fencedAtMillis) >= FENCE_INTERVAL_MILLIS) {
       fencedAtMillis = appendTimeMillis;
-      System.arraycopy(nextFenceOffsets, 0, fenceOffsets, 0, fenceOffsets.length);
+      Arrays.setAll(
+          fenceOffsets,
+          shard -> Math.min(nextFenceOffsets[shard], stagedLoads.findMinOffset(shard)));
       System.arraycopy(endOffsets, 0, nextFenceOffsets, 0, fenceOffsets.length);
     }
   }

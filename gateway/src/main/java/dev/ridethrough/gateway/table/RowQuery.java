@@ -31,6 +31,7 @@ final class RowQuery {
     @Nullable List<@Nullable Object> values;
     long startMillis = Long.MIN_VALUE;
     long validFromMillis;
+    boolean followsDeletion;
 
     @Override
     public void applyRows(int rowsTableIndex, Block block, long effectiveMillis) {
@@ -42,13 +43,24 @@ final class RowQuery {
       }
     }
 
+    @Override
+    public void startReplacement(int replacedTableIndex, long effectiveMillis) {
+      if (replacedTableIndex == tableIndex) {
+        values = null;
+        startMillis = effectiveMillis;
+        validFromMillis = Long.MIN_VALUE;
+      }
+    }
+
     private void applyRow(Block block, int row, long rowStartMillis) {
       boolean isDeletion = TableShards.isDeletion(table, block, row);
       long rowValidFromMillis = TableShards.getValidFromMillis(table, block, row);
       boolean isLater =
           rowStartMillis > startMillis
               || (rowStartMillis == startMillis && rowValidFromMillis >= validFromMillis);
-      if (rowStartMillis <= timeMillis && (isDeletion || isLater)) {
+      boolean replacesRow = isDeletion || followsDeletion || isLater;
+      followsDeletion = isDeletion;
+      if (rowStartMillis <= timeMillis && replacesRow) {
         startMillis = rowStartMillis;
         validFromMillis = rowValidFromMillis;
         values =

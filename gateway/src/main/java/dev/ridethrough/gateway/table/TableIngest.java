@@ -13,6 +13,7 @@ import dev.ridethrough.gateway.entry.TableCommit;
 import dev.ridethrough.gateway.entry.TableTopic;
 import dev.ridethrough.gateway.ledger.LedgerClient;
 import dev.ridethrough.gateway.ledger.LedgerWriter;
+import dev.ridethrough.gateway.ledger.StagedLoads;
 import dev.ridethrough.gateway.ledger.TableVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,38 +58,62 @@ public final class TableIngest {
    * IngestRefusedException} this attempt has no effect; after any other failure that is unknown.
    */
   public void commitChange(BatchRequest request, TableChange change, Callback<Long> callback) {
+    commitChange(request, change, null, callback);
+  }
+
+  /** The same for a part of a load. A part that does not apply yet reports 0. */
+  public void commitChange(
+      BatchRequest request,
+      TableChange change,
+      TableCommit.@Nullable Part part,
+      Callback<Long> callback) {
     Long batchId = request.batchId();
     long requestId = batchId == null ? environment.random().nextLong() : batchId;
     ProducerHeaders producer = batchId == null ? null : request.producer();
-    if (ledger.getState().getTables().getResponses().findEffectiveMillis(requestId).isPresent()) {
-      reportOutcome(requestId, producer, callback);
+    if (hasApplied(requestId)) {
+      reportOutcome(requestId, producer, part, callback);
       return;
     }
     storeChange(
         change,
-        offsets -> new TableCommit(requestId, producer, change.tableIndex(), offsets, null),
-        () -> reportOutcome(requestId, producer, callback),
+        part != null && part.isAtomic() && !part.isLast(),
+        offsets -> new TableCommit(requestId, producer, change.tableIndex(), offsets, null, part),
+        () -> reportOutcome(requestId, producer, part, callback),
         callback);
   }
 
   /**
-   * Stores a batch of a table's Kafka topic. Reports whether it has applied, which it has not if
-   * another reader was first.
+   * Stores a batch of a table's Kafka topic. All attempts at it must have the same {@code batch}.
    */
-  public void commitMessages(TableChange change, TableTopic topic, Callback<Boolean> callback) {
-    long requestId = environment.random().nextLong();
-    storeChange(
-        change,
-        offsets -> new TableCommit(requestId, null, change.tableIndex(), offsets, topic),
-        () ->
-            callback.handleSuccess(
-                ledger
-                    .getState()
-                    .getTables()
-                    .getResponses()
-                    .findEffectiveMillis(requestId)
-                    .isPresent()),
-        callback);
+  public void commitMessages(TopicBatch batch, Callback<TopicBatch.Outcome> callback) {
+    TableChange change = batch.change();
+    Function<List<List<Long>>, TableCommit> commitFactory =
+        offsets ->
+            new TableCommit(
+                batch.requestId(), null, change.tableIndex(), offsets, batch.topic(), batch.part());
+    Runnable continuation = () -> callback.handleSuccess(findOutcome(batch));
+    if (!hasTable(change) || findOutcome(batch) != TopicBatch.Outcome.DELAYED) {
+      continuation.run();
+    } else if (batch.part() != null || change.rowCount() == 0) {
+      // The reader of a reload counts the keys itself.
+      appendChange(change, commitFactory, continuation, callback::handleFailure);
+    } else {
+      storeChange(
+          change,
+          false,
+          commitFactory,
+          continuation,
+          Callback.of(
+              _ -> {},
+              cause -> {
+                if (cause instanceof IngestRefusedException refusal
+                    && refusal.getReason() == IngestRefusedException.Reason.TABLE_FULL) {
+                  callback.handleSuccess(TopicBatch.Outcome.TABLE_FULL);
+                } else {
+                  callback.handleFailure(cause);
+                }
+              }));
+    }
   }
 
   public TableTopic getTopic(int tableIndex) {
@@ -161,13 +186,41 @@ public final class TableIngest {
     limitsByTable.clear();
   }
 
+  /** A gateway may read an update in the control topic before it does in the ledger. */
+  private boolean hasTable(TableChange change) {
+    return change.tableIndex() < ledger.getState().getPlan().tables().size();
+  }
+
+  private boolean hasApplied(long requestId) {
+    return ledger.getState().getTables().getResponses().findEffectiveMillis(requestId).isPresent();
+  }
+
+  private boolean hasLostParts(TableCommit.@Nullable Part part) {
+    return part != null
+        && part.isAtomic()
+        && !ledger.getState().getTables().getStagedLoads().canAddPart(part);
+  }
+
+  private TopicBatch.Outcome findOutcome(TopicBatch batch) {
+    if (hasApplied(batch.requestId())) {
+      return TopicBatch.Outcome.APPLIED;
+    }
+    if (getTopic(batch.change().tableIndex()).commitCount() >= batch.topic().commitCount()) {
+      return TopicBatch.Outcome.SUPERSEDED;
+    }
+    return hasLostParts(batch.part())
+        ? TopicBatch.Outcome.LOAD_DROPPED
+        : TopicBatch.Outcome.DELAYED;
+  }
+
+  /** {@code isStaged} is whether the change applies only with a later part of its load. */
   private void storeChange(
       TableChange change,
+      boolean isStaged,
       Function<List<List<Long>>, TableCommit> commitFactory,
       Runnable continuation,
       Callback<?> failureCallback) {
-    if (change.tableIndex() >= ledger.getState().getPlan().tables().size()) {
-      // A gateway may read an update in the control topic before it does in the ledger.
+    if (!hasTable(change)) {
       failureCallback.handleFailure(
           new IngestRefusedException(
               IngestRefusedException.Reason.OVERLOADED,
@@ -186,11 +239,11 @@ public final class TableIngest {
                         change,
                         commitFactory,
                         () -> {
-                          admitted.finishChange();
+                          admitted.finishChange(isStaged);
                           continuation.run();
                         },
                         cause -> {
-                          admitted.finishChange();
+                          admitted.finishChange(isStaged);
                           failureCallback.handleFailure(cause);
                         }),
                 failureCallback::handleFailure));
@@ -220,7 +273,10 @@ public final class TableIngest {
   }
 
   private void reportOutcome(
-      long requestId, @Nullable ProducerHeaders producer, Callback<Long> callback) {
+      long requestId,
+      @Nullable ProducerHeaders producer,
+      TableCommit.@Nullable Part part,
+      Callback<Long> callback) {
     TableVersions versions = ledger.getState().getTables();
     OptionalLong effectiveMillis = versions.getResponses().findEffectiveMillis(requestId);
     if (effectiveMillis.isPresent()) {
@@ -234,6 +290,12 @@ public final class TableIngest {
                   + " committed, and its response is no longer stored. If this is a retry, its"
                   + " first response stands. Otherwise send it with an unused Producer-Id or a"
                   + " higher Producer-Sequence"));
+    } else if (hasLostParts(part)) {
+      callback.handleFailure(
+          new IngestRefusedException(
+              IngestRefusedException.Reason.RESPONSE_UNAVAILABLE,
+              "the load cannot continue, so none of it applies: its parts must have consecutive sequences from 0, at most %d minutes apart, and fill at most %d log records"
+                  .formatted(StagedLoads.TIMEOUT_MILLIS / 60_000, StagedLoads.MAX_OFFSET_COUNT)));
     } else {
       callback.handleFailure(new TimeoutException("the ledger did not accept the change in time"));
     }

@@ -73,8 +73,11 @@ final class TableKeyLimit {
     }
 
     /** Must be called once an admitted change has committed or failed. */
-    void finishChange() {
+    void finishChange(boolean isStaged) {
       version = ledger.getState().getTables().getVersion();
+      if (isStaged) {
+        stagedHashes.addAll(addedHashes);
+      }
     }
   }
 
@@ -85,6 +88,13 @@ final class TableKeyLimit {
     public void applyRows(int rowsTableIndex, Block block, long effectiveMillis) {
       if (rowsTableIndex == tableIndex) {
         visitSample(block, hashes::add, hashes::remove);
+      }
+    }
+
+    @Override
+    public void startReplacement(int replacedTableIndex, long effectiveMillis) {
+      if (replacedTableIndex == tableIndex) {
+        hashes.clear();
       }
     }
   }
@@ -103,6 +113,9 @@ final class TableKeyLimit {
   /** The admitted requests that add keys which the reader may lack. */
   private final List<Request> admittedRequests = new ArrayList<>();
 
+  /** The keys of the staged parts that this gateway has admitted. */
+  private final LongSet stagedHashes = new LongOpenHashSet(0);
+
   private boolean hasCaughtUp;
   private long progressMillis;
   private long requestMillis;
@@ -117,7 +130,7 @@ final class TableKeyLimit {
     shard = shards.getShard(table, PARTITION);
     int partitionCount = shards.getPartitionCount(table);
     hashModulus = table.partitioned() ? Math.ceilDiv(SAMPLE_INTERVAL, partitionCount) : 1;
-    long expectedCount = getMaxKeyCount() / partitionCount / hashModulus;
+    long expectedCount = table.getMaxKeyCount() / partitionCount / hashModulus;
     maxSampleCount =
         expectedCount
             + (table.partitioned()
@@ -147,7 +160,8 @@ final class TableKeyLimit {
         StepDeadline.startStep(clock).repeatAction(() -> advanceRequest() || reader.runStep());
     if (workCount > 0) {
       progressMillis = clock.getMonotonicMillis();
-      memory.forceResize((long) KEY_BYTES * getHashes().size() + reader.getPendingBytes());
+      memory.forceResize(
+          (long) KEY_BYTES * (getHashes().size() + stagedHashes.size()) + reader.getPendingBytes());
     } else if (clock.getMonotonicMillis() - progressMillis >= STALL_TIMEOUT_MILLIS
         && !waitingRequests.isEmpty()) {
       failRequests(
@@ -190,8 +204,13 @@ final class TableKeyLimit {
     if (request.awaitsAdmitted && !admittedRequests.isEmpty()) {
       return false;
     }
+    if (readVersion >= request.version
+        && !ledger.getState().getTables().getStagedLoads().hasLoad(tableIndex)) {
+      stagedHashes.clear();
+    }
     long reservedCount =
         getHashes().size()
+            + stagedHashes.longStream().filter(hash -> !getHashes().contains(hash)).count()
             + admittedRequests.stream().mapToLong(admitted -> admitted.addedCount).sum();
     request.addedCount = request.addedHashes.size();
     // Far below the limit, the changes of other gateways in the last moments do not matter.
@@ -201,7 +220,11 @@ final class TableKeyLimit {
         return false;
       }
       request.addedCount =
-          request.addedHashes.longStream().filter(hash -> !getHashes().contains(hash)).count()
+          request
+                  .addedHashes
+                  .longStream()
+                  .filter(hash -> !getHashes().contains(hash) && !stagedHashes.contains(hash))
+                  .count()
               - request.removedHashes.longStream().filter(getHashes()::contains).count();
       if (request.addedCount > 0 && reservedCount + request.addedCount > maxSampleCount) {
         return refuseUnlessPending(request);
@@ -231,7 +254,7 @@ final class TableKeyLimit {
                 "the change would give table=%s more than %,d keys, so nothing of it was stored;"
                     + " %s",
                 table.name(),
-                getMaxKeyCount(),
+                table.getMaxKeyCount(),
                 table.partitioned()
                     ? "delete keys, or split the job"
                     : "delete keys, or join the table only on the source's partition_key, which"
@@ -266,11 +289,5 @@ final class TableKeyLimit {
 
   private LongSet getHashes() {
     return reader.getSink(PARTITION).hashes;
-  }
-
-  private long getMaxKeyCount() {
-    return table.partitioned()
-        ? TablePlan.MAX_PARTITIONED_KEY_COUNT
-        : TablePlan.MAX_COPIED_KEY_COUNT;
   }
 }

@@ -9,6 +9,7 @@ import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.BlockRanges;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.batch.ProducerKey;
@@ -23,6 +24,8 @@ import dev.ridethrough.gateway.entry.LegacyCommand;
 import dev.ridethrough.gateway.entry.LoadSummary;
 import dev.ridethrough.gateway.entry.SourceReset;
 import dev.ridethrough.gateway.entry.TableCommit;
+import dev.ridethrough.gateway.entry.TableFailure;
+import dev.ridethrough.gateway.entry.TableKeyLayout;
 import dev.ridethrough.gateway.entry.TableTopic;
 import dev.ridethrough.gateway.entry.TopicIdentity;
 import dev.ridethrough.gateway.entry.TopicRanges;
@@ -102,15 +105,14 @@ class LedgerFormatTest {
         new TableTopic(
             2,
             new TopicIdentity("c", "t"),
-            List.of(4L),
-            List.of(7L),
+            List.of(new CommittedSourceOffset(0, 4, 7, 0)),
             List.of(5L),
-            6,
-            "m",
-            4,
-            "l",
-            8);
-    var commit = new TableCommit(9, null, 1, List.of(List.of(3L), List.of()), topic);
+            TableTopic.Stage.LOADING,
+            new TableKeyLayout(4, 0, 0, 0, false),
+            new TableTopic.InvalidMessages(6, "m"),
+            TableFailure.Summary.NONE,
+            "l");
+    var commit = new TableCommit(9, null, 1, List.of(List.of(3L), List.of()), topic, null);
     List<LedgerCommand> commands =
         List.of(new LedgerCommand.CommitTable(commit), new LedgerCommand.SetTableError(1, "e"));
     var expected = new LedgerRecord.Entry(6, -5, 3, TIME_MILLIS, true, LatePosition.ZERO, commands);
@@ -119,6 +121,34 @@ class LedgerFormatTest {
             + "010201016301740104010e01050601016d0401016c083201010165";
 
     assertThat(LedgerCodec.decodeRecord(HexFormat.of().parseHex(sample))).isEqualTo(expected);
+  }
+
+  @Test
+  void storesATablesFailuresAndLoadsAndTheEpochsOfLookups() {
+    var identity = new TopicIdentity("c", "t");
+    var failure = new TableFailure(-3, TableFailure.Kind.KEY_LIMIT, 1, 2, "f");
+    var topic =
+        new TableTopic(
+            2,
+            identity,
+            List.of(CommittedSourceOffset.fromLookup(0, 4, 7)),
+            List.of(5L),
+            TableTopic.Stage.INCOMPLETE,
+            new TableKeyLayout(4, 3, 1, -9, true),
+            new TableTopic.InvalidMessages(6, "m"),
+            new TableFailure.Summary(List.of(failure), 40, true),
+            "r");
+    var commit =
+        new TableCommit(
+            9, null, 1, List.of(List.of(3L)), topic, new TableCommit.Part(-8, 2, false, true));
+    var ranges = new TopicRanges(identity, List.of(new TopicRanges.Range(3, 4, 5)));
+    List<LedgerCommand> commands =
+        List.of(new LedgerCommand.CommitTable(commit), new LedgerCommand.OpenSource(ranges));
+    var entry =
+        new LedgerRecord.Entry(
+            LedgerCodec.VERSION, -5, 3, TIME_MILLIS, true, LatePosition.ZERO, commands);
+
+    assertThat(LedgerCodec.decodeRecord(LedgerCodec.encodeRecord(entry))).isEqualTo(entry);
   }
 
   @Test

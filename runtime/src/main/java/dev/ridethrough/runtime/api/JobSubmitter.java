@@ -165,7 +165,8 @@ record JobSubmitter(
     if (endpoint == null || (endpoint.start() == null && endpoint.end() == null)) {
       return started;
     }
-    boolean isLatest = KafkaStart.LATEST.equals(endpoint.start());
+    boolean isLatest =
+        KafkaStart.LATEST.equals(endpoint.start()) || KafkaEnd.LATEST.equals(endpoint.end());
     Supplier<Boolean> isStartedOrDeleted =
         () ->
             gateway.getMember().getControlClient().getState().findJob(jobId) == null
@@ -181,8 +182,8 @@ record JobSubmitter(
             plan.name(),
             jobId,
             ("job=%s exists, but has not fetched the end offsets of topic=%s, so start: latest may"
-                    + " skip messages that are produced now; see source_error in its status, and"
-                    + " repeat the submission or cancel the job")
+                    + " skip, and end: latest include, messages that are produced now; see"
+                    + " source_error in its status, and repeat the submission or cancel the job")
                 .formatted(plan.name(), endpoint.topic()),
             warnings);
   }

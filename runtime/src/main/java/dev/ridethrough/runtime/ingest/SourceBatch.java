@@ -92,9 +92,14 @@ final class SourceBatch {
 
   private String formatValue(MessageCursor cursor, int row) {
     seekMessage(cursor, row);
+    boolean hasSchemaHeader =
+        cursor.getValueAndHeadersLength() <= MessageCursor.MAX_VALUE_BYTES
+            && Objects.requireNonNull(plan.source().kafka()).schemaRegistry() != null
+            && cursor.findHeader(SourceDecoder.SCHEMA_ID_HEADER) != null;
     int byteCount = Math.min(cursor.getValueLength(), MessageParser.MAX_FORMATTED_BYTES);
     int start = cursor.loadValue(byteCount);
-    return MessageParser.formatMessage(cursor.getBytes(), start, start + byteCount);
+    return MessageParser.formatMessage(
+        cursor.getBytes(), start, start + byteCount, hasSchemaHeader);
   }
 
   /** Moves {@code cursor} to the message of {@code row}, and returns its partition's index. */

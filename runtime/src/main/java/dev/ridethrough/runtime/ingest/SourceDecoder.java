@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * goes, and stops at the first message of a partition that does not fit.
  */
 final class SourceDecoder {
-  private static final byte[] SCHEMA_ID_HEADER =
+  static final byte[] SCHEMA_ID_HEADER =
       MessageParser.SCHEMA_ID_HEADER.getBytes(StandardCharsets.US_ASCII);
 
   /** A task of this size takes about a millisecond. */

@@ -3,15 +3,14 @@ package dev.ridethrough.runtime.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.plan.ColumnType;
-import dev.ridethrough.runtime.result.ApiJson;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /**
  * The encodings of the message keys in a table's topic. A tombstone's key can have two readings:
@@ -26,9 +25,15 @@ final class TableKeyEncodings {
     TEXT,
     JSON,
     REGISTRY,
-    /** A single value that differs from the primary key. */
-    UNRELATED
+    /** Anything that is not just the primary key. */
+    UNRELATED,
+    /** The text {@code Struct{NAME=VALUE}} of Kafka Connect's StringConverter. */
+    STRUCT
   }
+
+  private static final Pattern STRUCT_PATTERN =
+      Pattern.compile("Struct\\{[^=]+=(.*)}", Pattern.DOTALL);
+  private static final byte[] STRUCT_PREFIX = "Struct{".getBytes(UTF_8);
 
   private final ColumnType keyType;
   private final boolean hasRegistry;
@@ -45,24 +50,29 @@ final class TableKeyEncodings {
     return observedBits;
   }
 
-  /** {@code primaryKey} is the stored form of the value's key column. */
-  void recordUpsert(byte @Nullable [] key, @Nullable Object primaryKey) {
-    Encoding encoding;
-    if (key == null) {
-      encoding = Encoding.ABSENT;
-    } else if (mayBeBinary(key)
-        && Long.valueOf(new BigInteger(key).longValue()).equals(primaryKey)) {
-      encoding = Encoding.BINARY;
-    } else if (primaryKey instanceof String text && Arrays.equals(key, text.getBytes(UTF_8))) {
-      encoding = Encoding.TEXT;
-    } else {
-      Encoding apparent = classifyFirstByte(key);
-      encoding =
-          isRecord(key, apparent) || mayEqual(key, apparent, primaryKey)
-              ? apparent
-              : Encoding.UNRELATED;
+  /**
+   * Returns the encoding in which {@code key} plainly is {@code primaryKey}, which is in its stored
+   * form. After null, the caller must parse it as {@link #classifyFirstByte} says.
+   */
+  @Nullable Encoding matchKey(byte[] key, Object primaryKey) {
+    if (mayBeBinary(key) && primaryKey.equals(new BigInteger(key).longValue())) {
+      return Encoding.BINARY;
     }
+    boolean isPlain = primaryKey instanceof String || (isExactNumber() && keyType.scale() == 0);
+    return isPlain && Arrays.equals(key, primaryKey.toString().getBytes(UTF_8))
+        ? Encoding.TEXT
+        : null;
+  }
+
+  void recordEncoding(Encoding encoding) {
     observedBits |= getBit(encoding);
+  }
+
+  /** Records the key of an upsert whose value lacks the primary key, if it has only one reading. */
+  void recordUnambiguousKey(byte[] key) {
+    if (!hasTwoReadings(key)) {
+      recordEncoding(findAlternative(key));
+    }
   }
 
   boolean hasUpserts() {
@@ -75,14 +85,13 @@ final class TableKeyEncodings {
       return null;
     }
     Encoding apparent = classifyFirstByte(key);
-    Encoding alternative =
-        mayBeBinary(key)
-            ? Encoding.BINARY
-            : keyType.kind() == ColumnType.Kind.VARCHAR ? Encoding.TEXT : apparent;
-    boolean hasTwoReadings =
-        alternative != apparent && (!mayBeBinary(key) || mayBeValid(key, apparent));
+    Encoding alternative = findAlternative(key);
+    boolean hasTwoReadings = hasTwoReadings(key);
     if (observedBits == getBit(Encoding.ABSENT)) {
       return hasTwoReadings ? null : alternative;
+    }
+    if (observedBits == 0 && !hasTwoReadings) {
+      return alternative;
     }
     if (!isObserved(alternative)) {
       return apparent;
@@ -90,47 +99,52 @@ final class TableKeyEncodings {
     return hasTwoReadings && isObserved(apparent) ? null : alternative;
   }
 
-  /** Returns whether {@code key} names its column, like a value. */
-  static boolean isRecord(byte[] key, Encoding encoding) {
-    return encoding == Encoding.REGISTRY || (encoding == Encoding.JSON && key[0] == '{');
-  }
-
-  /** Returns the text of a key that is no record, or null if it is malformed. */
+  /** Returns the text of a BINARY, TEXT or STRUCT key, or null if it is malformed. */
   static @Nullable String decodeScalar(byte[] key, Encoding encoding) {
+    if (encoding == Encoding.BINARY) {
+      return new BigInteger(key).toString();
+    }
     try {
-      return switch (encoding) {
-        case BINARY -> new BigInteger(key).toString();
-        case JSON -> ApiJson.MAPPER.readValue(key, String.class);
-        default -> UTF_8.newDecoder().decode(ByteBuffer.wrap(key)).toString();
-      };
-    } catch (JacksonException | CharacterCodingException _) {
+      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(key)).toString();
+      Matcher struct = STRUCT_PATTERN.matcher(text);
+      return encoding == Encoding.STRUCT && struct.matches() ? struct.group(1) : text;
+    } catch (CharacterCodingException _) {
       return null;
     }
   }
 
-  /** Compares only text and exact numbers, as other types have many notations. */
-  private boolean mayEqual(byte[] key, Encoding encoding, @Nullable Object primaryKey) {
-    String text = decodeScalar(key, encoding);
-    if (text == null || !(primaryKey instanceof Long unscaledValue)) {
-      return text != null && text.equals(primaryKey);
+  /** Returns the reading of {@code key} that its first byte does not suggest, if there is one. */
+  private Encoding findAlternative(byte[] key) {
+    Encoding apparent = classifyFirstByte(key);
+    if (mayBeBinary(key)) {
+      return Encoding.BINARY;
     }
-    try {
-      return !isExactNumber()
-          || new BigDecimal(text.strip())
-                  .compareTo(BigDecimal.valueOf(unscaledValue, keyType.scale()))
-              == 0;
-    } catch (NumberFormatException _) {
-      return false;
-    }
+    return keyType.kind() == ColumnType.Kind.VARCHAR ? Encoding.TEXT : apparent;
+  }
+
+  private boolean hasTwoReadings(byte[] key) {
+    Encoding apparent = classifyFirstByte(key);
+    return findAlternative(key) != apparent && (!mayBeBinary(key) || mayBeValid(key, apparent));
   }
 
   private boolean isExactNumber() {
     return keyType.holdsNumbers() && keyType.kind() != ColumnType.Kind.DOUBLE;
   }
 
-  private Encoding classifyFirstByte(byte[] key) {
-    if (hasRegistry && key.length > Integer.BYTES && key[0] == 0) {
+  Encoding classifyFirstByte(byte[] key) {
+    // No schema has the ID 0.
+    if (hasRegistry
+        && key.length > Integer.BYTES
+        && key[0] == 0
+        && ByteBuffer.wrap(key).getInt(1) != 0) {
       return Encoding.REGISTRY;
+    }
+    if (hasRegistry && key.length > 2 * Long.BYTES && key[0] == 1) {
+      return Encoding.REGISTRY;
+    }
+    if (key.length > STRUCT_PREFIX.length
+        && Arrays.equals(key, 0, STRUCT_PREFIX.length, STRUCT_PREFIX, 0, STRUCT_PREFIX.length)) {
+      return Encoding.STRUCT;
     }
     boolean isJson =
         key.length > 1 && (key[0] == '{' || (key[0] == '"' && key[key.length - 1] == '"'));
@@ -149,7 +163,7 @@ final class TableKeyEncodings {
         || IntStream.range(0, numericKey.length).allMatch(index -> numericKey[index] >= '\t');
   }
 
-  private boolean isObserved(Encoding encoding) {
+  boolean isObserved(Encoding encoding) {
     return (observedBits & getBit(encoding)) != 0;
   }
 

@@ -1,225 +1,247 @@
 package dev.ridethrough.runtime.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.table.TableChange;
 import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MessageParser;
 import dev.ridethrough.formats.SchemaResolver;
-import dev.ridethrough.gateway.entry.TableTopic;
-import dev.ridethrough.runtime.ingest.TableKeyEncodings.Encoding;
-import dev.ridethrough.runtime.kafka.CommittedRecords;
+import dev.ridethrough.gateway.entry.TableFailure;
 import dev.ridethrough.runtime.kafka.MessageCursor;
 import dev.ridethrough.runtime.kafka.SourceClient;
-import dev.ridethrough.runtime.kafka.SourcePosition;
-import dev.ridethrough.runtime.result.ApiJson;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses messages of a table's Kafka topic to one change. A value is a row, and a message without
- * one deletes its key. An invalid message is skipped and counted.
+ * Parses a batch of a table's Kafka messages. A value is a row, whose primary key may also be only
+ * in the message's key. A tombstone deletes its key, and so does Debezium's event for a deletion.
  */
-final class TableMessages {
+final class TableMessages implements AutoCloseable {
   private static final int MAX_MESSAGE_COUNT = 100_000;
   private static final long MAX_BYTES = 8 << 20;
+  private static final byte[] KEY_SCHEMA_ID_HEADER =
+      MessageParser.KEY_SCHEMA_ID_HEADER.getBytes(UTF_8);
 
   /** A value in the parsed rows, in the change's columns, and in its block. */
   private static final int COPY_COUNT = 4;
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Origin(int partition, long offset, byte @Nullable [] key, boolean isDeletion) {}
+  /** A {@link TableMessage}, divided by {@link #COPY_COUNT}. */
+  private static final int MESSAGE_BYTES = 32;
+
+  private static final Pattern ENVELOPE_KEY_PATH =
+      Pattern.compile("((?:payload\\.)?)after(\\..+)", Pattern.CASE_INSENSITIVE);
+  private static final ColumnType TEXT_TYPE = ColumnType.of(ColumnType.Kind.VARCHAR);
 
   private final TablePlan table;
   private final boolean hasRegistry;
-  private final MessageParser values;
-  private final MessageParser keys;
-  private final TableTopic previous;
-  private final TableKeyEncodings keyEncodings;
+  private final @Nullable SchemaResolver keyRegistry;
   private final MemoryPool.Reservation memory;
-  private final List<Origin> origins = new ArrayList<>();
-  private long byteCount;
-  private long invalidCount;
-  private @Nullable String lastInvalidMessage;
+  private final MessageParser values;
+  private final List<TableMessage> messages = new ArrayList<>();
 
+  /** The table's columns, and then those that show a deletion. */
+  private final List<Column> parsedColumns;
+
+  // Indexes in parsedColumns, or -1.
+  private final int operationColumn;
+  private final int previousKeyColumn;
+  private final int deletedFlagColumn;
+
+  private @Nullable RowBatch valueRows;
+  private long byteCount;
+  private boolean isOutOfMemory;
+
+  /** Closes {@code memory}. */
   TableMessages(
       TablePlan table,
-      TableTopic previous,
       @Nullable SchemaResolver valueRegistry,
       @Nullable SchemaResolver keyRegistry,
       MemoryPool.Reservation memory) {
     this.table = table;
+    this.keyRegistry = keyRegistry;
     this.memory = memory;
-    this.previous = previous;
     hasRegistry = valueRegistry != null;
-    keyEncodings =
-        new TableKeyEncodings(table.getKeyColumn().type(), hasRegistry, previous.keyEncodingBits());
-    values = new MessageParser(InputSchema.fromTable(table, false), 0, valueRegistry);
-    keys = new MessageParser(InputSchema.fromTable(table, true), 0, keyRegistry);
+    parsedColumns = new ArrayList<>(table.columns());
+    String keyName = table.getKeyColumn().name();
+    Matcher envelope = ENVELOPE_KEY_PATH.matcher(keyName);
+    boolean isEnvelope = envelope.matches();
+    operationColumn = isEnvelope ? addColumn(envelope.group(1) + "op", TEXT_TYPE) : -1;
+    previousKeyColumn =
+        isEnvelope
+            ? addColumn(
+                envelope.group(1) + "before" + envelope.group(2), table.getKeyColumn().type())
+            : -1;
+    // A table that declares the flag keeps such rows, for its queries to filter.
+    int flagColumn =
+        isEnvelope
+            ? -1
+            : addColumn(
+                keyName.substring(0, keyName.lastIndexOf('.') + 1) + "__deleted", TEXT_TYPE);
+    deletedFlagColumn = flagColumn < table.columns().size() ? -1 : flagColumn;
+    List<Column> extraColumns = parsedColumns.subList(table.columns().size(), parsedColumns.size());
+    values =
+        new MessageParser(
+            InputSchema.fromTableSource(table.createMessageSource(extraColumns)), 0, valueRegistry);
   }
 
-  /** Adds messages until the batch is full, and returns the position after them. */
-  SourcePosition addMessages(int partition, CommittedRecords records) {
-    SourcePosition position = records.start();
-    try (MessageCursor cursor = new MessageCursor()) {
-      cursor.retainKeys();
-      cursor.openRecords(records);
-      while (cursor.advanceMessage()) {
-        if (origins.size() >= MAX_MESSAGE_COUNT
-            || byteCount >= MAX_BYTES
-            || values.isFull()
-            || !reserveMessage(cursor)) {
-          return position;
-        }
-        if (cursor.hasValue()) {
-          SourceDecoder.parseMessage(cursor, values, hasRegistry);
-        }
-        origins.add(
-            new Origin(partition, cursor.getOffset(), cursor.findKey(), !cursor.hasValue()));
-        position = new SourcePosition(cursor.getOffset() + 1, cursor.getPosition().leaderEpoch());
+  boolean isEmpty() {
+    return messages.isEmpty();
+  }
+
+  /** Also true once the messages have been resolved. */
+  boolean isFull() {
+    return messages.size() >= MAX_MESSAGE_COUNT
+        || byteCount >= MAX_BYTES
+        || values.isFull()
+        || isOutOfMemory
+        || valueRows != null;
+  }
+
+  /**
+   * Returns false if the batch is full. Throws {@link SchemaUnavailableException} and adds nothing
+   * if the value cannot be parsed now.
+   */
+  boolean addMessage(int partitionIndex, MessageCursor cursor) {
+    if (isFull() || !reserveMessage(cursor)) {
+      return false;
+    }
+    int valueRow = cursor.hasValue() ? values.getRowCount() : -1;
+    if (cursor.hasValue()) {
+      SourceDecoder.parseMessage(cursor, values, hasRegistry);
+    }
+    boolean readsHeaders =
+        hasRegistry && cursor.getValueAndHeadersLength() <= MessageCursor.MAX_VALUE_BYTES;
+    messages.add(
+        new TableMessage(
+            partitionIndex,
+            cursor.getOffset(),
+            cursor.getTimestamp(),
+            cursor.findKey(),
+            readsHeaders ? cursor.findHeader(KEY_SCHEMA_ID_HEADER) : null,
+            valueRow));
+    return true;
+  }
+
+  /**
+   * Returns the messages with their primary keys or failures, and adds to {@code encodings}. After
+   * {@link SchemaUnavailableException} for a key, it can be called again.
+   */
+  List<TableMessage> resolveMessages(TableKeyEncodings encodings) {
+    if (valueRows == null) {
+      valueRows = values.buildBatch();
+      TableChange.rejectOversizedRows(valueRows);
+    }
+    Iterator<Rejection> rejections = valueRows.listRejections().iterator();
+    for (TableMessage message : messages) {
+      message.failure = null;
+      message.primaryKey = null;
+      message.isDeletion = message.valueRow < 0;
+      if (!message.isDeletion) {
+        resolveValue(
+            message,
+            valueRows,
+            valueRows.isRejected(message.valueRow) ? rejections.next().message() : null);
       }
     }
-    return records.end();
+    new TableKeyResolver(table, keyRegistry, encodings).resolveKeys(messages);
+    return messages;
   }
 
-  /** Encodes the valid messages, in their order, and counts the others. */
-  TableChange encodeChange(JobPlan plan, int tableIndex) {
-    RowBatch valueRows = values.buildBatch();
-    TableChange.rejectOversizedRows(valueRows);
-    List<Origin> parsedOrigins = parseKeys(valueRows);
-    RowBatch keyRows = keys.buildBatch();
-    Iterator<Rejection> valueErrors = valueRows.listRejections().iterator();
-    Iterator<Rejection> keyErrors = keyRows.listRejections().iterator();
-    List<ColumnVector> columns =
-        table.columns().stream()
-            .map(column -> new ColumnVector(column.type(), origins.size()))
-            .toList();
-    BitSet deletions = new BitSet();
-    int valueRow = 0;
-    int keyRow = 0;
-    for (Origin origin : parsedOrigins) {
-      RowBatch rows = origin.isDeletion ? keyRows : valueRows;
-      int row = origin.isDeletion ? keyRow++ : valueRow++;
-      if (rows.isRejected(row)) {
-        invalidCount++;
-        lastInvalidMessage =
-            "partition=%d offset=%d: %s%.500s"
-                .formatted(
-                    origin.partition,
-                    origin.offset,
-                    origin.isDeletion ? "the key of a deletion: " : "",
-                    (origin.isDeletion ? keyErrors : valueErrors).next().message());
-        continue;
+  /** {@code accepted} are resolved messages with a primary key. */
+  TableChange encodeChange(JobPlan plan, int tableIndex, List<TableMessage> accepted) {
+    List<ColumnVector> columns = new ArrayList<>();
+    for (Column column : table.columns()) {
+      ColumnVector parsed = Objects.requireNonNull(valueRows).getColumn(columns.size());
+      boolean isKey = columns.size() == table.primaryKeyIndex();
+      ColumnVector vector = new ColumnVector(column.type(), accepted.size());
+      for (TableMessage message : accepted) {
+        vector.appendValue(
+            isKey
+                ? message.primaryKey
+                : message.isDeletion ? null : parsed.getValue(message.valueRow));
       }
-      deletions.set(columns.getFirst().getRowCount(), origin.isDeletion);
-      for (int column = 0; column < columns.size(); column++) {
-        boolean hasValue = !origin.isDeletion || column == table.primaryKeyIndex();
-        columns
-            .get(column)
-            .appendValue(
-                hasValue ? rows.getColumn(origin.isDeletion ? 0 : column).getValue(row) : null);
+      columns.add(vector);
+    }
+    long clockMillis = System.currentTimeMillis();
+    return TableChange.encodeChange(
+        plan,
+        tableIndex,
+        columns,
+        row -> accepted.get(row).isDeletion,
+        row -> Math.min(clockMillis, accepted.get(row).timestamp));
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  /** Returns the column's index, which is that of the table's own if it declares one. */
+  private int addColumn(String name, ColumnType type) {
+    for (int index = 0; index < parsedColumns.size(); index++) {
+      if (parsedColumns.get(index).name().equalsIgnoreCase(name)) {
+        return index;
       }
     }
-    return TableChange.encodeChange(plan, tableIndex, columns, deletions::get);
+    parsedColumns.add(new Column(name, type));
+    return parsedColumns.size() - 1;
   }
 
-  /** Returns the topic after this batch. {@link #encodeChange} must have run. */
-  TableTopic advanceTopic(List<SourcePosition> positions, long caughtUpMillis) {
-    return new TableTopic(
-        previous.commitCount() + 1,
-        previous.identity(),
-        positions.stream().map(SourcePosition::offset).toList(),
-        positions.stream()
-            .map(
-                each ->
-                    each.leaderEpoch() instanceof Integer epoch
-                        ? (long) epoch
-                        : TableTopic.NO_EPOCH)
-            .toList(),
-        previous.initialEndOffsets(),
-        previous.invalidCount() + invalidCount,
-        invalidCount > 0 ? lastInvalidMessage : previous.lastInvalidMessage(),
-        keyEncodings.getObservedBits(),
-        null,
-        caughtUpMillis);
+  private void resolveValue(TableMessage message, RowBatch rows, @Nullable String rejection) {
+    IntFunction<@Nullable Object> getter =
+        column -> column < 0 ? null : rows.getColumn(column).getValue(message.valueRow);
+    Object primaryKey = getter.apply(table.primaryKeyIndex());
+    Object operation = getter.apply(operationColumn);
+    if ("d".equals(operation)) {
+      message.isDeletion = true;
+      message.primaryKey = getter.apply(previousKeyColumn);
+    } else if ("true".equals(getter.apply(deletedFlagColumn))) {
+      message.isDeletion = true;
+      message.primaryKey = primaryKey;
+    } else if (rejection != null) {
+      message.failure = message.createFailure(TableFailure.Kind.INVALID, rejection);
+    } else if (primaryKey == null && operationColumn >= 0) {
+      message.failure =
+          message.createFailure(
+              TableFailure.Kind.INVALID,
+              "the event with op=%s is no deletion, and has no %s"
+                  .formatted(operation, table.getKeyColumn().name()));
+    } else {
+      message.primaryKey = primaryKey;
+    }
   }
 
   private boolean reserveMessage(MessageCursor cursor) {
     long addedBytes =
         Math.min(cursor.getValueAndHeadersLength(), MessageCursor.MAX_VALUE_BYTES)
             + (cursor.findKey() instanceof byte[] key ? key.length : 0)
-            + (long) Long.BYTES * (table.columns().size() + 2);
+            + (long) Long.BYTES * parsedColumns.size()
+            + MESSAGE_BYTES;
     long requiredBytes = COPY_COUNT * (byteCount + addedBytes);
     if (requiredBytes > memory.getSizeBytes()
         && !memory.tryResize(requiredBytes + requiredBytes / 4)) {
-      if (origins.isEmpty()) {
+      if (messages.isEmpty()) {
         throw new IllegalStateException(
             SourceClient.describeMemoryShortage("a message", addedBytes));
       }
+      isOutOfMemory = true;
       return false;
     }
     byteCount += addedBytes;
     return true;
-  }
-
-  /** Parses the keys of the deletions. Returns all messages but the deletions in an empty table. */
-  private List<Origin> parseKeys(RowBatch valueRows) {
-    List<Origin> parsedOrigins = new ArrayList<>();
-    int valueRow = 0;
-    for (Origin origin : origins) {
-      if (!origin.isDeletion) {
-        int row = valueRow++;
-        if (!valueRows.isRejected(row)) {
-          keyEncodings.recordUpsert(
-              origin.key, valueRows.getColumn(table.primaryKeyIndex()).getValue(row));
-        }
-      } else if (keyEncodings.hasUpserts()) {
-        parseKey(origin);
-      } else {
-        continue;
-      }
-      parsedOrigins.add(origin);
-    }
-    return parsedOrigins;
-  }
-
-  /**
-   * A key is an object like a value, or only the primary key: as text, JSON or a binary integer.
-   */
-  private void parseKey(Origin origin) {
-    byte[] key = origin.key;
-    if (key == null) {
-      keys.rejectMessage("it is null, or exceeds %d bytes".formatted(MessageCursor.MAX_KEY_BYTES));
-      return;
-    }
-    Encoding encoding = keyEncodings.findEncoding(key);
-    if (encoding == null) {
-      throw new IllegalStateException(
-          ("the deletion at partition=%d offset=%d has key=0x%s, which names no single row, as the"
-                  + " keys of earlier messages are absent, have several encodings, or are not"
-                  + " primary_key=%s; add a table whose topic has that key in one encoding")
-              .formatted(
-                  origin.partition,
-                  origin.offset,
-                  HexFormat.of().formatHex(key, 0, Math.min(key.length, 64)),
-                  table.getKeyColumn().name()));
-    }
-    if (TableKeyEncodings.isRecord(key, encoding)) {
-      keys.parseMessage(key, 0, key.length);
-    } else if (TableKeyEncodings.decodeScalar(key, encoding) instanceof String text) {
-      byte[] record = ApiJson.MAPPER.writeValueAsBytes(Map.of(table.getKeyColumn().name(), text));
-      keys.parseMessage(record, 0, record.length);
-    } else {
-      keys.rejectMessage("it is neither UTF-8 text nor a JSON string");
-    }
   }
 }

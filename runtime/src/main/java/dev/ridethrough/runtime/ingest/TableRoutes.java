@@ -20,6 +20,7 @@ import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.entry.TableCommit;
 import dev.ridethrough.runtime.http.Authentication;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
@@ -93,6 +94,7 @@ final class TableRoutes {
     ProducerHeaders producer = ProducerHeaderParser.parseHeaders(request);
     boolean deletes = parseAction(request);
     Target target = resolveTarget(request);
+    TableCommit.Part part = parsePart(request, producer, target);
     if (target.getTable().kafka() instanceof KafkaEndpoint kafka) {
       throw new ProblemException(
           HttpResponseStatus.CONFLICT,
@@ -130,10 +132,12 @@ final class TableRoutes {
                       callback,
                       tables ->
                           tables.commitChange(
-                              new BatchRequest(producer, contentHash), change, callback)));
+                              new BatchRequest(producer, contentHash), change, part, callback)));
       JsonResponses.sendJson(
           response,
-          HttpResponseStatus.OK,
+          part != null && part.isAtomic() && !part.isLast()
+              ? HttpResponseStatus.ACCEPTED
+              : HttpResponseStatus.OK,
           new ChangeBody(
               rows.getRowCount(),
               effectiveMillis == 0 ? null : Instant.ofEpochMilli(effectiveMillis),
@@ -195,6 +199,40 @@ final class TableRoutes {
           "action=%s is not upsert or delete".formatted(String.join(",", actions)));
     }
     return actions.contains("delete");
+  }
+
+  /**
+   * Returns null unless the request is a part of a load. With valid_from, a later part would
+   * otherwise outrank a newer row of an earlier one, so the parts apply as one change.
+   */
+  private static TableCommit.@Nullable Part parsePart(
+      ServerRequest request, @Nullable ProducerHeaders producer, Target target) {
+    List<String> parts = request.parseParameters().values().get("part");
+    if (parts == null) {
+      return null;
+    }
+    if (!parts.equals(List.of("more")) && !parts.equals(List.of("last"))) {
+      throw new ProblemException(
+          HttpResponseStatus.BAD_REQUEST,
+          "part=%s is not more or last".formatted(String.join(",", parts)));
+    }
+    if (producer == null || producer.sequence() == null) {
+      throw new ProblemException(
+          HttpResponseStatus.BAD_REQUEST,
+          "a request with part needs the load's own Producer-Id, and a Producer-Sequence that"
+              + " counts from 0");
+    }
+    long loadId =
+        Hashing.xxh3_64()
+            .hashStream()
+            .putInt(target.tableIndex)
+            .putString(producer.id())
+            .getAsLong();
+    return new TableCommit.Part(
+        loadId,
+        producer.sequence(),
+        parts.contains("last"),
+        target.getTable().validFromIndex() != null);
   }
 
   private static RowBatch parseRows(

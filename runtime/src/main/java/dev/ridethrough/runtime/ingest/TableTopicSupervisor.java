@@ -3,22 +3,29 @@ package dev.ridethrough.runtime.ingest;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.TablePlan;
+import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.gateway.entry.TableTopic;
 import dev.ridethrough.gateway.ingest.IngestService;
+import dev.ridethrough.gateway.table.TableIngest;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
+import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.KafkaErrors;
+import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +38,13 @@ final class TableTopicSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableTopicSupervisor.class);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
-  private record TableId(UUID jobId, int tableIndex) {}
+  /**
+   * A shorter failure is no {@code table_error}. A longer one is described again at this interval.
+   */
+  private static final Duration ERROR_DELAY = Duration.ofSeconds(3);
+
+  /** An update of {@code endpoint} needs another reader. */
+  private record TableId(UUID jobId, int tableIndex, String name, KafkaEndpoint endpoint) {}
 
   private final IngestClient client;
   private final EndpointSettings settings;
@@ -53,9 +66,12 @@ final class TableTopicSupervisor {
     Map<TableId, JobState> jobsByTable = new HashMap<>();
     for (JobState job : client.readService(IngestService::listOwnedJobs)) {
       List<TablePlan> tables = job.getPlan().tables();
-      IntStream.range(0, tables.size())
-          .filter(index -> tables.get(index).kafka() != null && !tables.get(index).removed())
-          .forEach(index -> jobsByTable.put(new TableId(job.getId(), index), job));
+      for (int index = 0; index < tables.size(); index++) {
+        if (tables.get(index).kafka() instanceof KafkaEndpoint endpoint
+            && !tables.get(index).removed()) {
+          jobsByTable.put(new TableId(job.getId(), index, tables.get(index).name(), endpoint), job);
+        }
+      }
     }
     ownedTables = jobsByTable.keySet();
     jobsByTable.forEach(
@@ -77,28 +93,18 @@ final class TableTopicSupervisor {
   private void runReaders(JobState job, TableId table) {
     try {
       while (ownedTables.contains(table)) {
-        try (TableTopicReader reader =
-            new TableTopicReader(client, job, table.tableIndex, settings, reservations)) {
-          while (ownedTables.contains(table)) {
-            TableTopic committed =
-                client.callService(
-                    (service, callback) ->
-                        service.callTables(
-                            table.jobId,
-                            callback,
-                            tables -> callback.handleSuccess(tables.getTopic(table.tableIndex))));
-            if (reader.runCycle(committed)) {
-              reportError(table, reader.findPartitionError());
-            }
-          }
+        try (TableTopicReader reader = createReader(job, table)) {
+          runCycles(reader, table);
         } catch (ProblemException cause) {
           LOGGER.warn(
-              "job={} cannot commit a table's messages: {}",
-              job.getPlan().name(),
-              cause.getMessage());
+              "job={} cannot read a table's state: {}", job.getPlan().name(), cause.getMessage());
           LockSupport.parkNanos(RESTART_DELAY.toNanos());
         } catch (RuntimeException | LinkageError cause) {
-          reportError(table, "%.1000s".formatted(KafkaErrors.describeCauses(cause)));
+          Throwable failure =
+              cause instanceof CompletionException && cause.getCause() != null
+                  ? cause.getCause()
+                  : cause;
+          reportError(table, KafkaErrors.describeCauses(failure));
           LockSupport.parkNanos(RESTART_DELAY.toNanos());
         }
       }
@@ -107,7 +113,65 @@ final class TableTopicSupervisor {
     }
   }
 
-  private void reportError(TableId table, @Nullable String message) {
+  private TableTopicReader createReader(JobState job, TableId id) {
+    JobPlan plan = client.readService(_ -> job.getPlan());
+    TablePlan table = plan.tables().get(id.tableIndex);
+    KafkaClientSettings endpointSettings =
+        settings.chooseSettings(id.endpoint).raiseTimeouts(SourceFetchLimits.INITIAL_TIMEOUT);
+    KafkaClientSettings clientSettings = endpointSettings.selectVerifiedServer();
+    SchemaResolver valueRegistry =
+        settings.findSchemaRegistry(table.createParserSource(false), (_, _) -> {});
+    SchemaResolver keyRegistry =
+        settings.findSchemaRegistry(
+            table.createParserSource(true).withKafka(id.endpoint.selectKeySubject()), (_, _) -> {});
+    var connection =
+        new TopicConnection(
+            clientSettings,
+            new SourceClient<>(clientSettings, id.endpoint.topic(), reservations.get()));
+    return new TableTopicReader(
+        new TableResources(
+            plan, id.tableIndex, connection, valueRegistry, keyRegistry, reservations),
+        endpointSettings,
+        batch -> callTables(id, (tables, callback) -> tables.commitMessages(batch, callback)));
+  }
+
+  private void runCycles(TableTopicReader reader, TableId table) {
+    long reportNanos = System.nanoTime() + ERROR_DELAY.toNanos();
+    while (ownedTables.contains(table)) {
+      TableTopic committed =
+          callTables(
+              table,
+              (tables, callback) -> callback.handleSuccess(tables.getTopic(table.tableIndex)));
+      if (!reader.runCycle(committed)) {
+        return;
+      }
+      if (reader.isHealthy()) {
+        reportError(table, null);
+      }
+      boolean isReportDue = reader.hasFailure() && System.nanoTime() - reportNanos >= 0;
+      if (isReportDue) {
+        reportError(table, reader.describeFailure(committed));
+      }
+      if (isReportDue || !reader.hasFailure()) {
+        reportNanos = System.nanoTime() + ERROR_DELAY.toNanos();
+      }
+    }
+  }
+
+  private <T> T callTables(TableId table, BiConsumer<TableIngest, Callback<T>> call) {
+    return client.callService(
+        (service, callback) ->
+            service.callTables(table.jobId, callback, tables -> call.accept(tables, callback)));
+  }
+
+  /** The checks of a source name its settings, which a table has under its own path. */
+  private void reportError(TableId table, @Nullable String cause) {
+    String message =
+        cause == null
+            ? null
+            : "%.1000s"
+                .formatted(
+                    cause.replace("source.kafka.", "tables.%s.kafka.".formatted(table.name)));
     client.submitAction(
         service ->
             service.callTables(

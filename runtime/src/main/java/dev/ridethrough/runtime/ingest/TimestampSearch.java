@@ -55,7 +55,9 @@ final class TimestampSearch {
                 isCompacted,
                 pool.createReservation("scan"))) {
       minOffsets.forEach(
-          (index, offset) -> scan.addPartition(index, CommittedSourceOffset.createInitial(offset)));
+          (index, offset) ->
+              scan.addPartition(
+                  index, CommittedSourceOffset.createInitial(offset), offsets.get(index)));
       while (!scan.listPartitions().isEmpty()) {
         if (kafka.findTopic() instanceof SourceClient.Topic topic) {
           scan.fetchMessages(topic, true);
@@ -74,12 +76,12 @@ final class TimestampSearch {
     long endOffset = offsets.get(partition.getIndex());
     for (MessageCursor message; (message = partition.peekMessage()) != null; ) {
       if (message.getTimestamp() >= timeMillis) {
-        offsets.set(partition.getIndex(), Math.min(endOffset, message.getOffset()));
+        offsets.set(partition.getIndex(), message.getOffset());
         return true;
       }
       partition.consumeMessage();
     }
-    return partition.createOffset().offset() >= endOffset;
+    return partition.hasPassed(endOffset);
   }
 
   private void checkProgress(TopicScan scan) {

@@ -33,13 +33,16 @@ final class TopicScan implements AutoCloseable {
   /** One partition, and its fetched messages. */
   static final class Partition {
     private final SourceCursor cursor;
+    private final long stopOffset;
     private @Nullable CommittedRecords records;
     private @Nullable MessageCursor messages;
     private long recordBytes;
     private long endOffset;
     private boolean hasGap;
+    private boolean hasResponse;
 
-    private Partition(SourceCursor cursor) {
+    private Partition(SourceCursor cursor, long stopOffset) {
+      this.stopOffset = stopOffset;
       this.cursor = cursor;
     }
 
@@ -60,7 +63,8 @@ final class TopicScan implements AutoCloseable {
 
     /** Requires that {@link #peekMessage} has returned one. */
     void consumeMessage() {
-      if (!Objects.requireNonNull(messages).advanceMessage()) {
+      if (!Objects.requireNonNull(messages).advanceMessage()
+          || messages.getOffset() >= stopOffset) {
         dropMessages();
       }
     }
@@ -72,9 +76,25 @@ final class TopicScan implements AutoCloseable {
           : cursor.createOffset(0, 0);
     }
 
-    /** Returns whether the last fetch has had all committed messages, and they are consumed. */
+    /**
+     * Returns whether every message before {@code offset}, and all that are fetched, is consumed.
+     */
+    boolean hasPassed(long offset) {
+      return peekMessage() == null && cursor.getPosition().offset() >= offset;
+    }
+
+    /** Returns whether the last fetch has had all messages to read, and they are consumed. */
     boolean isAtEnd() {
-      return !cursor.mayHaveBacklog() && peekMessage() == null;
+      return hasPassed(stopOffset) || (!cursor.mayHaveBacklog() && peekMessage() == null);
+    }
+
+    /** Returns whether it has no message now, but the next fetch is expected to bring some. */
+    boolean isAwaitingBacklog() {
+      return peekMessage() == null && !isAtEnd() && findFailure() == null;
+    }
+
+    boolean hasResponse() {
+      return hasResponse;
     }
 
     /** Returns the partition's end in the last response, including open transactions. */
@@ -91,16 +111,13 @@ final class TopicScan implements AutoCloseable {
       return cursor.findFailure();
     }
 
-    @Nullable String findLoss() {
-      return cursor.findLoss();
-    }
-
     private void addRead(SourceFetcher.Read read, long sendNanos) {
       PartitionData data = read.data();
       hasGap |= CommittedRecords.hasGap(data, cursor.getPosition().offset());
       records = read.records().batches().isEmpty() ? null : read.records();
       recordBytes = records == null ? 0 : FetchResponse.recordsSize(data);
       endOffset = data.highWatermark();
+      hasResponse = true;
       SourcePosition end = read.records().end();
       boolean isAtEnd = end.offset() >= data.lastStableOffset();
       boolean hasMoved = end.offset() > cursor.getPosition().offset();
@@ -132,11 +149,12 @@ final class TopicScan implements AutoCloseable {
     compaction = connection.createCompactionPolicy(isCompacted);
   }
 
-  void addPartition(int index, CommittedSourceOffset start) {
+  /** The scan has no message from {@code stopOffset} on. */
+  void addPartition(int index, CommittedSourceOffset start, long stopOffset) {
     var stored = new SourceProgress.Partition(start, TopicRanges.UNBOUNDED_OFFSET, null, 0);
     SourceCursor cursor = new SourceCursor(index, stored, compaction);
     cursors.put(index, cursor);
-    partitions.put(index, new Partition(cursor));
+    partitions.put(index, new Partition(cursor, stopOffset));
   }
 
   void removePartition(Partition partition) {
@@ -148,6 +166,19 @@ final class TopicScan implements AutoCloseable {
   /** Returns a copy, in the order of the indexes. */
   List<Partition> listPartitions() {
     return List.copyOf(partitions.values());
+  }
+
+  /** Returns whether every partition is consumed up to its stop offset. */
+  boolean isFinished() {
+    return partitions.values().stream().allMatch(each -> each.hasPassed(each.stopOffset));
+  }
+
+  /** Describes a truncation, or a deletion of unread messages, if there is one. */
+  @Nullable String findLoss() {
+    return partitions.values().stream()
+        .flatMap(partition -> Stream.ofNullable(partition.cursor.findLoss()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns why one of the partitions cannot be read, if one cannot. */
@@ -163,7 +194,9 @@ final class TopicScan implements AutoCloseable {
     long nowNanos = System.nanoTime();
     List<SourceCursor> dueCursors =
         partitions.values().stream()
-            .filter(partition -> partition.records == null)
+            .filter(
+                partition ->
+                    partition.records == null && !partition.hasPassed(partition.stopOffset))
             .map(partition -> partition.cursor)
             .filter(cursor -> cursor.isFetchDue(nowNanos, FETCH_INTERVAL.toNanos()))
             .toList();

@@ -2,31 +2,35 @@ package dev.ridethrough.runtime.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.core.block.ColumnVector;
-import dev.ridethrough.core.codec.ByteReader;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.table.TableChange;
+import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.formats.SchemaId;
 import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.formats.WriterSchema;
-import dev.ridethrough.gateway.entry.TableTopic;
+import dev.ridethrough.gateway.entry.TableFailure;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
+import dev.ridethrough.runtime.kafka.MessageCursor;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import dev.ridethrough.runtime.result.ApiJson;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.FetchResponseData.EpochEndOffset;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -43,7 +47,7 @@ class TableMessagesTest {
       name: job
       source: {name: events, columns: {id: BIGINT, ts: TIMESTAMP}, partition_key: id, event_time: ts}
       tables:
-        meters: {columns: {meter_id: %s}, primary_key: meter_id}
+        meters: {columns: {%1$smeter_id: %2$s, %1$sfeeder_id: INT}, primary_key: %1$smeter_id}
       queries:
         counts:
           sql: >
@@ -52,15 +56,26 @@ class TableMessagesTest {
             GROUP BY window_end
       """;
   private static final int SCHEMA_ID = 9;
-  private static final int LEADER_EPOCH = 3;
+  private static final String KEY_RECORD =
+      "{'type':'record','name':'Key','fields':[{'name':'ID','type':'long'}%s]}";
+  private static final Map<Integer, WriterSchema> SCHEMAS_BY_ID =
+      Map.of(
+          SCHEMA_ID,
+          WriterSchema.parseJson(new WriterSchema.Document("key", "{}")),
+          1,
+          parseAvro("'long'"),
+          2,
+          parseAvro(KEY_RECORD.formatted("")),
+          3,
+          parseAvro(KEY_RECORD.formatted(",{'name':'site','type':'long'}")),
+          4,
+          parseProtobuf());
 
-  private JobPlan plan = planJob("BIGINT");
-  private TableTopic topic = TableTopic.UNREAD;
   private final SchemaResolver registry =
-      id -> {
-        assertThat(id).isEqualTo(new SchemaId.Numeric(SCHEMA_ID));
-        return WriterSchema.parseJson(new WriterSchema.Document("key", "{}"));
-      };
+      id ->
+          Objects.requireNonNull(SCHEMAS_BY_ID.get(((SchemaId.Numeric) id).value()), id.toString());
+  private JobPlan plan = planJob("BIGINT");
+  private int encodingBits;
 
   static Stream<Named<LongFunction<byte[]>>> streamIntegerSerializers() {
     return Stream.of(
@@ -69,7 +84,75 @@ class TableMessagesTest {
         Named.of("text", key -> Long.toString(key).getBytes(UTF_8)),
         Named.of("JSON string", key -> encodeJson(Long.toString(key))),
         Named.of("JSON object", TableMessagesTest::encodeRow),
-        Named.of("registry", TableMessagesTest::encodeFramedRow));
+        Named.of("registry", TableMessagesTest::encodeFramedRow),
+        Named.of("another field name", key -> encodeText("{'ID':%d}".formatted(key))),
+        Named.of("Connect value", key -> encodeText("{'schema':{},'payload':%d}".formatted(key))),
+        Named.of(
+            "Connect struct",
+            key -> encodeText("{'payload':{'id':%d},'schema':null}".formatted(key))),
+        Named.of("Connect text", key -> encodeText("Struct{id=%d}".formatted(key))),
+        Named.of("Avro long", key -> startFrame(1).writeSignedVarLong(key).toByteArray()),
+        Named.of("Avro record", key -> startFrame(2).writeSignedVarLong(key).toByteArray()),
+        Named.of(
+            "Protobuf",
+            key -> startFrame(4).writeByte(0).writeByte(8).writeVarLong(key).toByteArray()));
+  }
+
+  /** That is how ksqlDB writes a table, and Flink with {@code EXCEPT_KEY}. */
+  @ParameterizedTest
+  @MethodSource("streamIntegerSerializers")
+  void takesThePrimaryKeyThatAValueLacksFromTheKey(LongFunction<byte[]> serializer) {
+    for (long key : new long[] {7, 1234, 12345678, 825373492}) {
+      TableMessage message = readMessage(serializer.apply(key), encodeText("{'FEEDER_ID':1}"));
+
+      assertThat(message.primaryKey).isEqualTo(key);
+      assertThat(message.isDeletion).isFalse();
+      assertDeletion(serializer.apply(key), key);
+    }
+    assertThat(readMessage(null, encodeText("{'feeder_id':1}")).failure.cause())
+        .contains("meter_id");
+  }
+
+  @Test
+  void readsAKeyWhoseSchemaIdIsInAHeader() {
+    Header header = new RecordHeader("__key_schema_id", startFrame(2).toByteArray());
+    readMessage(new byte[] {14}, encodeRow(7), header);
+
+    assertThat(readMessage(new byte[] {14}, null, header).primaryKey).isEqualTo(7L);
+  }
+
+  @Test
+  void appliesTheEventsAndTheTombstoneOfDebezium() {
+    plan = JobPlanner.planJob(JOB_FILE.formatted("after.", "BIGINT"), new ClusterSize(1, 1));
+    byte[] key = encodeRow(7);
+    String row = "{'meter_id':7,'feeder_id':1}";
+
+    assertThat(
+            readMessage(key, encodeText("{'before':null,'after':%s,'op':'c'}".formatted(row)))
+                .isDeletion)
+        .isFalse();
+    assertDeletion(
+        readMessage(null, encodeText("{'before':%s,'after':null,'op':'d'}".formatted(row))), 7L);
+    assertDeletion(readMessage(key, encodeText("{'before':null,'after':null,'op':'d'}")), 7L);
+    assertDeletion(key, 7L);
+    assertThat(
+            readMessage(key, encodeText("{'before':null,'after':null,'op':'t'}")).failure.cause())
+        .contains("op=t");
+  }
+
+  @Test
+  void deletesARowThatDebeziumHasRewrittenAsDeleted() {
+    assertThat(readMessage(null, encodeText("{'meter_id':7,'__deleted':'false'}")).isDeletion)
+        .isFalse();
+    assertDeletion(readMessage(null, encodeText("{'meter_id':7,'__deleted':'true'}")), 7L);
+  }
+
+  @Test
+  void refusesATombstoneWithACompositeAvroKey() {
+    byte[] key = startFrame(3).writeSignedVarLong(7).writeSignedVarLong(1).toByteArray();
+    assertThat(readMessage(key, encodeRow(7)).failure).isNull();
+
+    assertAmbiguousDeletion(key, "primary_key=meter_id");
   }
 
   @ParameterizedTest
@@ -102,9 +185,11 @@ class TableMessagesTest {
   }
 
   @Test
-  void ignoresATombstoneBeforeTheFirstUpsert() {
-    assertThat(readMessage(new byte[Long.BYTES], null).rowCount()).isZero();
-    assertThat(topic.invalidCount()).isZero();
+  void ignoresAnUnreadableTombstoneBeforeTheFirstUpsert() {
+    TableMessage message = readMessage(encodeText("north"), null);
+
+    assertThat(message.primaryKey).isNull();
+    assertThat(message.failure).isNull();
   }
 
   @Test
@@ -119,8 +204,10 @@ class TableMessagesTest {
   void countsAKeyThatIsNoNumberInATopicWithTextKeys() {
     readMessage("1234".getBytes(UTF_8), encodeRow(1234));
 
-    assertThat(readMessage("ABCD".getBytes(UTF_8), null).rowCount()).isZero();
-    assertThat(topic.lastInvalidMessage()).contains("the key of a deletion");
+    TableMessage message = readMessage("ABCD".getBytes(UTF_8), null);
+
+    assertThat(message.primaryKey).isNull();
+    assertThat(message.failure.cause()).contains("the key of a deletion");
   }
 
   @Test
@@ -130,8 +217,7 @@ class TableMessagesTest {
 
     assertDeletion(encodeInt(7), 7L);
     assertDeletion("123".getBytes(UTF_8), 123L);
-    assertThatThrownBy(() -> readMessage("1234".getBytes(UTF_8), null))
-        .hasMessageContaining("key=0x31323334");
+    assertAmbiguousDeletion("1234".getBytes(UTF_8), "0x31323334");
   }
 
   @Test
@@ -139,18 +225,24 @@ class TableMessagesTest {
     readMessage(null, encodeRow(1234));
 
     assertDeletion(encodeInt(7), 7L);
-    assertThatThrownBy(() -> readMessage("1234".getBytes(UTF_8), null))
-        .hasMessageContaining("names no single row");
+    assertAmbiguousDeletion("1234".getBytes(UTF_8), "names no single row");
   }
 
   @ParameterizedTest
-  @CsvSource({"BIGINT, 1", "BIGINT, '\"1\"'", "BIGINT, north", "VARCHAR, 1"})
+  @CsvSource({
+    "BIGINT, 1",
+    "BIGINT, '\"1\"'",
+    "BIGINT, north",
+    "VARCHAR, 1",
+    "BIGINT, '{\"meter_id\":1}'",
+    "BIGINT, '{\"meter_id\":2,\"feeder_id\":1}'",
+    "DOUBLE, 1.5"
+  })
   void refusesATombstoneInATopicWithAnotherKey(String keyType, String messageKey) {
     plan = planJob(keyType);
     readMessage(messageKey.getBytes(UTF_8), encodeRow("2"));
 
-    assertThatThrownBy(() -> readMessage(messageKey.getBytes(UTF_8), null))
-        .hasMessageContaining("primary_key=meter_id");
+    assertAmbiguousDeletion(messageKey.getBytes(UTF_8), "primary_key=meter_id");
   }
 
   @Test
@@ -160,57 +252,76 @@ class TableMessagesTest {
     assertDeletion("00001234".getBytes(UTF_8), 1234L);
   }
 
-  @Test
-  void fetchesWithTheLeaderEpochOfTheLastMessage() {
-    readMessage(null, encodeRow(1));
-
-    assertThat(TableTopicReader.listPositions(topic, 2))
-        .containsExactly(new SourcePosition(1, LEADER_EPOCH), new SourcePosition(0, null));
-  }
-
-  @Test
-  void storesTheLossOfMessagesThatHaveBeenRead() {
-    var diverged =
-        new PartitionData().setDivergingEpoch(new EpochEndOffset().setEpoch(2).setEndOffset(1));
-    ByteWriter writer = new ByteWriter();
-
-    topic.recordLoss(TableTopicReader.findLoss(diverged, 4)).writeTo(writer);
-
-    assertThat(TableTopic.readFrom(new ByteReader(writer.toByteArray())).lossMessage())
-        .contains("before offset=4");
-    assertThat(TableTopicReader.findLoss(new PartitionData(), 4)).isNull();
-  }
-
   private void assertDeletion(byte[] messageKey, Object expectedKey) {
-    ColumnVector keys = new ColumnVector(plan.tables().getFirst().getKeyColumn().type(), 1);
-    keys.appendValue(expectedKey);
-
-    assertThat(readMessage(messageKey, null))
-        .as("key=%s", expectedKey)
-        .usingRecursiveComparison()
-        .isEqualTo(TableChange.encodeDeletion(plan, 0, keys));
+    assertDeletion(readMessage(messageKey, null), expectedKey);
   }
 
-  /** Reads a batch of one message, and passes the topic's state through its stored form. */
-  private TableChange readMessage(byte[] key, byte[] value) {
-    var memory = new MemoryPool(1 << 20).createReservation("table");
-    var messages = new TableMessages(plan.tables().getFirst(), topic, registry, registry, memory);
+  private static void assertDeletion(TableMessage message, Object expectedKey) {
+    assertThat(message.failure).isNull();
+    assertThat(message.isDeletion).isTrue();
+    assertThat(message.primaryKey).isEqualTo(expectedKey);
+  }
+
+  private void assertAmbiguousDeletion(byte[] messageKey, String expectedCause) {
+    TableMessage message = readMessage(messageKey, null);
+
+    assertThat(message.primaryKey).isNull();
+    assertThat(message.failure.kind()).isEqualTo(TableFailure.Kind.AMBIGUOUS);
+    assertThat(message.failure.cause()).contains(expectedCause);
+  }
+
+  /** Reads a batch of one message. */
+  private TableMessage readMessage(byte[] key, byte[] value, Header... headers) {
+    TablePlan table = plan.tables().getFirst();
     var records =
-        MemoryRecords.withRecords(0, Compression.NONE, LEADER_EPOCH, new SimpleRecord(key, value));
-    SourcePosition end =
-        messages.addMessages(
-            0,
-            CommittedRecords.fromResponse(
-                new PartitionData().setRecords(records), new SourcePosition(0, null)));
-    TableChange change = messages.encodeChange(plan, 0);
-    ByteWriter writer = new ByteWriter();
-    messages.advanceTopic(List.of(end), 0).writeTo(writer);
-    topic = TableTopic.readFrom(new ByteReader(writer.toByteArray()));
-    return change;
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, key, value, headers));
+    var encodings = new TableKeyEncodings(table.getKeyColumn().type(), true, encodingBits);
+    try (var messages =
+            new TableMessages(
+                table, registry, registry, new MemoryPool(1 << 20).createReservation("table"));
+        var cursor = new MessageCursor()) {
+      cursor.retainKeys();
+      cursor.openRecords(
+          CommittedRecords.fromResponse(
+              new PartitionData().setRecords(records), new SourcePosition(0, null)));
+      cursor.advanceMessage();
+      messages.addMessage(0, cursor);
+      TableMessage message = messages.resolveMessages(encodings).getFirst();
+      encodingBits = encodings.getObservedBits();
+      return message;
+    }
+  }
+
+  private static WriterSchema parseAvro(String schema) {
+    return WriterSchema.parseAvro(
+        List.of(new WriterSchema.Document("key", schema.replace('\'', '"'))));
+  }
+
+  private static WriterSchema parseProtobuf() {
+    var field =
+        FieldDescriptorProto.newBuilder()
+            .setName("id")
+            .setNumber(1)
+            .setType(FieldDescriptorProto.Type.TYPE_INT64);
+    byte[] file =
+        FileDescriptorProto.newBuilder()
+            .addMessageType(DescriptorProto.newBuilder().setName("Key").addField(field))
+            .build()
+            .toByteArray();
+    return WriterSchema.parseProtobuf(
+        List.of(new WriterSchema.Document("key", Base64.getEncoder().encodeToString(file))));
+  }
+
+  private static ByteWriter startFrame(int schemaId) {
+    return new ByteWriter().writeRawBytes(new byte[4], 0, 4).writeByte(schemaId);
+  }
+
+  private static byte[] encodeText(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
   }
 
   private static JobPlan planJob(String keyType) {
-    return JobPlanner.planJob(JOB_FILE.formatted(keyType), new ClusterSize(1, 1));
+    return JobPlanner.planJob(JOB_FILE.formatted("", keyType), new ClusterSize(1, 1));
   }
 
   private static byte[] encodeInt(long key) {

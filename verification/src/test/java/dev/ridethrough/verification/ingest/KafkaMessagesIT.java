@@ -114,6 +114,10 @@ class KafkaMessagesIT {
             .map(ApiResponse::status)
             .containsExactly(503, 503);
         assertThat(first.body()).contains("start: latest");
+        String boundedFile =
+            jobFile.replace("start:", "end:").replace("name: delayed", "name: bounded");
+        gateway.submitJob(boundedFile).requireStatus(503);
+        new CountingJob(gateway, "bounded").close();
         gateway.submitJob(jobFile + "# another file\n").requireStatus(409);
 
         proxy.setAcceptsConnections(true);

@@ -22,15 +22,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -276,7 +270,7 @@ class TablesIT {
 
   /** A partition that has grown past the table's offset again differs only in its leader epoch. */
   @Test
-  void stopsReadingATopicThatHasLostMessages() throws Exception {
+  void loadsATopicAgainThatHasLostMessages() throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()))) {
       admin.createTopics(List.of(new NewTopic(job, 1, (short) 1))).all().get();
     }
@@ -297,78 +291,13 @@ class TablesIT {
     cluster.startNodes(brokers);
     produceTransformers(4, 5, 6);
 
-    Waits.waitUntil(
-        "the table's error",
-        TIMEOUT,
-        () ->
-            gateway
-                .getJobStatus(job)
-                .get("problems")
-                .toString()
-                .contains("has lost messages before offset=3"));
-    gateway.sendGet(getRowsPath("transformers") + "?key=6").requireStatus(404);
-  }
-
-  @Test
-  void stopsReadingATopicThatWasCompactedDuringALongOutage() throws Exception {
-    Map<String, String> configs =
-        Map.of(
-            "cleanup.policy",
-            "compact",
-            "delete.retention.ms",
-            "100",
-            "segment.ms",
-            "1",
-            "min.cleanable.dirty.ratio",
-            "0");
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()))) {
-      admin.createTopics(List.of(new NewTopic(job, 1, (short) 1).configs(configs))).all().get();
-      var backoff = new ConfigEntry("log.cleaner.backoff.ms", "200");
-      admin
-          .incrementalAlterConfigs(
-              Map.of(
-                  new ConfigResource(ConfigResource.Type.BROKER, ""),
-                  List.of(new AlterConfigOp(backoff, AlterConfigOp.OpType.SET))))
-          .all()
-          .get();
-    }
-    produceTransformers(1);
-    String tables = METERS + TRANSFORMERS.formatted(", kafka: {topic: %s}".formatted(job));
-    gateway.submitJob(formatJob(tables, LOAD_QUERY)).requireStatus(201);
+    waitForRow(6, 200);
+    waitForRow(4, 200);
     waitForRow(1, 200);
-
-    cluster.killNodes(cluster.listNodes(Role.GATEWAY));
-    try (var producer =
-        new KafkaProducer<>(
-            Map.of("bootstrap.servers", cluster.getKafkaServers()),
-            new StringSerializer(),
-            new StringSerializer())) {
-      producer.send(new ProducerRecord<>(job, "1", null)).get();
-      Waits.waitUntil(
-          "the removal of the tombstone",
-          TIMEOUT,
-          () -> {
-            var _ = producer.send(new ProducerRecord<>(job, "2", "{\"transformer_id\": 2}"));
-            return !readFirstKey().equals("1");
-          });
-    } finally {
-      cluster.startNodes(cluster.listNodes(Role.GATEWAY));
-    }
-
-    Waits.waitUntil(
-        "the table's error",
-        TIMEOUT,
-        () -> gateway.getJobStatus(job).get("problems").toString().contains("may miss deletions"));
-  }
-
-  private String readFirstKey() {
-    Map<String, Object> properties =
-        Map.of("bootstrap.servers", cluster.getKafkaServers(), "auto.offset.reset", "earliest");
-    try (var consumer =
-        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
-      consumer.assign(List.of(new TopicPartition(job, 0)));
-      return consumer.poll(TIMEOUT).iterator().next().key();
-    }
+    gateway.sendGet(getRowsPath("transformers") + "?key=3").requireStatus(404);
+    changeRows("meters", METER_HEADER + "a,3,1,\nb,4,1,");
+    sendReadings("a,0,1", "b,0,2");
+    assertThat(closeWindow("load", 0)).containsExactly("null=1", "1=2");
   }
 
   private void produceTransformers(int... ids) throws InterruptedException, ExecutionException {

@@ -99,6 +99,18 @@ final class RowArray {
     }
   }
 
+  void setDeletion(int row, long startMillis) {
+    int start = reserveRow(row);
+    Arrays.fill(words, start, start + stride, 0);
+    writeLong(start, startMillis);
+    setFlag(row, DELETION_FLAG);
+    for (int column = 0; column < wordIndexes.length - 1; column++) {
+      if (column != table.primaryKeyIndex()) {
+        setFlag(row, column + 1);
+      }
+    }
+  }
+
   void copyRow(int row, RowArray source, int sourceRow) {
     int start = reserveRow(row);
     System.arraycopy(source.words, sourceRow * stride, words, start, stride);

@@ -33,6 +33,20 @@ final class TablePartition implements TableSink {
     }
   }
 
+  @Override
+  public void startReplacement(int tableIndex, long effectiveMillis) {
+    if (tables.get(tableIndex) instanceof VersionedTable table) {
+      table.startReplacement();
+    }
+  }
+
+  @Override
+  public void finishReplacement(int tableIndex, long effectiveMillis) {
+    if (tables.get(tableIndex) instanceof VersionedTable table) {
+      table.finishReplacement(effectiveMillis);
+    }
+  }
+
   VersionedTable openTable(int tableIndex) {
     return tables.computeIfAbsent(
         tableIndex,

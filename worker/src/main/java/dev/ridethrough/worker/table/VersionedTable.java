@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -48,6 +49,10 @@ final class VersionedTable {
   private final Int2ObjectOpenHashMap<IntArrayList> histories = new Int2ObjectOpenHashMap<>();
 
   private final IntArrayList freeRows = new IntArrayList();
+
+  /** The IDs of the keys for which the current replacement has had no row yet. */
+  private BitSet unreplacedKeys = new BitSet();
+
   private int earlierRowCapacity;
   private int keyCount;
   private int deletedKeyCount;
@@ -79,6 +84,13 @@ final class VersionedTable {
     for (int row = 0; row < keyIds.length; row++) {
       int keyId = keyIds[row];
       long startMillis = TableShards.getStartMillis(table, block, firstRow + row, effectiveMillis);
+      if (unreplacedKeys.get(keyId)) {
+        unreplacedKeys.set(keyId, false);
+        // Without valid_from, the row alone has that effect, and adds no version if it is equal.
+        if (table.validFromIndex() != null) {
+          deleteKey(keyId, effectiveMillis);
+        }
+      }
       if (keyId == keyCount) {
         latestRows.setRow(keyCount++, columns, row, startMillis);
       } else {
@@ -89,6 +101,17 @@ final class VersionedTable {
       deletedKeyCount += latestRows.isDeletion(keyId) ? 1 : 0;
     }
     appliedRowCount += keyIds.length;
+  }
+
+  /** As {@link TableSink#startReplacement}. */
+  void startReplacement() {
+    unreplacedKeys.set(0, keyCount);
+  }
+
+  synchronized void finishReplacement(long effectiveMillis) {
+    unreplacedKeys.stream().forEach(keyId -> deleteKey(keyId, effectiveMillis));
+    appliedRowCount += unreplacedKeys.cardinality();
+    unreplacedKeys = new BitSet();
   }
 
   /**
@@ -213,6 +236,14 @@ final class VersionedTable {
         : -2 - history.getInt(count - 1);
   }
 
+  private void deleteKey(int keyId, long startMillis) {
+    if (!latestRows.isDeletion(keyId) || latestRows.getStartMillis(keyId) > startMillis) {
+      deletedKeyCount += latestRows.isDeletion(keyId) ? 0 : 1;
+      newRow.setDeletion(0, startMillis);
+      insertNewRow(keyId, startMillis);
+    }
+  }
+
   private void insertNewRow(int keyId, long startMillis) {
     long latestMillis = latestRows.getStartMillis(keyId);
     if (startMillis > latestMillis) {
@@ -222,7 +253,7 @@ final class VersionedTable {
         history.add(addEarlierRow(latestRows, keyId));
         latestRows.copyRow(keyId, newRow, 0);
       }
-    } else if (newRow.isDeletion(0)) {
+    } else if (newRow.isDeletion(0) || latestRows.isDeletion(keyId)) {
       removeEarlierRowsFrom(keyId, startMillis);
       latestRows.copyRow(keyId, newRow, 0);
     } else if (startMillis == latestMillis) {

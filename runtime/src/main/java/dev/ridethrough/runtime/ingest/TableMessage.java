@@ -1,0 +1,70 @@
+package dev.ridethrough.runtime.ingest;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.ridethrough.gateway.entry.TableFailure;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One message of a table's Kafka topic. {@link TableMessages} fills in what it means. */
+final class TableMessage {
+  private static final int MAX_CAUSE_LENGTH = 300;
+
+  final int partitionIndex;
+  final long offset;
+  final long timestamp;
+  final byte @Nullable [] key;
+
+  /** The key's schema ID, if that is in a header. */
+  final byte @Nullable [] keyFrame;
+
+  /** The index among the parsed values; -1 for a tombstone. */
+  final int valueRow;
+
+  boolean isDeletion;
+
+  /** In its stored form. Null for a failure, and for a tombstone that precedes every upsert. */
+  @Nullable Object primaryKey;
+
+  TableKeyEncodings.Encoding keyEncoding = TableKeyEncodings.Encoding.ABSENT;
+  @Nullable TableFailure failure;
+
+  TableMessage(
+      int partitionIndex,
+      long offset,
+      long timestamp,
+      byte @Nullable [] key,
+      byte @Nullable [] keyFrame,
+      int valueRow) {
+    this.partitionIndex = partitionIndex;
+    this.offset = offset;
+    this.timestamp = timestamp;
+    this.key = key;
+    this.keyFrame = keyFrame;
+    this.valueRow = valueRow;
+  }
+
+  /** Identifies the message's key; without one, only the message itself. */
+  long hashMessageKey() {
+    return key == null
+        ? Hashing.xxh3_64().hashLongIntToLong(offset, partitionIndex)
+        : Hashing.xxh3_64().hashBytesToLong(key);
+  }
+
+  /** Requires a primary key. */
+  long hashPrimaryKey() {
+    return primaryKey instanceof Long number
+        ? number
+        : Hashing.komihash5_0().hashCharsToLong(Objects.requireNonNull(primaryKey).toString());
+  }
+
+  /** A message with the same primary key replaces it, or else one with the same message key. */
+  TableFailure createFailure(TableFailure.Kind kind, String cause) {
+    long keyHash = primaryKey == null ? hashMessageKey() : hashPrimaryKey();
+    return new TableFailure(
+        keyHash,
+        kind,
+        partitionIndex,
+        offset,
+        cause.length() > MAX_CAUSE_LENGTH ? cause.substring(0, MAX_CAUSE_LENGTH) : cause);
+  }
+}

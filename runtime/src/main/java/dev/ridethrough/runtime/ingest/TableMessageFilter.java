@@ -1,0 +1,202 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.TablePlan;
+import dev.ridethrough.gateway.entry.TableFailure;
+import dev.ridethrough.gateway.entry.TableKeyLayout;
+import dev.ridethrough.gateway.entry.TableTopic;
+import dev.ridethrough.runtime.kafka.SourceClient;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which resolved messages a table applies, and keeps the others as its failures. */
+final class TableMessageFilter implements AutoCloseable {
+  private static final int MAX_LISTED_FAILURE_COUNT = 32;
+
+  /** A map entry, a failure, and a typical cause. */
+  private static final int FAILURE_BYTES = 256;
+
+  /** The topic's keys cannot be followed without a {@link TableKeyIndex}. */
+  static final class IndexRequiredException extends RuntimeException {}
+
+  private final TablePlan table;
+  private final boolean skipsInvalid;
+  private final long maxRowCount;
+  private final MemoryPool.Reservation memory;
+  private final TableKeyEncodings encodings;
+  private final PartitionerCheck partitioner;
+  private final @Nullable TableKeyIndex index;
+  private final String limitCause;
+  private final boolean hasAllFailures;
+  private final Map<Long, TableFailure> failuresByKeyHash = new LinkedHashMap<>();
+  private TableTopic.InvalidMessages invalidMessages;
+  private long keyLimitFailureCount;
+
+  /** Continues after {@code stored}, and closes {@code memory}. */
+  TableMessageFilter(
+      TablePlan table,
+      TableTopic stored,
+      int partitionCount,
+      long maxRowCount,
+      MemoryPool.Reservation memory) {
+    this.table = table;
+    this.maxRowCount = maxRowCount;
+    this.memory = memory;
+    KafkaEndpoint endpoint = Objects.requireNonNull(table.kafka());
+    skipsInvalid = endpoint.skipInvalid() != null;
+    encodings =
+        new TableKeyEncodings(
+            table.getKeyColumn().type(),
+            endpoint.schemaRegistry() != null,
+            stored.keyLayout().encodingBits());
+    partitioner = new PartitionerCheck(stored.keyLayout(), partitionCount);
+    index = stored.keyLayout().needsIndex() ? new TableKeyIndex() : null;
+    limitCause =
+        String.format(
+            Locale.ROOT,
+            "its key is new, and the table has its limit of %,d keys",
+            table.getMaxKeyCount());
+    invalidMessages = stored.invalidMessages();
+    hasAllFailures = stored.failures().isComplete();
+    stored.failures().listed().forEach(this::addFailure);
+  }
+
+  TableKeyEncodings getEncodings() {
+    return encodings;
+  }
+
+  boolean hasIndex() {
+    return index != null;
+  }
+
+  /** Returns the number of keys with a row, or 0 without an index. */
+  long getRowCount() {
+    return index == null ? 0 : index.getRowCount();
+  }
+
+  TableKeyLayout createLayout() {
+    return partitioner.createLayout(encodings.getObservedBits(), hasIndex());
+  }
+
+  TableTopic.InvalidMessages getInvalidMessages() {
+    return invalidMessages;
+  }
+
+  TableFailure.Summary summarizeFailures() {
+    return new TableFailure.Summary(
+        failuresByKeyHash.values().stream().limit(MAX_LISTED_FAILURE_COUNT).toList(),
+        failuresByKeyHash.size(),
+        keyLimitFailureCount > 0);
+  }
+
+  /** Returns the messages to apply. Throws {@link IndexRequiredException}. */
+  List<TableMessage> filterMessages(List<TableMessage> messages) {
+    reserveMemory(messages.size());
+    List<TableMessage> accepted = new ArrayList<>();
+    for (TableMessage message : messages) {
+      if (message.failure instanceof TableFailure failure
+          && failure.kind() == TableFailure.Kind.INVALID) {
+        invalidMessages =
+            new TableTopic.InvalidMessages(
+                invalidMessages.count() + 1,
+                "partition=%d offset=%d: %s"
+                    .formatted(message.partitionIndex, message.offset, failure.cause()));
+      }
+      if (acceptMessage(message, maxRowCount, true)) {
+        accepted.add(message);
+      }
+    }
+    return accepted;
+  }
+
+  /**
+   * Takes messages that the table has read before, to restore what the ledger does not store.
+   * Throws {@link IndexRequiredException}.
+   */
+  void replayMessages(List<TableMessage> messages) {
+    reserveMemory(messages.size());
+    for (TableMessage message : messages) {
+      boolean wasRefused =
+          message.primaryKey != null
+              && failuresByKeyHash.get(message.hashPrimaryKey()) instanceof TableFailure failure
+              && failure.kind() == TableFailure.Kind.KEY_LIMIT;
+      acceptMessage(message, wasRefused ? 0 : Long.MAX_VALUE, !hasAllFailures);
+    }
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  private boolean acceptMessage(TableMessage message, long rowLimit, boolean updatesFailures) {
+    TableKeyIndex.Outcome outcome =
+        message.primaryKey == null ? null : checkOrder(message, rowLimit);
+    if (!updatesFailures) {
+      return false;
+    }
+    switch (outcome) {
+      case null -> {
+        removeFailure(message.hashMessageKey());
+        Optional.ofNullable(message.failure).ifPresent(this::addFailure);
+      }
+      case APPLIED -> {
+        if (!failuresByKeyHash.isEmpty()) {
+          removeFailure(message.hashMessageKey());
+          removeFailure(message.hashPrimaryKey());
+        }
+      }
+      case OUTDATED -> {}
+      case UNORDERED ->
+          addFailure(
+              message.createFailure(
+                  TableFailure.Kind.AMBIGUOUS,
+                  "another partition has a message with the same primary key and Kafka timestamp"));
+      case REFUSED -> addFailure(message.createFailure(TableFailure.Kind.KEY_LIMIT, limitCause));
+    }
+    return outcome == TableKeyIndex.Outcome.APPLIED;
+  }
+
+  private TableKeyIndex.Outcome checkOrder(TableMessage message, long rowLimit) {
+    if (index != null) {
+      return index.addMessage(message, rowLimit);
+    }
+    if (!partitioner.addMessage(message)) {
+      throw new IndexRequiredException();
+    }
+    return TableKeyIndex.Outcome.APPLIED;
+  }
+
+  private void addFailure(TableFailure failure) {
+    if (!skipsInvalid || failure.kind() != TableFailure.Kind.INVALID) {
+      removeFailure(failure.keyHash());
+      failuresByKeyHash.put(failure.keyHash(), failure);
+      keyLimitFailureCount += failure.kind() == TableFailure.Kind.KEY_LIMIT ? 1 : 0;
+    }
+  }
+
+  private void removeFailure(long keyHash) {
+    TableFailure removed = failuresByKeyHash.remove(keyHash);
+    keyLimitFailureCount -=
+        removed != null && removed.kind() == TableFailure.Kind.KEY_LIMIT ? 1 : 0;
+  }
+
+  private void reserveMemory(int messageCount) {
+    long keyCount = index == null ? 0 : index.getKeyCount() + messageCount;
+    long byteCount =
+        keyCount * TableKeyIndex.KEY_BYTES + (long) FAILURE_BYTES * failuresByKeyHash.size();
+    if (!memory.tryResize(byteCount)) {
+      throw new IllegalStateException(
+          SourceClient.describeMemoryShortage(
+              "the index of table=%s's keys and failed messages".formatted(table.name()),
+              byteCount));
+    }
+  }
+}

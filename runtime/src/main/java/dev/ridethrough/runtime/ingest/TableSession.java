@@ -1,0 +1,347 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.table.TableChange;
+import dev.ridethrough.gateway.batch.CommittedSourceOffset;
+import dev.ridethrough.gateway.entry.TableCommit;
+import dev.ridethrough.gateway.entry.TableFailure;
+import dev.ridethrough.gateway.entry.TableKeyLayout;
+import dev.ridethrough.gateway.entry.TableTopic;
+import dev.ridethrough.gateway.entry.TableTopic.Stage;
+import dev.ridethrough.gateway.table.TopicBatch;
+import dev.ridethrough.runtime.kafka.SourceClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One gateway's pass over a table's topic, for as long as each of its batches is committed. See
+ * {@code journal/kafka-tables.md}.
+ */
+final class TableSession implements AutoCloseable {
+  /**
+   * A session starts with any but {@code VERIFY}, and then passes those that it needs, in order.
+   */
+  private enum Phase {
+    /** Reads the committed messages again, to restore the {@link TableMessageFilter}. */
+    REPLAY,
+    /** Reads up to the ends that the topic had at the start of the load. */
+    LOAD,
+    /** Counts the loaded messages again. If all remain, none has had a tombstone that is gone. */
+    VERIFY,
+    FOLLOW
+  }
+
+  private final TableResources resources;
+  private final SourceClient.Topic topic;
+  private final TableMessageFilter filter;
+
+  /** Not null if the session replaces the rows of a loaded table, as one change. */
+  private final @Nullable String reloadCause;
+
+  /** Not null if the session loads from the topic's start, so that it may pass gaps. */
+  private final @Nullable CompactionCheck compaction;
+
+  private final List<CommittedSourceOffset> startOffsets;
+
+  /** The ledger's state after the last batch. */
+  private TableTopic stored;
+
+  /** Differs from {@link #stored} only in a reload. */
+  private TableTopic current;
+
+  private TableBatchReader reader;
+  private Phase phase;
+  private @Nullable TableChange firstChange;
+  private long partCount;
+  private long loadedMessageCount;
+  private long verifiedMessageCount;
+  private long rowCountBeforeBatch;
+  private boolean hasEnded;
+
+  /** {@code maxRowCount} applies only if the table needs an index. */
+  TableSession(
+      TableResources resources, TableTopic stored, SourceClient.Topic topic, long maxRowCount) {
+    this.resources = resources;
+    this.stored = stored;
+    this.topic = topic;
+    String cause = findReloadCause(stored, topic);
+    reloadCause = stored.isLoaded() ? cause : null;
+    current = stored;
+    if (stored.commitCount() == 0 || cause != null) {
+      current = resources.fetchStart(topic, stored.keyLayout().needsIndex());
+      firstChange =
+          cause == null
+              ? TableChange.createEmpty(resources.plan(), resources.tableIndex())
+              : TableChange.encodeReplacement(resources.plan(), resources.tableIndex());
+    }
+    int partitionCount = topic.partitionCount();
+    boolean isEmpty = current.keyLayout().encodingBits() == 0 && current.failures().count() == 0;
+    compaction =
+        isEmpty && current.stage() == Stage.LOADING
+            ? new CompactionCheck(resources.connection(), partitionCount)
+            : null;
+    startOffsets = current.offsets();
+    boolean needsReplay =
+        !isEmpty
+            && (current.keyLayout().needsIndex()
+                || !current.failures().isComplete()
+                || (partitionCount > 1 && current.keyLayout().partitionCount() != partitionCount));
+    phase = needsReplay ? Phase.REPLAY : selectReadPhase();
+    TopicScan scan =
+        needsReplay
+            ? createReplayScan()
+            : resources.createScan(partitionCount, startOffsets, List.of());
+    filter =
+        new TableMessageFilter(
+            resources.getTable(),
+            current,
+            partitionCount,
+            maxRowCount,
+            resources.reservations().get());
+    reader = new TableBatchReader(resources, scan, filter.hasIndex());
+  }
+
+  /** Returns whether the session can continue after the ledger's {@code committed}. */
+  boolean appliesTo(TableTopic committed, SourceClient.Topic currentTopic) {
+    return !hasEnded
+        && committed.commitCount() == stored.commitCount()
+        && currentTopic.identity().equals(topic.identity())
+        && currentTopic.partitionCount() == topic.partitionCount();
+  }
+
+  /** Returns why a partition cannot be fetched, if one cannot. */
+  @Nullable String findFetchFailure() {
+    return reader.getScan().findFailure();
+  }
+
+  @Nullable String findSchemaFailure() {
+    return reader.findSchemaFailure();
+  }
+
+  /** Returns whether no partition can be fetched. */
+  boolean isDisconnected() {
+    return reader.getScan().listPartitions().stream().allMatch(each -> each.findFailure() != null);
+  }
+
+  /** Returns whether it is reading new messages of all partitions. */
+  boolean isReading() {
+    return phase != Phase.REPLAY
+        && reader.getScan().listPartitions().stream().allMatch(TopicScan.Partition::hasResponse);
+  }
+
+  /** Returns the number of keys before the last batch, or 0 without an index. */
+  long getRowCountBeforeBatch() {
+    return rowCountBeforeBatch;
+  }
+
+  /** Fetches once, and returns the next batch to commit, if there is one. */
+  @Nullable TopicBatch readBatch(SourceClient.Topic currentTopic) {
+    if (firstChange instanceof TableChange change) {
+      firstChange = null;
+      return createBatch(change, false);
+    }
+    if (phase == Phase.VERIFY) {
+      return verifyLoad(currentTopic);
+    }
+    List<TableMessage> messages = reader.readBatch(currentTopic, filter.getEncodings());
+    if (findLoss() instanceof String cause) {
+      return endSession(stored.keyLayout(), cause);
+    }
+    try {
+      if (messages != null && phase == Phase.REPLAY) {
+        replayMessages(messages);
+        return null;
+      }
+      return messages == null ? null : applyMessages(messages);
+    } catch (TableMessageFilter.IndexRequiredException _) {
+      return endSession(stored.keyLayout().withIndex(true), stored.reloadCause());
+    }
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+    filter.close();
+  }
+
+  private static @Nullable String findReloadCause(TableTopic stored, SourceClient.Topic topic) {
+    if (stored.commitCount() > 0 && !stored.identity().matchesTopic(topic.identity())) {
+      return "it has %s, but the table has read %s"
+          .formatted(topic.identity().formatIds(), stored.identity().formatIds());
+    }
+    boolean hasUnknownKeys =
+        stored.failures().hasKeyLimitFailure() && !stored.failures().isComplete();
+    return stored.reloadCause() == null && hasUnknownKeys
+        ? "its last reader has refused many keys"
+        : stored.reloadCause();
+  }
+
+  private Phase selectReadPhase() {
+    return current.stage() == Stage.LOADING ? Phase.LOAD : Phase.FOLLOW;
+  }
+
+  private TopicScan createReplayScan() {
+    TableTopic start = resources.fetchStart(topic, false);
+    List<Long> stopOffsets = new ArrayList<>();
+    for (long endOffset : start.endOffsets()) {
+      int index = stopOffsets.size();
+      stopOffsets.add(
+          index < startOffsets.size() ? Math.min(endOffset, startOffsets.get(index).offset()) : 0);
+    }
+    return resources.createScan(topic.partitionCount(), start.offsets(), stopOffsets);
+  }
+
+  private void startPhase(Phase next, List<CommittedSourceOffset> offsets, List<Long> stopOffsets) {
+    phase = next;
+    reader.close();
+    reader =
+        new TableBatchReader(
+            resources,
+            resources.createScan(topic.partitionCount(), offsets, stopOffsets),
+            filter.hasIndex());
+  }
+
+  /** Returns why the table may lack a change, or have one that the topic has lost. */
+  private @Nullable String findLoss() {
+    String loss = reader.getScan().findLoss();
+    if (phase == Phase.REPLAY) {
+      if (loss != null) {
+        // The table has those messages, so the next session only repeats the replay.
+        throw new KafkaException(loss);
+      }
+      return null;
+    }
+    boolean allowsGaps = phase == Phase.LOAD && compaction != null;
+    return loss == null && !allowsGaps && hasGap()
+        ? "compaction has removed unread messages, which may have been deletions"
+        : loss;
+  }
+
+  private boolean hasGap() {
+    return reader.getScan().listPartitions().stream().anyMatch(TopicScan.Partition::hasGap);
+  }
+
+  private void replayMessages(List<TableMessage> messages) {
+    filter.replayMessages(messages);
+    reader.finishBatch(List.of());
+    if (reader.getScan().isFinished()) {
+      startPhase(selectReadPhase(), startOffsets, List.of());
+    }
+  }
+
+  private @Nullable TopicBatch applyMessages(List<TableMessage> messages) {
+    loadedMessageCount += messages.size();
+    if (reloadCause != null
+        && phase == Phase.LOAD
+        && !filter.hasIndex()
+        && loadedMessageCount > resources.getTable().getMaxKeyCount()) {
+      // The gateway's own count of the keys sees a reload only once it applies.
+      throw new TableMessageFilter.IndexRequiredException();
+    }
+    rowCountBeforeBatch = filter.getRowCount();
+    TableChange change = reader.finishBatch(filter.filterMessages(messages));
+    List<TopicScan.Partition> partitions = reader.getScan().listPartitions();
+    List<CommittedSourceOffset> offsets =
+        partitions.stream().map(TopicScan.Partition::createOffset).toList();
+    TableTopic previous = current;
+    if (phase == Phase.FOLLOW) {
+      updateState(
+          offsets, partitions.stream().map(TopicScan.Partition::getEndOffset).toList(), true);
+    } else if (!hasReachedEnds(partitions)) {
+      updateState(offsets, current.endOffsets(), false);
+    } else if (compaction != null && hasGap() && !compaction.excludesMissedDeletions()) {
+      updateState(offsets, current.endOffsets(), false);
+      startPhase(
+          Phase.VERIFY, startOffsets, offsets.stream().map(CommittedSourceOffset::offset).toList());
+    } else {
+      return finishLoad(offsets, change);
+    }
+    boolean isUnchanged =
+        messages.isEmpty()
+            && current.offsets().equals(previous.offsets())
+            && current.stage() == stored.stage()
+            && current.keyLayout().equals(stored.keyLayout())
+            && current.failures().equals(stored.failures());
+    return isUnchanged || (isStaging() && change.rowCount() == 0)
+        ? null
+        : createBatch(change, false);
+  }
+
+  private boolean hasReachedEnds(List<TopicScan.Partition> partitions) {
+    List<Long> ends = current.endOffsets();
+    return partitions.stream()
+        .allMatch(
+            each -> each.getIndex() >= ends.size() || each.hasPassed(ends.get(each.getIndex())));
+  }
+
+  private @Nullable TopicBatch verifyLoad(SourceClient.Topic currentTopic) {
+    TopicScan scan = reader.getScan();
+    scan.fetchMessages(currentTopic, true);
+    for (TopicScan.Partition partition : scan.listPartitions()) {
+      for (; partition.peekMessage() != null; partition.consumeMessage()) {
+        verifiedMessageCount++;
+      }
+    }
+    if (scan.findLoss() == null && !scan.isFinished()) {
+      return null;
+    }
+    return scan.findLoss() == null && verifiedMessageCount == loadedMessageCount
+        ? finishLoad(
+            current.offsets(), TableChange.createEmpty(resources.plan(), resources.tableIndex()))
+        : endSession(
+            stored.keyLayout(),
+            "Kafka has removed messages during the load, so that may have missed deletions");
+  }
+
+  private TopicBatch finishLoad(List<CommittedSourceOffset> offsets, TableChange change) {
+    updateState(offsets, current.endOffsets(), true);
+    TopicBatch batch = createBatch(change, true);
+    startPhase(Phase.FOLLOW, offsets, List.of());
+    return batch;
+  }
+
+  private void updateState(
+      List<CommittedSourceOffset> offsets, List<Long> endOffsets, boolean isRead) {
+    TableFailure.Summary failures = filter.summarizeFailures();
+    Stage readStage = stored.isLoaded() || failures.count() == 0 ? Stage.LOADED : Stage.INCOMPLETE;
+    current =
+        new TableTopic(
+            0,
+            current.identity().fillUnknownIds(topic.identity()),
+            offsets,
+            endOffsets,
+            isRead ? readStage : Stage.LOADING,
+            filter.createLayout(),
+            filter.getInvalidMessages(),
+            failures,
+            null);
+  }
+
+  private boolean isStaging() {
+    return reloadCause != null && phase != Phase.FOLLOW;
+  }
+
+  private TopicBatch createBatch(TableChange change, boolean endsLoad) {
+    TableCommit.Part part =
+        isStaging()
+            ? new TableCommit.Part(resources.tableIndex(), partCount++, endsLoad, true)
+            : null;
+    stored =
+        part != null && !endsLoad
+            ? stored.createSuccessor(stored.keyLayout(), reloadCause)
+            : current.withCommitCount(stored.commitCount() + 1);
+    return new TopicBatch(ThreadLocalRandom.current().nextLong(), change, stored, part);
+  }
+
+  /** Returns a commit without rows, after which another session must start. */
+  private TopicBatch endSession(TableKeyLayout keyLayout, @Nullable String cause) {
+    hasEnded = true;
+    return new TopicBatch(
+        ThreadLocalRandom.current().nextLong(),
+        TableChange.createEmpty(resources.plan(), resources.tableIndex()),
+        stored.createSuccessor(keyLayout, cause),
+        null);
+  }
+}

@@ -1,0 +1,345 @@
+package dev.ridethrough.runtime.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.gateway.entry.TableTopic;
+import dev.ridethrough.runtime.kafka.EmbeddedKafka;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class TableTopicReaderTest {
+  private static final Map<String, String> EAGER_COMPACTION =
+      Map.of(
+          "cleanup.policy",
+          "compact",
+          "delete.retention.ms",
+          "1",
+          "segment.ms",
+          "1",
+          "min.cleanable.dirty.ratio",
+          "0");
+
+  @TempDir private static Path directory;
+  private static EmbeddedKafka kafka;
+  private static Admin admin;
+
+  private final String name = "table-" + UUID.randomUUID();
+  private KafkaProducer<byte[], byte[]> producer;
+  private TableReaderFixture table;
+  private long timestamp = System.currentTimeMillis();
+
+  @BeforeAll
+  static void startKafka() throws IOException {
+    kafka = new EmbeddedKafka(directory, "log.cleaner.backoff.ms=100");
+    admin = Admin.create(kafka.createSettings().createAdminProperties());
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    admin.close();
+    kafka.close();
+  }
+
+  @BeforeEach
+  void openClients() {
+    producer =
+        new KafkaProducer<>(
+            kafka.createSettings().createProducerProperties(Map.of("linger.ms", 0)));
+    table = new TableReaderFixture(kafka.createSettings(), name);
+  }
+
+  @AfterEach
+  void closeClients() {
+    table.close();
+    producer.close();
+  }
+
+  @Test
+  void needsNoIndexWhileTheDefaultPartitionerHasPlacedEveryKey() throws Exception {
+    createTopic(3, Map.of());
+    Map<Long, Long> expected = new HashMap<>();
+    for (long meterId = 0; meterId < 20; meterId++) {
+      sendRow(null, meterId, 1);
+      expected.put(meterId, 1L);
+    }
+    table.readUntilRows(expected);
+    assertThat(table.topic.keyLayout().needsIndex()).isFalse();
+
+    admin.createPartitions(Map.of(name, NewPartitions.increaseTo(5))).all().get();
+    for (long meterId = 0; meterId < 20; meterId++) {
+      sendRow(4, meterId, 2);
+      expected.put(meterId, 2L);
+    }
+    table.readUntilRows(expected);
+    assertThat(table.topic.keyLayout().needsIndex()).isTrue();
+  }
+
+  @Test
+  void appliesTheLaterMessageOfAKeyInTwoPartitions() throws Exception {
+    createTopic(2, Map.of());
+    sendRow(0, 1, 1);
+    sendRow(1, 1, 2);
+    sendRow(1, 2, 1);
+    sendRow(0, 2, 2);
+    sendRow(1, 3, 1);
+    sendValue(0, 3, null);
+    table.readUntilRows(Map.of(1L, 2L, 2L, 2L));
+
+    table.restartReader();
+    timestamp -= 60_000;
+    sendRow(0, 1, 3);
+    sendRow(0, 4, 1);
+    table.readUntilRows(Map.of(1L, 2L, 2L, 2L, 4L, 1L));
+
+    timestamp--;
+    sendRow(1, 4, 2);
+    table.readUntil(() -> table.topic.failures().count() == 1);
+    assertThat(table.topic.failures().listed().getFirst().cause()).contains("Kafka timestamp");
+    sendRow(1, 4, 3);
+    table.readUntilRows(Map.of(1L, 2L, 2L, 2L, 4L, 3L));
+    assertThat(table.listFailedOffsets()).isEmpty();
+  }
+
+  @Test
+  void staysUnloadedUntilAnInvalidMessageIsReplacedOrAccepted() throws Exception {
+    createTopic(1, Map.of());
+    sendValue(0, 1, "replaced");
+    sendRow(0, 1, 1);
+    sendValue(0, 2, "invalid");
+    sendValue(0, 3, "invalid");
+    table.readUntil(() -> table.topic.stage() == TableTopic.Stage.INCOMPLETE);
+    assertThat(table.listFailedOffsets()).containsExactly(2L, 3L);
+
+    sendRow(0, 2, 1);
+    table.readUntil(() -> table.listFailedOffsets().equals(List.of(3L)));
+    assertThat(table.topic.isLoaded()).isFalse();
+
+    table.updateSettings("skip_invalid: true");
+    table.readUntilRows(Map.of(1L, 1L, 2L, 1L));
+    assertThat(table.topic.invalidMessages().count()).isEqualTo(3);
+  }
+
+  /** The ledger lists only 32 failures. */
+  @Test
+  void namesLaterInvalidMessagesUntilTheirKeysAreWrittenAgain() throws Exception {
+    createTopic(1, Map.of());
+    table.readUntilRows(Map.of());
+    for (long meterId = 0; meterId < 40; meterId++) {
+      sendValue(0, meterId, "invalid");
+    }
+    sendRow(0, 100, 1);
+    table.readUntilRows(Map.of(100L, 1L));
+    assertThat(table.topic.failures().count()).isEqualTo(40);
+
+    table.restartReader();
+    for (long meterId = 0; meterId < 39; meterId++) {
+      sendValue(0, meterId, null);
+    }
+    table.readUntil(() -> table.listFailedOffsets().equals(List.of(39L)));
+  }
+
+  @Test
+  void appliesOtherChangesBesideANewKeyPastTheLimit() throws Exception {
+    createTopic(1, Map.of());
+    table.maxKeyCount = 2;
+    sendRow(0, 1, 1);
+    sendRow(0, 2, 1);
+    table.readUntilRows(Map.of(1L, 1L, 2L, 1L));
+
+    sendRow(0, 3, 1);
+    sendRow(0, 1, 2);
+    table.readUntilRows(Map.of(1L, 2L, 2L, 1L));
+    assertThat(table.listFailedOffsets()).containsExactly(2L);
+
+    table.restartReader();
+    sendRow(0, 3, 2);
+    table.readUntil(() -> table.listFailedOffsets().equals(List.of(4L)));
+    sendValue(0, 2, null);
+    table.readUntilRows(Map.of(1L, 2L));
+    assertThat(table.listFailedOffsets()).containsExactly(4L);
+    sendRow(0, 3, 3);
+    table.readUntilRows(Map.of(1L, 2L, 3L, 3L));
+    assertThat(table.listFailedOffsets()).isEmpty();
+  }
+
+  @Test
+  void loadsARecreatedTopicAsOneChange() throws Exception {
+    createTopic(1, Map.of());
+    sendRow(0, 1, 2);
+    sendRow(0, 2, 2);
+    table.readUntilRows(Map.of(1L, 2L, 2L, 2L));
+    int versionCount = table.versions.size();
+
+    producer.close();
+    admin.deleteTopics(List.of(name)).all().get();
+    createTopic(2, Map.of());
+    producer = new KafkaProducer<>(kafka.createSettings().createProducerProperties());
+    sendRow(0, 1, 1);
+    sendRow(1, 1, 3);
+    table.readUntilRows(Map.of(1L, 3L));
+
+    assertThat(table.versions).hasSize(versionCount + 1);
+  }
+
+  @Test
+  void loadsTheTopicAgainOnceUnreadMessagesAreDeleted() throws Exception {
+    createTopic(1, Map.of());
+    sendRow(0, 1, 1);
+    table.readUntilRows(Map.of(1L, 1L));
+    table.restartReader();
+
+    sendValue(0, 1, null);
+    sendRow(0, 2, 1);
+    admin
+        .deleteRecords(Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
+
+    table.readUntilRows(Map.of(2L, 1L));
+  }
+
+  @Test
+  void loadsTheTopicAgainOnceCompactionHasRemovedAnUnreadTombstone() throws Exception {
+    createTopic(1, EAGER_COMPACTION);
+    table.updateSettings("compacted: true");
+    sendRow(0, 1, 1);
+    table.readUntilRows(Map.of(1L, 1L));
+    table.restartReader();
+
+    deleteAndCompactFirstMeter();
+
+    table.readUntilRows(Map.of(2L, 1L));
+  }
+
+  /** An open transaction holds the load after its first row. */
+  @Test
+  void repeatsALoadDuringWhichARowAndItsTombstoneAreRemoved() throws Exception {
+    createTopic(1, EAGER_COMPACTION);
+    table.updateSettings("compacted: true");
+    sendRow(0, 1, 1);
+    try (var open =
+        new KafkaProducer<byte[], byte[]>(
+            kafka.createSettings().createProducerProperties(Map.of("transactional.id", name)))) {
+      open.initTransactions();
+      open.beginTransaction();
+      open.send(new ProducerRecord<>(name, 0, timestamp, "2".getBytes(UTF_8), (byte[]) null)).get();
+      table.readUntil(() -> table.getRows().containsKey(1L));
+      open.commitTransaction();
+    }
+    assertThat(table.topic.isLoaded()).isFalse();
+
+    deleteAndCompactFirstMeter();
+    table.readUntil(() -> table.topic.isLoaded());
+
+    assertThat(table.getRows()).isEqualTo(Map.of(2L, 1L));
+  }
+
+  /** No checksum covers a batch's offset. */
+  @Test
+  void skipsNoChangeAtACorruptOffset() throws Exception {
+    createTopic(1, Map.of("cleanup.policy", "compact"));
+    Path segmentPath = directory.resolve("log-0/%s-0/00000000000000000000.log".formatted(name));
+    sendRow(0, 1, 1);
+    long position = Files.size(segmentPath);
+    sendRow(0, 1, 2);
+    sendRow(0, 2, 1);
+    try (var segment = FileChannel.open(segmentPath, StandardOpenOption.WRITE)) {
+      segment.write(ByteBuffer.allocate(Long.BYTES).putLong(0, 4_096), position);
+    }
+
+    table.readUntil(
+        () ->
+            table.reader.hasFailure()
+                && table.reader.describeFailure(table.topic).contains("corrupt"));
+
+    assertThat(table.topic.isLoaded()).isFalse();
+    assertThat(table.getRows()).doesNotContainKey(2L);
+  }
+
+  @Test
+  void describesALastingRefusalWithItsLag() throws Exception {
+    createTopic(1, Map.of());
+    table.readUntilRows(Map.of());
+    table.refusesCommits = true;
+    sendRow(0, 1, 1);
+    table.readUntil(() -> table.reader.hasFailure());
+    sendRow(0, 2, 1);
+
+    assertThat(table.reader.describeFailure(table.topic))
+        .contains("disk is full", "2 offsets behind");
+    table.refusesCommits = false;
+    table.readUntilRows(Map.of(1L, 1L, 2L, 1L));
+  }
+
+  /** Writes meter 2 until the topic has no message of meter 1. */
+  private void deleteAndCompactFirstMeter() throws Exception {
+    long tombstoneOffset = sendValue(0, 1, null);
+    Map<String, Object> properties = new HashMap<>(kafka.createSettings().createAdminProperties());
+    try (var consumer =
+        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(new TopicPartition(name, 0)));
+      do {
+        timestamp = System.currentTimeMillis();
+        sendRow(0, 2, 1);
+        Thread.sleep(50);
+        consumer.seekToBeginning(consumer.assignment());
+      } while (consumer.poll(Duration.ofMinutes(1)).iterator().next().offset() <= tombstoneOffset);
+    }
+  }
+
+  private void createTopic(int partitionCount, Map<String, String> configs) throws Exception {
+    admin
+        .createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(configs)))
+        .all()
+        .get();
+  }
+
+  private void sendRow(Integer partitionIndex, long meterId, long feederId) throws Exception {
+    sendValue(
+        partitionIndex,
+        meterId,
+        "{\"meter_id\": %d, \"feeder_id\": %d}".formatted(meterId, feederId));
+  }
+
+  /** Returns the message's offset. */
+  private long sendValue(Integer partitionIndex, long meterId, String value) throws Exception {
+    byte[] key = Long.toString(meterId).getBytes(UTF_8);
+    return producer
+        .send(
+            new ProducerRecord<>(
+                name,
+                partitionIndex,
+                timestamp++,
+                key,
+                value == null ? null : value.getBytes(UTF_8)))
+        .get()
+        .offset();
+  }
+}
