@@ -17,7 +17,7 @@ So the reader acts alike in both runs. In A it must continue, or no compacted to
 
 The size of the partition's files, from `DescribeLogDirs`, differs between the runs. That request needs a right on the whole cluster, which the reader of a topic does not have.
 
-**Outside the claim.** In a topic that is not compacted, every gap between batches pauses the partition. With a reachable in-sync follower, the batch is read from it.
+**Outside the claim.** The reader [now pauses](bugs/kafka-defaults-that-guessed.md) in both runs, unless the job sets `compacted: true`. In a topic that is not compacted, every gap between batches pauses the partition. With a reachable in-sync follower, the batch is read from it.
 An offset that overlaps an adjacent batch of its segment pauses a compacted partition too. `SourceGapCheckTest` covers these.
 
 ## Independent check by a model

@@ -12,7 +12,7 @@ Each row has two runs with the same messages and the same responses from the reg
 | The change falls between two comparisons. | The ID stays S. | It was T while a producer registered its schema, and is S again, as after a failover and back. |
 
 The reader acts alike in both runs of a row. In the first and third row it must read the valid run, so it decodes the other wrongly, however often it compares.
-In the second it could pause, but that would stop every job for each outage of the registry, and leave the other two rows.
+In the second it [pauses after 5 s](bugs/kafka-defaults-that-guessed.md). It used not to, because that stops every job for each outage of the registry.
 
 So the fault model assumes that an ID keeps its definition.
 

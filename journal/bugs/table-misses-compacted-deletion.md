@@ -9,4 +9,6 @@ Refusing every gap was rejected, since a first load has them. Keeping the time o
 
 **Limits.** It uses the gateways' clocks, and the topic's present setting. A first load without the right `DescribeConfigs` assumes Kafka's default of a day.
 
-**Test.** `TablesIT.stopsReadingATopicThatWasCompactedDuringALongOutage`, `CompactionCheckTest`.
+**Since then.** A table [loads the topic again](../kafka-tables.md#missed-deletions-without-a-clock), and uses no wall clock.
+
+**Test.** `TableTopicReaderTest`.

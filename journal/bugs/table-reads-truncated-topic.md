@@ -7,7 +7,6 @@
 **Fix.** The ledger keeps the leader epoch of each partition's last message, so Kafka reports a divergence even after the partition has regrown. It also keeps the loss, after which the topic is never read again.
 Continuing was rejected: the table would keep rows that the topic no longer has.
 
-**Open.** Unlike [a source](corrupt-source-header.md), a table does not probe for corrupt batch offsets, and so may skip messages. That was found in the code, and not run on Kafka.
-The fix is to pass its responses through `SourceGapCheck`. `CompactionCheckTest.refusesBatchesThatOverlap` is expected to fail until then.
+**Since then.** A table [loads such a topic again](../kafka-tables.md), and probes for corrupt batch offsets as a source does.
 
-**Test.** `TablesIT.stopsReadingATopicThatHasLostMessages`, `TableMessagesTest`.
+**Test.** `TablesIT.loadsATopicAgainThatHasLostMessages`.

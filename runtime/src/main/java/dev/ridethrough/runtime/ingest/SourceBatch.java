@@ -3,7 +3,6 @@ package dev.ridethrough.runtime.ingest;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.RowSlice;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.formats.MessageParser;
 import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.gateway.batch.BatchRequest;
@@ -92,14 +91,8 @@ final class SourceBatch {
 
   private String formatValue(MessageCursor cursor, int row) {
     seekMessage(cursor, row);
-    boolean hasSchemaHeader =
-        cursor.getValueAndHeadersLength() <= MessageCursor.MAX_VALUE_BYTES
-            && Objects.requireNonNull(plan.source().kafka()).schemaRegistry() != null
-            && cursor.findHeader(SourceDecoder.SCHEMA_ID_HEADER) != null;
-    int byteCount = Math.min(cursor.getValueLength(), MessageParser.MAX_FORMATTED_BYTES);
-    int start = cursor.loadValue(byteCount);
-    return MessageParser.formatMessage(
-        cursor.getBytes(), start, start + byteCount, hasSchemaHeader);
+    return SourceDecoder.formatValue(
+        cursor, Objects.requireNonNull(plan.source().kafka()).schemaRegistry() != null);
   }
 
   /** Moves {@code cursor} to the message of {@code row}, and returns its partition's index. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * goes, and stops at the first message of a partition that does not fit.
  */
 final class SourceDecoder {
-  static final byte[] SCHEMA_ID_HEADER =
+  private static final byte[] SCHEMA_ID_HEADER =
       MessageParser.SCHEMA_ID_HEADER.getBytes(StandardCharsets.US_ASCII);
 
   /** A task of this size takes about a millisecond. */
@@ -132,6 +132,18 @@ final class SourceDecoder {
   /** Headers are read only for their schema ID. */
   private static int countLoadedBytes(MessageCursor cursor, boolean hasRegistry) {
     return !hasRegistry ? cursor.getValueLength() : cursor.getValueAndHeadersLength();
+  }
+
+  /** Returns the start of the cursor's value, for the list of rejected records. */
+  static String formatValue(MessageCursor cursor, boolean hasRegistry) {
+    boolean hasSchemaHeader =
+        hasRegistry
+            && cursor.getValueAndHeadersLength() <= MessageCursor.MAX_VALUE_BYTES
+            && cursor.findHeader(SCHEMA_ID_HEADER) != null;
+    int byteCount = Math.min(cursor.getValueLength(), MessageParser.MAX_FORMATTED_BYTES);
+    int start = cursor.loadValue(byteCount);
+    return MessageParser.formatMessage(
+        cursor.getBytes(), start, start + byteCount, hasSchemaHeader);
   }
 
   /** Adds one row for the cursor's message. */

@@ -112,6 +112,14 @@ final class SourceResetPlanner {
       throw createConflict(
           "the job has no offsets in this topic, so list all %d partitions".formatted(count));
     }
+    for (int index = 0; isSameTopic && index < progress.partitions().size(); index++) {
+      if (progress.partitions().get(index).committedOffset().needsReset()
+          && !request.offsets().containsKey(index)) {
+        throw createConflict(
+            "Kafka has also truncated partition=%d, at offset=%d; list it too, or accept all losses with --to=earliest"
+                .formatted(index, getCommittedOffset(index)));
+      }
+    }
     List<Long> earliestOffsets = topic.fetchEarliestOffsets(count);
     List<Long> endOffsets = topic.fetchEndOffsets(count);
     request

@@ -10,6 +10,7 @@ import dev.ridethrough.formats.SchemaId;
 import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.formats.WriterSchema;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
+import dev.ridethrough.runtime.kafka.MessageCursor;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
@@ -106,6 +107,22 @@ class SourceDecoderTest {
 
     assertThat(List.of(batch.getEventTimeMillis(0), batch.getEventTimeMillis(1))).containsOnly(5L);
     assertThat(batch.listRejections()).singleElement().asString().contains("index=2", key);
+  }
+
+  @Test
+  void listsAMessageWithASchemaHeaderInBase64() {
+    Header[] headers = {new RecordHeader(MessageParser.SCHEMA_ID_HEADER, new byte[5])};
+    var data =
+        new PartitionData()
+            .setRecords(
+                MemoryRecords.withRecords(
+                    Compression.NONE, new SimpleRecord(0, null, new byte[] {-1, -2}, headers)));
+    try (MessageCursor cursor = new MessageCursor()) {
+      cursor.openRecords(CommittedRecords.fromResponse(data, new SourcePosition(0, null)));
+      cursor.advanceMessage();
+
+      assertThat(SourceDecoder.formatValue(cursor, true)).isEqualTo("//4=");
+    }
   }
 
   private static SourceDecoder.Output decodeMessages(

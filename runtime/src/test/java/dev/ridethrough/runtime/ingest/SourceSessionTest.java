@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
@@ -274,6 +275,19 @@ class SourceSessionTest {
     try (SourceTopic topic = new SourceTopic(kafka.createSettings(), "input")) {
       assertThat(SourceResetPlanner.planReset(request, progress, topic).topic().ranges())
           .containsExactly(new TopicRanges.Range(3, TopicRanges.UNBOUNDED_OFFSET, 0));
+    }
+  }
+
+  @Test
+  void refusesAResetThatWouldEndTheTruncationOfAnUnlistedPartition() {
+    progress =
+        createProgress(
+            null, 2, false, new CommittedSourceOffset(0, 1, null, 0, List.of(), true, false));
+    var request = new SourceResetRequest(null, Map.of(0, 2L), null, null);
+
+    try (SourceTopic topic = new SourceTopic(kafka.createSettings(), "input")) {
+      assertThatThrownBy(() -> SourceResetPlanner.planReset(request, progress, topic))
+          .hasMessageContaining("truncated partition=1");
     }
   }
 

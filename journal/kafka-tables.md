@@ -1,0 +1,38 @@
+# Kafka tables that never diverge unseen
+
+Seven scripts showed wrong exact results from [a table's reader](bugs/table-diverges-from-topic.md) and [its keys](bugs/table-keeps-deleted-row.md). A table holds no window, so it cannot pause as a source does. It must apply a message, name it, or load its topic again.
+
+## One reader
+
+`SourceFetcher` now classifies every response, with `SourceCursor` and `SourceGapCheck`. A source parses the batches in parallel. `TopicScan` hands them out message by message, for tables and for lookups by time. The table's own fetching, timeouts and loss detection are deleted.
+
+## One key in two partitions
+
+The options were compared on paper, and only the last was built.
+
+| option | result |
+| --- | --- |
+| Merge the partitions by timestamp. | No state, but wrong without notice if timestamps do not ascend in a partition, and one unreachable partition must stop all. |
+| Store each row's partition and timestamp in the workers. | 8 bytes a row and a new format. A worker cannot report a tie, and must keep tombstones. |
+| Always keep an index of the keys in the gateway. | Up to 6.4 GB for 100M keys, and a scan of the topic at each takeover. |
+| Keep the index only if nothing proves that it is needless. | Chosen. |
+
+The proof (`PartitionerCheck`) is that every key has had one form, and that murmur2 or CRC-32 has given its partition, for the present number of partitions. It is three numbers in the ledger. Once it fails, the reader replays the committed messages into a `TableKeyIndex`. It then also merges by timestamp, so that the history of a table with `valid_from` is applied, and not skipped as outdated.
+
+The same index tells a new key from a known one once the table is full.
+
+## Failures
+
+The ledger lists the oldest 32 messages that are not applied, and their count. A new reader restores more than those by a replay. A reload would be simpler, but on a topic with a retention it would drop rows because of an invalid message. Only refused new keys cannot be restored that way, so more than 32 of those cause a reload.
+
+## A reload as one change
+
+Its batches are the staged parts of [a load](bugs/table-load-order.md), and the first is a marker. A worker deletes at the end the keys that have had no row. Deleting all keys at the marker would give each one a version, about 100 bytes, until its windows are final.
+
+Applying a reload batch by batch was rejected, because records would join the topic's old rows meanwhile. A table that is not loaded yet does that, as its job has no record.
+
+## Missed deletions, without a clock
+
+The earlier check compared the gateway's clock with `delete.retention.ms`. Now a table that follows its topic reloads at any gap. A load must pass gaps. It can miss a tombstone only if a row that it has read is removed afterwards, so a second pass that counts the same messages proves it complete.
+
+That pass alone could fail forever on a topic that is always being cleaned. So it is skipped if the load took under half of the retention, by the monotonic clock, with the lower of the settings at its start and its end, and without a change of leader. A retention that is lowered and raised again within one load is not seen.
