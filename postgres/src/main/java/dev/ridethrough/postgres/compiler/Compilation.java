@@ -141,7 +141,7 @@ final class Compilation {
                       : null;
             }
             Object result = computeValue(function, values);
-            return result == null ? null : EngineValues.encodeValue(result, resultType);
+            return result == null ? null : EngineValues.encodeResult(result, resultType);
           });
     }
     return formatCall(Objects.requireNonNull(numbersByCall.get(key)), resultType, variables);
@@ -210,7 +210,8 @@ final class Compilation {
     StringJoiner call =
         new StringJoiner(
             ", ",
-            ScalarFunction.formatName(argumentType, EngineValues.chooseValueType(resultType)) + "(",
+            ScalarFunction.formatName(argumentType, EngineValues.chooseResultType(resultType))
+                + "(",
             ")");
     call.add(Integer.toString(number));
     variables.forEach(each -> call.add(EngineValues.formatExport(each, argumentType)));

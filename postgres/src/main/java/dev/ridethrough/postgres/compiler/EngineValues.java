@@ -4,6 +4,7 @@ import dev.ridethrough.postgres.engine.Engine;
 import dev.ridethrough.postgres.engine.ScalarFunction.ValueType;
 import dev.ridethrough.postgres.type.Interval;
 import dev.ridethrough.postgres.type.PostgresType;
+import dev.ridethrough.postgres.type.SqlState;
 import dev.ridethrough.postgres.type.TextValues;
 import dev.ridethrough.postgres.value.Conversions;
 import dev.ridethrough.postgres.value.Texts;
@@ -83,12 +84,36 @@ final class EngineValues {
     return "left(" + sql + ", " + (Texts.MAX_LENGTH + 1) + ")";
   }
 
-  /** {@code sql} has the output of {@link #encodeValue}. */
+  /** The engine takes about 15 microseconds to parse a wide decimal, so it gets the digits. */
+  static ValueType chooseResultType(DataType type) {
+    return type.isFixedNumeric() ? ValueType.HUGEINT : chooseValueType(type);
+  }
+
+  /** {@code sql} has the output of {@link #encodeResult}. */
   static String formatImport(String sql, DataType type) {
+    if (type.isFixedNumeric() && type.scale() > 0) {
+      return formatCast(
+          formatCast(sql, DataType.createNumeric(0))
+              + " * "
+              + BigDecimal.valueOf(1, type.scale()).toPlainString(),
+          type);
+    }
     return formatCast(type.isArray() ? "from_json(" + sql + ", '[\"VARCHAR\"]')" : sql, type);
   }
 
-  static Object encodeValue(Object value, DataType type) {
+  static Object encodeResult(Object value, DataType type) {
+    if (!type.isFixedNumeric()) {
+      return encodeValue(value, type);
+    }
+    BigDecimal number = ((BigDecimal) value).setScale(type.scale());
+    if (number.precision() > Engine.MAX_PRECISION) {
+      throw SqlState.NUMBER_OUT_OF_RANGE.createError(
+          "a numeric with over %d digits is not supported here", Engine.MAX_PRECISION);
+    }
+    return number.unscaledValue();
+  }
+
+  private static Object encodeValue(Object value, DataType type) {
     return switch (value) {
       case Boolean flag -> flag ? 1L : 0L;
       case BigDecimal number ->

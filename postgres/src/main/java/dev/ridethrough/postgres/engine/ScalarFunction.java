@@ -1,6 +1,7 @@
 package dev.ridethrough.postgres.engine;
 
 import dev.ridethrough.postgres.type.SqlState;
+import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -22,10 +23,14 @@ public final class ScalarFunction implements DuckDBScalarFunction {
   public enum ValueType {
     BIGINT,
     DOUBLE,
+    HUGEINT,
     VARCHAR
   }
 
-  /** Each value is a {@code Long}, a {@code Double} or a {@code String}. It is deterministic. */
+  /**
+   * Each value is a {@code Long}, a {@code Double}, a {@code BigInteger} or a {@code String}. It is
+   * deterministic.
+   */
   public interface Implementation {
     @Nullable Object computeValue(@Nullable Object[] arguments);
   }
@@ -115,6 +120,7 @@ public final class ScalarFunction implements DuckDBScalarFunction {
     return switch (argumentType) {
       case BIGINT -> vector.getLong(rowIndex);
       case DOUBLE -> vector.getDouble(rowIndex);
+      case HUGEINT -> vector.getHugeInt(rowIndex);
       case VARCHAR -> vector.getString(rowIndex);
     };
   }
@@ -128,6 +134,7 @@ public final class ScalarFunction implements DuckDBScalarFunction {
       switch (results[rowIndex]) {
         case Long number -> output.setLong(rowIndex, number);
         case Double number -> output.setDouble(rowIndex, number);
+        case BigInteger number -> output.setHugeInt(rowIndex, number);
         case null, default -> output.setNull(rowIndex);
       }
     }
