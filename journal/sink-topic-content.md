@@ -40,7 +40,10 @@ So the successor marks the cancelled job's own group, as it already fences its t
 
 ## Cost and limits
 
-- Each transaction describes its topics, concurrently with the commit of its offsets.
+- A transaction with messages describes its topics by ID, concurrently with the commit of its offsets. The first version described them by name in every transaction.
+  That is two round trips each, and the test of 64 queries within 2 s at a round-trip time of 150 ms failed.
+- A position that advances without messages is committed at once. Otherwise the log gets ahead of Kafka, which looks like a lost transaction.
+- On a loaded machine, in one run each, 00fc8218 wrote 100,000 rows in 5.1 s. A resubmission read those, deleted 50,000 and wrote 50,000 in 10.1 s.
 - A row sink reads its whole topic once after the upgrade and in each case above, and writes nothing meanwhile.
 - Beyond 32,768 rows in a replaced window, a row that stays is deleted and written again in one transaction.
 - A predecessor's window with other bounds, or one that the successor finds empty, keeps its rows.

@@ -86,7 +86,7 @@ final class SinkTopic implements AutoCloseable {
   private long nextRenewalNanos = System.nanoTime();
   private @Nullable Long transactionStartNanos;
   private boolean hasFencedWriters;
-  private boolean hasCommitted;
+  private Map<String, TopicPositions> storedPositionsByTopic = Map.of();
   private final Map<String, SinkPosition> reservedPositionsByTopic = new HashMap<>();
   private final Map<String, Uuid> idsByTopic = new HashMap<>();
   private final Map<String, TopicContent> storedContentsByTopic = new HashMap<>();
@@ -247,7 +247,7 @@ final class SinkTopic implements AutoCloseable {
 
   /**
    * Commits the messages of {@code writes} with {@code positionsByTopic}, or those alone if they
-   * reserve more or their renewal is due. An earlier call must have reserved {@code writes}.
+   * have changed or their renewal is due. An earlier call must have reserved {@code writes}.
    */
   void writeResults(
       List<SinkSubscription.Write> writes,
@@ -265,7 +265,10 @@ final class SinkTopic implements AutoCloseable {
                             reservedPositionsByTopic.getOrDefault(
                                 entry.getKey(), SinkPosition.START)));
     long nowNanos = System.nanoTime();
-    if (writes.isEmpty() && !reservesMore && nowNanos - nextRenewalNanos < 0) {
+    // The log must not get ahead of Kafka, which would look like a lost transaction.
+    if (writes.isEmpty()
+        && positionsByTopic.equals(storedPositionsByTopic)
+        && nowNanos - nextRenewalNanos < 0) {
       return;
     }
     transactionStartNanos = nowNanos;
@@ -278,11 +281,13 @@ final class SinkTopic implements AutoCloseable {
     // has arrived, during the round trip of the positions. An idle sink checks at each renewal.
     producer.flush();
     Map<String, Future<TopicDescription>> descriptions =
-        writes.isEmpty() && (reservesMore || !hasCommitted) ? Map.of() : describeTopicIds();
+        writes.isEmpty() && (reservesMore || storedPositionsByTopic.isEmpty())
+            ? Map.of()
+            : describeTopicIds();
     positionGroups.addToTransaction(producer, positionsByTopic);
     checkTopicIds(descriptions);
     producer.commitTransaction();
-    hasCommitted = true;
+    storedPositionsByTopic = Map.copyOf(positionsByTopic);
     transactionStartNanos = null;
     positionsByTopic.forEach(
         (topic, positions) -> reservedPositionsByTopic.put(topic, positions.reserved()));

@@ -170,6 +170,21 @@ class SinkTopicTest {
   }
 
   @Test
+  void storesAPositionThatAdvancesWithoutMessages() throws Exception {
+    SinkPosition position = new SinkPosition(7, 0, 10_000);
+    try (SinkTopic topic = openTopic("skipped")) {
+      for (SinkPosition committed : List.of(SinkPosition.START, position)) {
+        topic.writeResults(
+            List.of(), Map.of("skipped", new TopicPositions(committed, position)), null);
+      }
+    }
+
+    try (SinkTopic topic = openTopic("skipped")) {
+      assertThat(topic.readState("skipped", 1, true, false).groupPosition()).isEqualTo(position);
+    }
+  }
+
+  @Test
   void ignoresThePositionOfAnotherTopicId() throws Exception {
     SinkPosition position = new SinkPosition(7, 0, 10_000);
     var content = new TopicContent(new UUID(7, 7), SinkFormat.WINDOWS, Map.of(0, position), 0, 0);
