@@ -6,6 +6,8 @@ psql, JDBC and Grafana could not connect. They need the wire protocol, PostgreSQ
 A query must not delay ingest, read the gateway's files, or fill its heap. The targets are one feeder's latest value
 in 10 ms, its last hour in 100 ms, and 1M rows/s in a scan.
 
+The rewriting of the syntax tree and the arithmetic below were later replaced by [a compiler](postgres-compiler.md).
+
 ## The engine
 
 Only DuckDB was built. The other two rows are reasoning from their designs, not measurements of a prototype.

@@ -28,6 +28,10 @@ import org.postgresql.copy.CopyOut;
 
 /** Logins, subscriptions, cancellation, and the end of the query process. */
 class SessionLifetimeTest {
+  private static final String REPEATED_AGGREGATE_SQL =
+      "SELECT count(a[g]) FROM generate_series(1, 40000) g JOIN (SELECT j % 2 AS k, array_agg(j) AS"
+          + " a FROM generate_series(1, 400000) j GROUP BY 1) t ON k = g % 2";
+
   @Test
   void requiresTlsAndTokenWithReadRight(@TempDir Path parent)
       throws IOException, InterruptedException, SQLException {
@@ -166,15 +170,24 @@ class SessionLifetimeTest {
     try (SampleServer server = SampleServer.startServer(null);
         Connection connection = server.openConnection("");
         Connection other = server.openConnection("")) {
-      assertThatThrownBy(
-          () ->
-              queryRows(
-                  connection,
-                  "SELECT count(a[g]) FROM generate_series(1, 40000) g JOIN (SELECT j % 2 AS k,"
-                      + " array_agg(j) AS a FROM generate_series(1, 400000) j GROUP BY 1) t ON k ="
-                      + " g % 2"));
+      assertThatThrownBy(() -> queryRows(connection, REPEATED_AGGREGATE_SQL));
 
       assertThat(queryRows(other, "SELECT 1")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void servesNewSessionAfterQueryExhaustsMemoryOfProcess() throws IOException, SQLException {
+    try (SampleServer server = SampleServer.startServer(null)) {
+      try (Connection connection = server.openConnection("")) {
+        assertThatThrownBy(() -> queryRows(connection, REPEATED_AGGREGATE_SQL))
+            .isInstanceOfSatisfying(
+                SQLException.class, e -> assertThat(e.getSQLState()).isIn("08006", "53200"));
+      }
+      try (Connection connection = server.openConnection("")) {
+        assertThat(queryRows(connection, "SELECT count(*) FROM feeder_load_latest"))
+            .containsExactly("1000");
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import dev.ridethrough.postgres.type.SqlState;
 import dev.ridethrough.postgres.value.Conversions;
 import dev.ridethrough.postgres.value.Numerics;
 import dev.ridethrough.postgres.value.Texts;
+import dev.ridethrough.postgres.value.Timestamps;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
@@ -189,6 +190,14 @@ record Casts(Compilation compilation) {
           term.type(),
           List.of(term),
           values -> Texts.sliceText(values.getText(0), 1, size + 1L));
+    }
+    if (List.of(DataType.TIMESTAMP, DataType.TIMESTAMPTZ).contains(term.type())
+        && modifiers.size() == 1) {
+      return compilation.callJava(
+          modifiers,
+          term.type(),
+          List.of(term),
+          values -> Timestamps.roundTime(values.getLong(0), size));
     }
     throw SqlState.NOT_SUPPORTED.createError(
         "the modifiers %s of type %s are not supported", modifiers, term.formatTypeName());

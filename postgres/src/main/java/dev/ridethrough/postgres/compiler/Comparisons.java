@@ -37,6 +37,17 @@ final class Comparisons {
 
   /** {@code operator} is one of {@link #OPERATORS}, or {@code is distinct from}. */
   Term compareTerms(String operator, Term left, Term right) {
+    if (left.type().convertsImplicitly(DataType.TIMESTAMPTZ)
+        && right.isUntyped()
+        && right.findValue() instanceof String text
+        && text.matches("(?i)-?infinity")) {
+      // No value is infinite, so only a comparison takes this literal.
+      return formatComparison(
+          left,
+          operator,
+          EngineValues.formatLiteral(
+              text.startsWith("-") ? Long.MIN_VALUE : Long.MAX_VALUE, left.type()));
+    }
     List<Term> operands = casts.alignTerms(List.of(left, right), "the operator " + operator + ":");
     Term result =
         formatComparison(operands.getFirst(), operator, operands.getLast().formatSortKey());

@@ -171,6 +171,11 @@ final class TimeFunctions {
 
   private static void addIntervalFunctions(FunctionTable table) {
     List<DataType> two = List.of(INTERVAL, INTERVAL);
+    table.addJava(
+        "date_trunc",
+        List.of(TEXT, INTERVAL),
+        INTERVAL,
+        each -> Timestamps.truncateInterval(each.getText(0), each.getInterval(1)));
     table.addJava("+", two, INTERVAL, each -> each.getInterval(0).addInterval(each.getInterval(1)));
     table.addJava(
         "-",
@@ -214,12 +219,11 @@ final class TimeFunctions {
         TIMESTAMPTZ,
         each -> {
           // PostgreSQL rounds the microseconds since 2000.
-          long originSeconds = 946_684_800;
+          long originSeconds = Timestamps.ORIGIN_MICROS / Interval.SECOND_MICROS;
           double micros = Math.rint((each.getDouble(0) - originSeconds) * Interval.SECOND_MICROS);
           return Timestamps.checkRange(
               Math.addExact(
-                  Double.isNaN(micros) ? Long.MIN_VALUE : (long) micros,
-                  originSeconds * Interval.SECOND_MICROS));
+                  Double.isNaN(micros) ? Long.MIN_VALUE : (long) micros, Timestamps.ORIGIN_MICROS));
         });
   }
 

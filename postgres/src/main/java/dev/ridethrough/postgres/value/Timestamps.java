@@ -8,6 +8,7 @@ import static dev.ridethrough.postgres.type.Interval.SECOND_MICROS;
 import dev.ridethrough.postgres.type.Interval;
 import dev.ridethrough.postgres.type.SqlState;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -25,7 +26,34 @@ public final class Timestamps {
   private static final long MIN_MICROS = LocalDate.of(1, 1, 1).toEpochDay() * DAY_MICROS;
   private static final long END_MICROS = LocalDate.of(10_000, 1, 1).toEpochDay() * DAY_MICROS;
 
+  /** PostgreSQL counts from 2000, which decides how it rounds. */
+  public static final long ORIGIN_MICROS = LocalDate.of(2000, 1, 1).toEpochDay() * DAY_MICROS;
+
   private Timestamps() {}
+
+  /** Keeps {@code digitCount} digits of the seconds' fraction. */
+  public static long roundTime(long micros, int digitCount) {
+    return checkRange(
+        ORIGIN_MICROS
+            + BigDecimal.valueOf(micros - ORIGIN_MICROS)
+                .setScale(Math.min(0, digitCount - 6), RoundingMode.HALF_UP)
+                .longValueExact());
+  }
+
+  public static Interval truncateInterval(String unitName, Interval interval) {
+    String unit = TimeUnits.resolveUnit(unitName);
+    long unitMicros = findClockUnitMicros(unit);
+    int months = interval.months();
+    if (unitMicros > 0) {
+      return new Interval(months, interval.days(), interval.micros() / unitMicros * unitMicros);
+    }
+    return switch (unit) {
+      case "day" -> new Interval(months, interval.days(), 0);
+      case "month" -> new Interval(months, 0, 0);
+      case "year" -> new Interval(months - months % 12, 0, 0);
+      default -> throw TimeUnits.createUnitError(unitName, "interval");
+    };
+  }
 
   public static long checkRange(long micros) {
     if (micros < MIN_MICROS || micros >= END_MICROS) {
@@ -97,15 +125,7 @@ public final class Timestamps {
   /** A unit below a day keeps the offset, so the two hours of a clock change stay apart. */
   public static long truncateTime(String unitName, long micros, ZoneId zone) {
     String unit = TimeUnits.resolveUnit(unitName);
-    long unitMicros =
-        switch (unit) {
-          case "microsecond" -> 1;
-          case "millisecond" -> 1_000;
-          case "second" -> SECOND_MICROS;
-          case "minute" -> MINUTE_MICROS;
-          case "hour" -> HOUR_MICROS;
-          default -> 0;
-        };
+    long unitMicros = findClockUnitMicros(unit);
     if (unitMicros > 0) {
       return micros - Math.floorMod(convertToLocal(micros, zone), unitMicros);
     }
@@ -185,6 +205,18 @@ public final class Timestamps {
       case "month" -> BigDecimal.valueOf(interval.months() % 12);
       case "year" -> BigDecimal.valueOf(years);
       default -> throw TimeUnits.createUnitError(unitName, "interval");
+    };
+  }
+
+  /** Returns 0 for a day or a larger unit. */
+  private static long findClockUnitMicros(String unit) {
+    return switch (unit) {
+      case "microsecond" -> 1;
+      case "millisecond" -> 1_000;
+      case "second" -> SECOND_MICROS;
+      case "minute" -> MINUTE_MICROS;
+      case "hour" -> HOUR_MICROS;
+      default -> 0;
     };
   }
 

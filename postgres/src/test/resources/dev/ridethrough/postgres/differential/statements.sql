@@ -21,3 +21,4 @@ SELECT 1e15::float8, 1.5e-5::float8, 1e6::real, 123456.7::real, -0::float8, -214
 SELECT percentile_disc(0) WITHIN GROUP (ORDER BY window_end DESC), 38645550::real, 1e23::float8 FROM east.usage
 SELECT sum(units / feeder) FILTER (WHERE feeder <> 0), sum(CASE WHEN feeder <> 0 THEN code / feeder END), sum(revenue / nullif(feeder, 0)) FROM east.usage
 SELECT q FROM (SELECT units / feeder AS q FROM east.usage WHERE feeder <> 0) t WHERE q > 1
+SELECT last_order::timestamp(0), last_order::timestamptz(2), timestamp '1999-12-31 00:00:00.5'::timestamp(0), date_trunc('minute', window_start - last_order) FROM east.usage WHERE window_end < 'infinity' AND window_end::date > '-infinity'
