@@ -37,6 +37,7 @@ It compares names, types and the text of values. Floats have a tolerance, and wh
 | 2 to 4 | 5,000 | DuckDB ignores `DESC` for the percentile 0; Java prints a float that lies midway between two; three refusals had unclear messages or no good reason |
 | 5, 6 | 10,000 | one internal error, in a sum of numbers with over 38 digits |
 | 7, 8 | 10,000 | none. About 8,960 were compared, about 165 were refused here by name, and PostgreSQL refused the rest. |
+| 9 | 10,000 | one: PostgreSQL fails on the constant `chr(0)` while it plans, but no row needs it, so the statement has an answer here. The test accepts that only for SQLSTATE class 22, and this error has class 54. |
 
 Most refusals are `INTERSECT` or `EXCEPT` of numbers with different scales, and `substring` with a pattern.
 
