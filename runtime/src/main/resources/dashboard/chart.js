@@ -10,6 +10,10 @@ const MIN_CHART_SIZE = 240;
 const MIN_WINDOW_COUNT = 12;
 const MIN_TICK_SPACING = 84;
 const AXIS_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 5 });
+const LARGE_AXIS_FORMAT = new Intl.NumberFormat("en", { notation: "scientific", maximumSignificantDigits: 3 });
+
+/** The compact notation has no unit above trillions. */
+const formatTick = (tick) => (Math.abs(tick) < 1e15 ? AXIS_FORMAT : LARGE_AXIS_FORMAT).format(tick);
 
 /**
  * Draws one value of one group over time. A bound of 0.5% is a thin band on that scale, so a second
@@ -36,7 +40,7 @@ function describeEmptyChart({ history, selectedKey, query }, columnName, rowInde
   if (entries.length === 0) return "No value to plot yet";
   if (entries.some((entry) => entry.status === "unavailable")) return "The value is unavailable until recovery ends";
   if (entries.every((entry) => !entry.group)) return `No group has ${formatKey(selectedKey)} in ${formatCount(entries.length, "window")}`;
-  return query.ranking_limit ? `Rank ${rowIndex + 1} has no value in these windows` : `${columnName} is NULL in these windows`;
+  return query.ranking_limit || rowIndex > 0 ? `${query.ranking_limit ? "Rank" : "Row"} ${rowIndex + 1} has no value in these windows` : `${columnName} is NULL in these windows`;
 }
 
 function createPoint({ startMillis, endMillis, status, group, superseded }, columnName, rowIndex) {
@@ -125,7 +129,7 @@ function createValuePlot(points, layout, top, bottom) {
     );
   });
   return [
-    ticks.map((tick) => createGridLine(layout, getY(tick), AXIS_FORMAT.format(tick))),
+    ticks.map((tick) => createGridLine(layout, getY(tick), formatTick(tick))),
     plotted
       .filter((point) => point.status === "approximate" && point.estimate)
       .map((point) => createBand(point, layout, getY(point.estimate.bounds[1]), getY(point.estimate.bounds[0]))),

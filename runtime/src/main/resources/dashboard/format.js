@@ -11,10 +11,11 @@ export const formatBound = (fraction) => BOUND_FORMAT.format(fraction);
 export const formatTime = (time) => new Date(time).toISOString().slice(11, 19);
 export const formatDate = (time) => new Date(time).toISOString().slice(0, 10);
 
-/** Includes the dates of a window so long that its times alone are ambiguous. */
+/** Includes the start's date unless it is today, and both dates if the window is so long that its times alone are ambiguous. */
 export function formatWindow(start, end) {
   const isLong = new Date(end) - new Date(start) >= MIN_DATED_WINDOW_MILLIS;
-  return [start, end].map((time) => (isLong ? `${formatDate(time)} ${formatTime(time)}` : formatTime(time))).join(" – ");
+  const formatBoundary = (time, hasDate) => (hasDate ? `${formatDate(time)} ${formatTime(time)}` : formatTime(time));
+  return `${formatBoundary(start, isLong || formatDate(start) !== formatDate(Date.now()))} – ${formatBoundary(end, isLong)}`;
 }
 
 export const formatCount = (count, noun) => `${formatDigits(count)} ${noun}${count === 1 ? "" : "s"}`;

@@ -2,6 +2,7 @@ const TOKEN_STORAGE_KEY = "ridethrough.token";
 
 /** A stream sends a keep-alive every 2 s, so a longer silence means that the gateway is gone. */
 const SILENCE_TIMEOUT_MILLIS = 4000;
+const CHANGE_TIMEOUT_MILLIS = 60000;
 
 const JSON_STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
@@ -32,6 +33,10 @@ export class GatewayClient {
     sessionStorage.setItem(TOKEN_STORAGE_KEY, /^[ -~\xa0-\xff]*$/.test(token) ? token : "");
   }
 
+  hasToken() {
+    return Boolean(sessionStorage.getItem(TOKEN_STORAGE_KEY));
+  }
+
   /** Keeps the page's own origin, which may be a proxy, and the gateway in use. */
   updateGateways(cluster) {
     const currentUrl = this.#baseUrls[this.#index];
@@ -48,13 +53,12 @@ export class GatewayClient {
     return parse(text);
   }
 
-  /**
-   * Sends a job file to the page's own origin, since other gateways accept only GET from it. An
-   * empty `token` means the page's.
-   */
-  async sendJobFile(method, path, text, token) {
+  /** Sends a job file to the gateway in use. An empty `token` means the page's. */
+  async sendJobFile(method, path, text, token, headers = {}) {
     const bearer = token || sessionStorage.getItem(TOKEN_STORAGE_KEY);
-    const response = await fetch(new URL(path, location.href), { method, body: text, headers: bearer ? { Authorization: `Bearer ${bearer}` } : {} });
+    const signal = AbortSignal.any([this.#connection.signal, AbortSignal.timeout(CHANGE_TIMEOUT_MILLIS)]);
+    const response = await fetch(this.#baseUrls[this.#index] + path, { method, body: text, signal, headers: { ...headers, ...(bearer && { Authorization: `Bearer ${bearer}` }) } })
+      .catch((cause) => Promise.reject(new Error(`No answer (${cause.message}). The request may have taken effect, and it is safe to send it again.`)));
     const body = await response.json();
     if (!response.ok) throw new ApiError(response.status, body.detail);
     return body;

@@ -2,20 +2,20 @@ import { createTable, getElement, renderChildren } from "./dom.js";
 import { formatCompact, formatDigits, formatDuration } from "./format.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
-const HEADINGS = ["rows/s", "keys", "behind the last close", "replay backlog"];
+const HEADINGS = ["rows/s", "keys", "lag", "replay backlog"];
 
 const compareLoads = (left, right) => right.lagMillis - left.lagMillis || right.rowRate - left.rowRate;
 const formatLoad = (load) => [formatCompact(Math.round(load.rowRate)), formatCompact(load.keyCount), formatDuration(load.lagMillis), formatDuration(load.backlogMillis)];
 
-/** Every operator of a partition reads the same rows. Lag and backlog are spans of event time. */
-function describePartition(status, closedMillis) {
+/** Every operator of a partition reads the same rows. The backlog is a span of event time. */
+function describePartition(status) {
   const findMaximum = (name) => Math.max(0, ...status.operators.map((operator) => operator.inputs[name]));
   return {
     partition: status.partition,
     worker: status.worker_id,
     rowRate: findMaximum("input_rows_per_second"),
     keyCount: findMaximum("key_count"),
-    lagMillis: status.sealed_time_millis > 0 ? Math.max(0, closedMillis - status.sealed_time_millis) : 0,
+    lagMillis: status.lag_millis ?? 0,
     backlogMillis: status.replay_backlog_millis,
   };
 }
@@ -46,7 +46,7 @@ export class LoadPanel {
     const { partitions, error } = await this.#client.fetchJson(`v1/jobs/${encodeURIComponent(job.name)}/partitions`).catch((cause) => ({ partitions: [], error: cause }));
     if (job.id !== this.#jobId) return;
     this.#nextPollMillis = performance.now() + POLL_INTERVAL_MILLIS;
-    const loads = partitions.map((status) => describePartition(status, Date.parse(job.closed_until) || 0));
+    const loads = partitions.map(describePartition);
     this.#renderLoads(loads, error?.message ?? `${formatDigits(loads.length)} of ${formatDigits(job.partition_count)} partitions report.`);
   }
 

@@ -16,6 +16,7 @@ import { formatLink, getSelectedKey, getSelection, hasSelectedKey, selectKey, up
 const POLL_INTERVAL_MILLIS = 1000;
 const RETRY_DELAY_MILLIS = 300;
 const DISCONNECTED_AFTER_MILLIS = 4000;
+const WINDOW_FIELDS = ["window_kind", "window_size_millis", "window_slide_millis", "window_offset_millis", "time_zone"];
 
 const client = new GatewayClient();
 const queryPanel = new QueryPanel(client, requestRender);
@@ -34,12 +35,15 @@ function setSelection(selection) {
   location.assign(formatLink(selection));
 }
 
-/** Keeps the selected group if the other query has the same key columns. */
+/** Keeps the selected group if the other query has the same key columns, and the selected window if it has the same windows. */
 function selectQuery(job, current, name) {
   const formatKeyNames = (query) => JSON.stringify(query.key_columns.map((column) => column.name));
   const key = getSelectedKey(current);
-  const keepsKey = key && formatKeyNames(current) === formatKeyNames(job.queries.find((query) => query.name === name));
-  setSelection({ job: job.name, query: name });
+  const next = job.queries.find((query) => query.name === name);
+  const keepsKey = key && formatKeyNames(current) === formatKeyNames(next);
+  const keepsWindow = WINDOW_FIELDS.every((field) => current[field] === next[field]);
+  const windowEntries = ["window", "end"].map((parameter) => [parameter, getSelection(parameter)]).filter(([, value]) => keepsWindow && value !== null);
+  setSelection({ job: job.name, query: name, ...Object.fromEntries(windowEntries) });
   if (keepsKey) selectKey(key, { replace: true });
 }
 
@@ -133,12 +137,13 @@ function renderPage() {
   const nowMillis = cluster && Date.parse(cluster.time) + ageMillis;
   const brokers = performance.now() - brokerSnapshot.receivedMillis < DISCONNECTED_AFTER_MILLIS ? brokerSnapshot.brokers : null;
   const alerts = disconnected
-    ? [createOutageAlert(brokers, formatDuration(ageMillis), lastErrorText)]
+    ? [getElement("token-dialog").open ? ["stale", "Token needed", lastErrorText] : createOutageAlert(brokers, formatDuration(ageMillis), lastErrorText)]
     : [...(cluster ? listClusterAlerts(cluster) : []), ...(job ? listJobAlerts(job, nowMillis) : [])];
   if (selectionAlert) alerts.unshift(selectionAlert);
   renderAlerts(alerts);
   document.title = [alerts[0]?.[1], job?.name, "Ridethrough"].filter(Boolean).join(" · ");
   document.body.classList.toggle("disconnected", disconnected);
+  getElement("sign-out-button").hidden = !client.hasToken();
   if (!cluster) return;
 
   renderChildren("connection", [cluster.gateway, disconnected], () => [
@@ -176,6 +181,10 @@ getElement("token-form").addEventListener("submit", (event) => {
   client.setToken(getElement("token-input").value.trim());
   event.target.reset();
   getElement("token-dialog").close();
+});
+getElement("sign-out-button").addEventListener("click", () => {
+  client.setToken("");
+  location.reload();
 });
 // A hidden tab releases its stream, since a browser opens only six connections to one server.
 document.addEventListener("visibilitychange", () => (document.hidden ? queryPanel.closeFeed() : resumePolling()));

@@ -40,7 +40,8 @@ export function addFeedStatus(job, feed) {
     const end = new Date(result.endMillis).toISOString();
     const isNewer = result.endMillis !== Date.parse(query.latest?.window_end);
     const latest = isNewer ? { window_end: end, next_window_end: new Date(result.endMillis + query.window_slide_millis).toISOString() } : query.latest;
-    return { ...query, latest: { ...latest, status: result.status } };
+    const addedCount = isNewer || query.latest.status === "exact" ? 1 : 0;
+    return { ...query, inexact_window_count: query.inexact_window_count + addedCount, latest: { ...latest, status: result.status } };
   };
   return { ...job, queries: job.queries.map((query) => results.reduce(addResult, query)) };
 }

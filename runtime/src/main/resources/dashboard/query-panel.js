@@ -13,9 +13,13 @@ const MAX_UNSCROLLED_RANK_COUNT = 25;
 
 const getRowIndex = () => (getSelectedInteger("rank") || 1) - 1;
 
-function findGroupIndex(groups, key) {
+/** A ranking has one line in the table of groups, and any other group one for each row. */
+const getLineRowIndex = (query) => (query.ranking_limit ? 0 : getRowIndex());
+
+/** `rowIndex` applies to the lines of the table. A result's groups have none. */
+function findGroupIndex(groups, key, rowIndex) {
   const groupId = getGroupId(key);
-  return groups.findIndex((group) => getGroupId(group.key) === groupId);
+  return groups.findIndex((group) => group.rowIndex === rowIndex && getGroupId(group.key) === groupId);
 }
 
 /** The chart, the ranking and the group table of the selected query. */
@@ -64,18 +68,22 @@ export class QueryPanel {
   }
 
   /** Scrolls to a group that the user has just selected. A reload or Back leaves the table at its top. */
-  #selectGroup(key, options) {
+  #selectGroup(line, options) {
     this.#revealsSelection = true;
-    selectKey(key, options);
+    this.#selectLine(line, options);
     this.#requestRender();
+  }
+
+  #selectLine({ key, rowIndex }, options) {
+    selectKey(key, options, this.feed.query.ranking_limit ? {} : { rank: rowIndex > 0 ? rowIndex + 1 : null });
   }
 
   /** A step by key replaces the history entry, so that Back does not repeat every step. */
   #addKeyListeners() {
     addKeyNavigation("group-viewport", () => {
       const { groups } = this.#arrangeGroups();
-      return [groups, findGroupIndex(groups, getSelectedKey(this.feed.query))];
-    }, (group) => this.#selectGroup(group.key, { replace: true }));
+      return [groups, findGroupIndex(groups, getSelectedKey(this.feed.query), getLineRowIndex(this.feed.query))];
+    }, (group) => this.#selectGroup(group, { replace: true }));
     addKeyNavigation("ranking", () => [[...(this.#selectedGroup?.rows ?? []).keys()], getRowIndex()], (rowIndex) => {
       getElement("ranking").children[rowIndex + 1]?.scrollIntoView({ block: "nearest" });
       updateSelection({ rank: rowIndex + 1 }, { replace: true });
@@ -88,7 +96,7 @@ export class QueryPanel {
       if (event.key !== "Enter") return;
       const { groups } = this.#arrangeGroups();
       const group = groups.find(({ key }) => Object.values(key).includes(event.target.value.trim())) ?? groups[0];
-      if (group) this.#selectGroup(group.key);
+      if (group) this.#selectGroup(group);
     });
   }
 
@@ -117,7 +125,7 @@ export class QueryPanel {
     const measureNames = listMeasureNames(query);
     this.#columnName = measureNames.find((name) => name === getSelection("column")) ?? measureNames[0];
     const arrangement = this.#arrangeGroups();
-    if (getSelectedKey(query) === null && arrangement.groups.length > 0) selectKey(arrangement.groups[0].key, { replace: true });
+    if (getSelectedKey(query) === null && arrangement.groups.length > 0) this.#selectLine(arrangement.groups[0], { replace: true });
     feed.pinWindow(getSelectedInteger("window"), getSelectedInteger("end"));
     feed.selectGroup(getSelectedKey(query));
     const entry = feed.history.get(getEndMillis(displayed));
@@ -126,12 +134,12 @@ export class QueryPanel {
     const keyText = feed.selectedKey === null ? query.name : formatKey(feed.selectedKey);
     getElement("results").classList.toggle("ranked", query.ranking_limit !== null);
     this.#renderWindowHeader(stale && feed.pinned === null);
-    renderGroups(feed, arrangement, this.#columnName, (key) => this.#selectGroup(key));
+    renderGroups(feed, arrangement, this.#columnName, getLineRowIndex(query), (line) => this.#selectGroup(line));
     this.#scrollToSelection(arrangement.groups);
 
-    const rowIndex = query.ranking_limit ? getRowIndex() : 0;
+    const rowIndex = getRowIndex();
     getElement("results").style.setProperty("--ranking-rows", Math.min(query.ranking_limit ?? 0, MAX_UNSCROLLED_RANK_COUNT));
-    const subject = query.ranking_limit ? `rank ${rowIndex + 1} in ${keyText}` : keyText;
+    const subject = query.ranking_limit ? `rank ${rowIndex + 1} in ${keyText}` : rowIndex > 0 || this.#selectedGroup?.rows.length > 1 ? `row ${rowIndex + 1} of ${keyText}` : keyText;
     getElement("chart-title").textContent = this.#columnName ? `${this.#columnName} of ${subject}` : subject;
     getElement("column-select").hidden = measureNames.length < 2;
     renderOptions("column-select", measureNames, this.#columnName);
@@ -147,7 +155,7 @@ export class QueryPanel {
 
   /** Follows a group that the user has selected through new results, until the user scrolls away from it. */
   #scrollToSelection(groups) {
-    const index = findGroupIndex(groups, this.feed.selectedKey);
+    const index = findGroupIndex(groups, this.feed.selectedKey, getLineRowIndex(this.feed.query));
     const followsSelection = this.#revealsSelection || isGroupVisible(this.#selectedIndex);
     if (followsSelection && index >= 0 && (this.#revealsSelection || index !== this.#selectedIndex)) scrollToGroup(index);
     this.#selectedIndex = followsSelection ? index : -1;
@@ -156,7 +164,7 @@ export class QueryPanel {
 
   /** Sorts again only when an input has changed, and not at every scroll event. */
   #arrangeGroups() {
-    const inputs = [this.feed.displayed, this.#columnName, getElement("group-search").value, getElement("group-order").value];
+    const inputs = [this.feed.displayed, this.feed.query.ranking_limit !== null, this.#columnName, getElement("group-search").value, getElement("group-order").value];
     if (inputs.some((input, index) => input !== this.#arrangementInputs[index])) {
       this.#arrangementInputs = inputs;
       this.#arrangement = arrangeGroups(...inputs);

@@ -15,26 +15,28 @@ export class RejectedPanel {
   #cursor = null;
   #requestId = null;
   #page = null;
+  #followsNewest = false;
 
   constructor(client, requestRender) {
     this.#client = client;
     this.#requestRender = requestRender;
-    const selectPage = (cursor) => {
-      this.#cursor = cursor;
+    const selectPage = (cursor, followsNewest = false) => {
+      [this.#cursor, this.#followsNewest] = [cursor, followsNewest];
       requestRender();
     };
     getElement("rejected-first-button").addEventListener("click", () => selectPage(null));
     getElement("rejected-next-button").addEventListener("click", () => selectPage(this.#page.next));
+    getElement("rejected-last-button").addEventListener("click", () => selectPage(this.#page.next, true));
   }
 
   renderPanel(job) {
-    if (job.id !== this.#jobId) [this.#jobId, this.#cursor, this.#page] = [job.id, null, null];
+    if (job.id !== this.#jobId) [this.#jobId, this.#cursor, this.#page, this.#followsNewest] = [job.id, null, null, false];
     const recordCount = job.rejections ? sumRejectedRecords(job) : 0;
     getElement("rejected-title").textContent = `Rejected records (${formatDigits(recordCount)})`;
     if (!getElement("rejected-card").open) return;
     this.#loadPage(job, recordCount);
     getElement("rejected-first-button").disabled = this.#cursor === null;
-    getElement("rejected-next-button").disabled = !this.#page?.next;
+    for (const id of ["rejected-next-button", "rejected-last-button"]) getElement(id).disabled = !this.#page?.next;
     renderChildren("rejected", [this.#page?.requestId], () =>
       this.#page?.rejected.length > 0
         ? createTable(["time (UTC)", "reason", "cause", "record", "from"], this.#page.rejected.map(formatEntry))
@@ -51,6 +53,7 @@ export class RejectedPanel {
       const page = await this.#client.fetchJson(`v1/jobs/${encodeURIComponent(job.name)}/rejected${this.#cursor === null ? "" : `?cursor=${this.#cursor}`}`);
       if (pageId !== `${this.#jobId}/${this.#cursor}`) return;
       this.#page = { ...page, pageId, requestId };
+      if (this.#followsNewest && page.next) this.#cursor = page.next;
       getElement("rejected-note").textContent = "";
       this.#requestRender();
     } catch (error) {

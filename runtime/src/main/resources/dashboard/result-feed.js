@@ -1,4 +1,5 @@
 import { parseResultJson, sleep } from "./gateway-client.js";
+import { selectGroupRecords } from "./group-csv.js";
 
 export const HISTORY_WINDOW_COUNT = 36;
 const RECONNECT_DELAY_MILLIS = 500;
@@ -94,9 +95,11 @@ export class ResultFeed {
   /** Returns the CSV of the displayed window, or of the selected group in the chart's windows. */
   async fetchCsv(hasHistory) {
     const ends = hasHistory ? [...this.history.keys()] : [getEndMillis(this.displayed)];
-    const filter = hasHistory ? this.#createKeyFilter() : "";
+    const filter = hasHistory ? this.#createKeyFilter() : new URLSearchParams();
+    const unfilteredKey = Object.entries((hasHistory && this.selectedKey) || {}).filter(([name]) => !filter.get(`key.${name}`));
     const path = `${this.#queryPath}/results?${filter}&format=csv&end_from=${Math.min(...ends)}&end_to=${Math.max(...ends) + 1}`;
-    return this.#client.fetchJson(path, { parse: String });
+    const csv = await this.#client.fetchJson(path, { parse: String });
+    return unfilteredKey.length === 0 ? csv : selectGroupRecords(csv, Object.fromEntries(unfilteredKey));
   }
 
   #reloadHistory() {

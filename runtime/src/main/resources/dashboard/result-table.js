@@ -31,18 +31,22 @@ export function markOverflow(id) {
   element.classList.toggle("overflowing", element.scrollLeft + element.clientWidth < element.scrollWidth - 1);
 }
 
-/** Filters and sorts the groups of a result. Unavailable groups come first, so they are seen, and NULL values last. A group's position is that among all groups. */
-export function arrangeGroups(result, columnName, searchText, order) {
+/**
+ * Filters and sorts the lines of the table: one for each ranking, and otherwise one for each row, since a group of a join or union may have several.
+ * Unavailable groups come first, so they are seen, and NULL values last. A line's position is that among all lines.
+ */
+export function arrangeGroups(result, isRanked, columnName, searchText, order) {
   const needle = searchText.trim().toLowerCase();
-  const entries = (result?.groups ?? [])
-    .map((group) => ({ group, missing: group.status === "unavailable", value: group.rows[0]?.[columnName] ?? null }));
+  const entries = (result?.groups ?? []).flatMap(({ key, status, rows }) =>
+    (isRanked || rows.length === 0 ? [rows[0]] : rows).map((row, rowIndex) =>
+      ({ key, status, row, rowIndex, missing: status === "unavailable", value: row?.[columnName] ?? null })));
   const direction = { ascending: 1, descending: -1, key: 0 }[order] ?? 0;
   entries.sort((left, right) =>
     right.missing - left.missing || (direction && ((left.value === null) - (right.value === null) || direction * compareDecimals(left.value, right.value))));
+  entries.forEach((entry, index) => (entry.position = index + 1));
   return {
-    groups: entries
-      .map(({ group }, index) => ({ ...group, position: index + 1 }))
-      .filter((group) => !needle || Object.values(group.key).some((value) => formatValue(value).toLowerCase().includes(needle))),
+    groups: entries.filter(({ key }) => !needle || Object.values(key).some((value) => formatValue(value).toLowerCase().includes(needle))),
+    lineCount: entries.length,
     maxMagnitude: entries.reduce((max, entry) => Math.max(max, Math.abs(entry.value)), 0),
   };
 }
@@ -59,7 +63,7 @@ export function scrollToGroup(index) {
 }
 
 /** Creates elements for the visible rows only, so the cost does not grow with the group count. */
-export function renderGroups(feed, { groups, maxMagnitude }, columnName, selectGroup) {
+export function renderGroups(feed, { groups, lineCount, maxMagnitude }, columnName, selectedRowIndex, selectGroup) {
   const { query, displayed } = feed;
   const viewport = getElement("group-viewport");
   const rowColumns = query.ranking_limit ? query.row_columns.filter((column) => column.name === columnName) : query.row_columns;
@@ -67,31 +71,32 @@ export function renderGroups(feed, { groups, maxMagnitude }, columnName, selectG
   const visibleCount = Math.ceil(viewport.clientHeight / ROW_HEIGHT_PIXELS) + 2 * OVERSCAN_ROW_COUNT;
   const visibleGroups = groups.slice(firstIndex, firstIndex + visibleCount);
   const columns = [...query.key_columns, ...rowColumns];
-  const widths = measureColumns(query, columns, visibleGroups.map((group) => ({ ...group.rows[0], ...group.key })));
+  const widths = measureColumns(query, columns, visibleGroups.map((group) => ({ ...group.row, ...group.key })));
   const selectedId = getGroupId(feed.selectedKey);
   const emptyText = displayed ? (displayed.reason ?? "No groups") : feed.pinned === null ? "No window has a result yet" : "The selected window has no result";
   const style = getElement("group-rows").style;
   style.height = `${groups.length * ROW_HEIGHT_PIXELS}px`;
   style.paddingTop = `${firstIndex * ROW_HEIGHT_PIXELS}px`;
-  getElement("group-count").textContent = formatCount(groups.length, "group");
-  const positionStyle = { "flex-basis": `${formatDigits(displayed?.groups.length ?? 0).length + 1}ch` };
+  const groupCount = groups.filter((group) => group.rowIndex === 0).length;
+  getElement("group-count").textContent = formatCount(groupCount, "group") + (groups.length > groupCount ? `, ${formatCount(groups.length, "row")}` : "");
+  const positionStyle = { "flex-basis": `${formatDigits(lineCount).length + 1}ch` };
   renderChildren("group-header", [[...widths], positionStyle], () => [
     createElement("span", { class: "rank", style: positionStyle }, "#"),
     ...createCells(query, columns, widths, (column) =>
       query.ranking_limit && column.name === columnName ? "rank 1" : column.name),
     createElement("span", { class: "status" }, "status"),
   ]);
-  renderChildren("group-rows", [query.id, query.name, visibleGroups, selectedId, columnName, maxMagnitude, emptyText], () =>
+  renderChildren("group-rows", [query.id, query.name, visibleGroups, selectedId, selectedRowIndex, columnName, maxMagnitude, emptyText], () =>
     groups.length === 0
       ? createPlaceholder(emptyText)
       : visibleGroups.map((group) =>
           createRow(
-            { status: group.status, row: group.rows[0], columnName, maxMagnitude },
-            getGroupId(group.key) === selectedId,
-            () => selectGroup(group.key),
+            { status: group.status, row: group.row, columnName, maxMagnitude },
+            getGroupId(group.key) === selectedId && group.rowIndex === selectedRowIndex,
+            () => selectGroup(group),
             createElement("span", { class: "rank", style: positionStyle }, formatDigits(group.position)),
             createValueCells(query, query.key_columns, widths, group.key),
-            createValueCells(query, rowColumns, widths, group.rows[0]),
+            createValueCells(query, rowColumns, widths, group.row),
           )));
 }
 

@@ -26,9 +26,9 @@ export function getSelectedKey(query) {
     : null;
 }
 
-export function selectKey(key, options) {
+export function selectKey(key, options, otherChanges = {}) {
   const entries = Object.entries(key).flatMap(([name, value]) => [[KEY_PREFIX + name, value], [NULL_PREFIX + name, value === null ? "" : null]]);
-  updateSelection(Object.fromEntries(entries), options);
+  updateSelection({ ...Object.fromEntries(entries), ...otherChanges }, options);
 }
 
 /** Cumulative windows share their start, so their selection also has the end. */

@@ -7,6 +7,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
@@ -37,7 +38,7 @@ public final class JobApi {
       String name, UUID id, @Nullable String pendingReason, List<String> warnings) {}
 
   /** The plan of a job file, as {@code job explain} prints it. */
-  public record Explanation(String name, String plan, List<String> warnings) {}
+  public record Explanation(String name, String plan, List<String> tables, List<String> warnings) {}
 
   /**
    * A new job file for a running job.
@@ -94,7 +95,10 @@ public final class JobApi {
     JobPlan plan = submitter.planJob(sourceText);
     principal.checkJobRight(AccessRight.ADMIN, plan.name());
     return new Explanation(
-        plan.name(), PlanExplainer.explainPlan(plan), JobSubmitter.listWarnings(sourceText, plan));
+        plan.name(),
+        PlanExplainer.explainPlan(plan),
+        TablePlan.listNames(plan.tables()),
+        JobSubmitter.listWarnings(sourceText, plan));
   }
 
   public UpdateResponse updateJob(

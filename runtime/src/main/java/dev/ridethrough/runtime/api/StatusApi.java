@@ -6,11 +6,13 @@ import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.LatePanes;
+import dev.ridethrough.gateway.ledger.ClosedInput;
 import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.api.view.JobView;
+import dev.ridethrough.runtime.api.view.PartitionReportView;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.security.AccessRight;
 import java.time.Duration;
@@ -86,9 +88,16 @@ public final class StatusApi {
         .getFirst();
   }
 
-  public List<PartitionStatus> listPartitions(Principal principal, String jobName) {
+  public List<PartitionReportView> listPartitions(Principal principal, String jobName) {
     JobState job = findJob(principal, jobName);
-    return caller.callAgent(callback -> gateway.getStatusClient().fetchPartitions(job, callback));
+    return caller.<List<PartitionStatus>, List<PartitionReportView>>callAndRead(
+        callback -> gateway.getStatusClient().fetchPartitions(job, callback),
+        reports -> {
+          ClosedInput input = gateway.getIngestService().findClosedInput(job.getId()).orElse(null);
+          return reports.stream()
+              .map(report -> PartitionReportView.fromStatus(report, input))
+              .toList();
+        });
   }
 
   /** The count of late records is no field of a result, because it grows after the last version. */

@@ -37,8 +37,9 @@ final class Browser implements AutoCloseable {
     driver.get(url);
   }
 
+  /** In CI a missing program fails the tests instead of skipping them. */
   static boolean isInstalled() {
-    return DRIVER_FILE.canExecute();
+    return DRIVER_FILE.canExecute() || System.getenv("CI") != null;
   }
 
   WebElement findElement(String selector) {

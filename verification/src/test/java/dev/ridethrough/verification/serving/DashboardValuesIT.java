@@ -3,7 +3,10 @@ package dev.ridethrough.verification.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
+import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.http.ApiClient;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -88,6 +91,89 @@ class DashboardValuesIT {
       browser.waitForText("#alerts", "exact and final");
       assertThat(browser.findElement("#job").isDisplayed()).isTrue();
       assertThat(browser.listScriptErrors()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void showsEveryRowOfUnionsGroup() {
+    String select =
+        "SELECT shop, SUM(amount) AS total FROM TABLE(TUMBLE(TABLE sales, DESCRIPTOR(ts), INTERVAL"
+            + " '1' SECOND)) WHERE amount %s 0 GROUP BY window_end, shop";
+    String flows =
+        "  flows:\n    sql: %s UNION ALL %s"
+            .formatted(select.formatted(">"), select.formatted("<"));
+    try (SalesJob union = SalesJob.submitJob(gateway, SharedCluster.createJobName("union"), flows);
+        Browser browser = new Browser(gateway.getBaseUrl() + "/#query=flows&job=" + union.name())) {
+      union.postLines(
+          "a,1,%1$d,9000\na,2,%1$d,-20\nb,3,%1$d,300\n".formatted(SalesJob.HISTORY_MILLIS));
+      union.finishWindow(0);
+
+      browser.waitForText("#group-count", "2 groups, 3 rows");
+      assertThat(browser.getText("#group-rows")).containsSubsequence("9,000", "300", "-20");
+      browser.waitForText("#chart-readout", "2023-11-14 22:13:20 – 22:13:21: 9,000 (exact)");
+      browser.findElement("#group-rows > :last-child").click();
+      browser.waitForText("#chart-readout", "-20 (exact)");
+      assertThat(browser.countElements("#group-rows .selected")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void savesOnlyTheSelectedGroupIfItsKeyIsNullEmptyOrLong() {
+    String longKey = "x".repeat(3_000);
+    job.postLines(
+        ",1,%1$d,11\n\"\",1,%1$d,22\n%2$s,1,%1$d,33\n".formatted(SalesJob.HISTORY_MILLIS, longKey));
+    job.finishWindow(0);
+    try (Browser browser = new Browser(url)) {
+      browser.runScript(
+          """
+          const output = document.body.appendChild(document.createElement("p"));
+          output.id = "saved";
+          URL.createObjectURL = (file) => (file.text().then((text) => (output.textContent = text)), "#");
+          HTMLAnchorElement.prototype.click = () => {};
+          """);
+      for (var entry :
+          Map.of("null.shop=", 11, "key.shop=", 22, "key.shop=" + longKey, 33).entrySet()) {
+        browser.runScript(
+            "location.hash = 'job=%s&key.item_id=1&%s'".formatted(job.name(), entry.getKey()));
+        browser.waitForText("#chart-readout", entry.getValue() + " (exact)");
+        browser.runScript(
+            "saved.textContent = ''; document.getElementById('history-csv-button').click()");
+
+        browser.waitForText("#saved", ",1," + entry.getValue() + ",");
+        assertThat(browser.getText("#saved")).containsOnlyOnce(",exact,");
+      }
+    }
+  }
+
+  @Test
+  void showsTheLagThatTheGatewayHasMeasuredForEachWorker() {
+    job.publishWindow(0, 1);
+    Waits.waitUntil(
+        "partitions without lag",
+        Duration.ofSeconds(60),
+        () ->
+            gateway
+                    .sendGet("/v1/jobs/%s/partitions".formatted(job.name()))
+                    .parseJson()
+                    .at("/partitions/0/lag_millis")
+                    .asLong(-1)
+                == 0);
+    try (Browser browser = new Browser(url)) {
+      browser.waitForText("#chart-readout", "(exact)");
+      browser.runScript(
+          """
+          const fetchOriginal = window.fetch;
+          window.fetch = async (url, options) => {
+            const response = await fetchOriginal(url, options);
+            if (!url.endsWith("/partitions")) return response;
+            const body = await response.json();
+            body.partitions.at(-1).lag_millis = 1700;
+            return Response.json(body);
+          };
+          document.getElementById("load-card").open = true;
+          """);
+
+      browser.waitForText("#worker-load tr:nth-child(2)", "1.7 s");
     }
   }
 

@@ -21,8 +21,9 @@ record Nginx(String url, Process process, PortRange ports) implements AutoClosea
       }
       """;
 
+  /** In CI a missing program fails the tests instead of skipping them. */
   static boolean isInstalled() {
-    return Files.isExecutable(EXECUTABLE);
+    return Files.isExecutable(EXECUTABLE) || System.getenv("CI") != null;
   }
 
   static Nginx startProxy(String upstreamUrl, Path directory) throws IOException {

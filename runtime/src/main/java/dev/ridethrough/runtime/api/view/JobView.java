@@ -18,7 +18,6 @@ import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.entry.SourceStatus;
 import dev.ridethrough.gateway.ingest.IngestProblems;
 import dev.ridethrough.gateway.ingest.IngestStatus;
-import dev.ridethrough.gateway.ledger.ClosedInput;
 import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.serving.ResultService.QuerySummary;
 import dev.ridethrough.gateway.table.TableStatus;
@@ -183,7 +182,7 @@ public record JobView(
             .getIngestService()
             .findClosedInput(job.getId())
             .filter(_ -> hasReports)
-            .map(input -> computeLagMillis(input, report))
+            .map(input -> PartitionReportView.computeLagMillis(input, report.minSealedTimeMillis()))
             .orElse(null),
         hasReports ? report.maxReplayBacklogMillis() : null,
         partitionCount,
@@ -303,13 +302,5 @@ public record JobView(
 
   private static IntStream streamPartitions(JobState job) {
     return IntStream.range(0, job.getPlan().layout().partitionCount());
-  }
-
-  /** Returns the age of the oldest close that some partition has not reported as processed. */
-  private static long computeLagMillis(ClosedInput input, JobStatusReport report) {
-    long sealedTimeMillis = Math.max(0, report.minSealedTimeMillis());
-    return sealedTimeMillis >= input.closedTimeMillis()
-        ? 0
-        : Math.max(0, System.currentTimeMillis() - input.getClosedAtMillis(sealedTimeMillis + 1));
   }
 }

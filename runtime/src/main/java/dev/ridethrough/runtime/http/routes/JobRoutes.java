@@ -10,10 +10,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ridethrough.core.plan.InputPlans;
-import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.runtime.api.JobApi;
 import dev.ridethrough.runtime.api.StatusApi;
 import dev.ridethrough.runtime.api.WindowSelection;
+import dev.ridethrough.runtime.api.view.PartitionReportView;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
@@ -116,7 +116,7 @@ public record JobRoutes(JobApi jobs, StatusApi status) {
   }
 
   private void sendPartitions(ServerRequest request, ServerResponse response) {
-    List<PartitionStatus> reports =
+    List<PartitionReportView> reports =
         status.listPartitions(getPrincipal(request), getJobName(request));
     JsonResponses.sendJson(response, HttpResponseStatus.OK, Map.of("partitions", reports));
   }

@@ -149,8 +149,9 @@ final class AccessFilter implements Handler {
   }
 
   private static void sendPreflightResponse(ServerResponse response) {
-    response.setHeader("Access-Control-Allow-Methods", "GET");
-    response.setHeader("Access-Control-Allow-Headers", "Authorization, Last-Event-ID");
+    response.setHeader("Access-Control-Allow-Methods", "GET, POST, PUT");
+    response.setHeader(
+        "Access-Control-Allow-Headers", "Authorization, Last-Event-ID, Job-Id, Submission-Id");
     response.setHeader("Access-Control-Max-Age", "600");
     response.sendNoContent();
   }
