@@ -57,7 +57,7 @@ paths:
           description: The plan as text.
           content:
             application/json:
-              schema: {type: object, properties: {name: {type: string}, plan: {type: string}, warnings: {type: array, items: {type: string}}}}
+              schema: {type: object, properties: {name: {type: string}, plan: {type: string}, tables: {type: array, items: {type: string}}, warnings: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/jobs/{job}:
     parameters: [{$ref: "#/components/parameters/Job"}]
@@ -110,7 +110,7 @@ paths:
           description: The current file, and that of version 0.
           content:
             application/json:
-              schema: {type: object, properties: {id: {type: string, format: uuid}, version: {type: integer}, definition: {type: string}, submitted_definition: {type: string}}}
+              schema: {type: object, properties: {id: {type: string, format: uuid}, version: {type: integer}, definition: {type: string}, submitted_definition: {type: string}, timestamp_format: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/jobs/{job}/partitions:
     parameters: [{$ref: "#/components/parameters/Job"}]
@@ -134,6 +134,7 @@ paths:
                         worker_id: {type: string}
                         standby_id: {type: [string, "null"]}
                         sealed_time_millis: {type: integer, format: int64}
+                        lag_millis: {type: [integer, "null"], format: int64}
                         replay_backlog_millis: {type: integer, format: int64}
                         operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
         default: {$ref: "#/components/responses/Problem"}
