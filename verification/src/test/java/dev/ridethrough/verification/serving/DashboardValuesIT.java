@@ -120,8 +120,14 @@ class DashboardValuesIT {
   @Test
   void savesOnlyTheSelectedGroupIfItsKeyIsNullEmptyOrLong() {
     String longKey = "x".repeat(3_000);
-    job.postLines(
-        ",1,%1$d,11\n\"\",1,%1$d,22\n%2$s,1,%1$d,33\n".formatted(SalesJob.HISTORY_MILLIS, longKey));
+    job.postLines(",1,%1$d,11\n%2$s,1,%1$d,33\n".formatted(SalesJob.HISTORY_MILLIS, longKey));
+    gateway
+        .postRecords(
+            job.name(),
+            "application/x-ndjson",
+            "{\"shop\": \"\", \"item_id\": 1, \"ts\": %d, \"amount\": 22}\n"
+                .formatted(SalesJob.HISTORY_MILLIS))
+        .requireStatus(200);
     job.finishWindow(0);
     try (Browser browser = new Browser(url)) {
       browser.runScript(
