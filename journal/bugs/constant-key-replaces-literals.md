@@ -9,3 +9,6 @@ With `0 AS k` in `ROLLUP`, `-SUM(v)` was NULL in the total row, because the bind
 `PlanCheck` also compiles each plan at submission, so that another mistake of this kind is refused instead of suspending a job.
 
 **Test.** `NameResolutionTest.keepsConstantKeyApartFromEqualConstants`. Both query generators draw constant keys.
+
+A model that tested this fix found that `CAST(1 AS BIGINT)` still matched, and that two equal columns of a subquery were one key. Every expression without a column now counts as a constant,
+and under grouping sets `GroupByClause.distinguishColumns` makes a subquery's columns differ.

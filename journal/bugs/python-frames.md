@@ -18,6 +18,8 @@ A named `RangeIndex` was no column either, although every other named index was.
 | Refuse text | It breaks what `pandas.read_csv` gives by default. |
 | **Parse it** | Chosen. The job's definition now names its `timestamp_format`. Only a frame of several requests whose text cannot be read is refused. |
 
+The first version parsed the whole column with one parser after the other. A model that tested it found that one bad cell then made digits sort as numbers, or refused the frame. Each distinct text is now parsed by itself.
+
 Sending only the declared columns was the first idea for nested ones. It would drop, unnoticed, a column that an update adds while a producer runs.
 
 **Tests.** Six in `python/tests/test_client.py`.

@@ -6,10 +6,9 @@
 
 | option | verdict |
 | --- | --- |
-| Keep it in the gateway, and make a failure NULL | The same results, but the plan needs a new stored flag. |
-| Move only the expressions that can fail | Nearly all arithmetic can overflow, so it saves little and adds a list of operators. |
-| **Guard it with the whole filter** | Chosen. The guard has a lookup, so workers compute it, as they already did for `FILTER`. |
+| Guard it with the whole filter, so that workers compute it | Built first (0167e50d). A worker cannot reject, so an overflow in a matching record became NULL unnoticed. The simulation's seed 123 reported that as a wrong exact sum. |
+| **Keep it in the gateway, and make a failure NULL** | Chosen. It is the rule for expressions that an update adds, with its warning. It needs no change of the plan, so running jobs get it too. |
 
-**Cost.** Under an inner join or a condition on a table, a failure in a matching record is now NULL instead of a rejection, and workers instead of gateways spend the CPU time. A plain column needs no computation.
+**Left open.** A value beyond 64 bits still rejects its record, although the table's condition might exclude it. The sender is told, which a NULL would not do.
 
 **Test.** `TableJoinTest.rejectsNoRecordThatConditionOnTableMayExclude`.

@@ -17,6 +17,7 @@ import pyarrow
 
 import ridethrough
 from ridethrough.batches import MAX_BATCH_BYTES, convert_frame, encode_batches
+from ridethrough.ordering import sort_indexes
 
 URL = os.environ["RIDETHROUGH_URL"]
 START = pandas.Timestamp("2024-01-01", tz="UTC")
@@ -262,6 +263,15 @@ class LocalTest(unittest.TestCase):
             self.assertEqual(first_index, len(read_texts))
             read_texts += pyarrow.ipc.open_stream(body).read_all()["dictionary"].to_pylist()
         self.assertEqual(read_texts, texts)
+
+    def test_sorts_the_other_times_beside_an_unreadable_one(self):
+        for texts, timestamp_format in [
+            (["01022024", "bad", "31012024"], "ddMMyyyy"),
+            (["2024-01-01T02:00+01:00", "", "2024-01-01 02:00:00.5+02"], None),
+            (["1700000000000", None, "900000000000"], None),
+        ]:
+            indexes = sort_indexes(pyarrow.chunked_array([texts]), timestamp_format)
+            self.assertEqual(indexes.to_pylist(), [2, 0, 1])
 
     def test_refuses_to_send_a_token_unencrypted(self):
         with self.assertRaisesRegex(ValueError, "use https"):

@@ -187,7 +187,8 @@ final class AggregationCatalog {
   }
 
   /**
-   * Only workers can evaluate a filter with a lookup, so such a guard moves the expression to them.
+   * The gateway computes an expression without lookups, so only such conditions can guard it. The
+   * others protect it through {@link DerivedColumns#findLenientColumns}.
    */
   private Expression guardExpression(Expression expression, @Nullable Integer filterIndex) {
     if (filterIndex == null || expression instanceof ColumnReference) {
@@ -198,9 +199,14 @@ final class AggregationCatalog {
         filterIndex < loggedColumnCount
             ? guard
             : derivedColumns.get(filterIndex - loggedColumnCount).expression();
-    return Lookup.containsLookup(filter)
-        ? Expressions.createGuard(filter, storeAddedInputs(expression))
-        : Expressions.createGuard(guard, expression);
+    if (Lookup.containsLookup(filter)) {
+      guard =
+          Expressions.combineConditions(
+              Expressions.listConjuncts(filter).stream()
+                  .filter(each -> !Lookup.containsLookup(each))
+                  .toList());
+    }
+    return guard == null ? expression : Expressions.createGuard(guard, expression);
   }
 
   /** A worker can read a column that an update has added only through a derived column. */

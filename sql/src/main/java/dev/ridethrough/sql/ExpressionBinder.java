@@ -74,8 +74,13 @@ final class ExpressionBinder {
 
   /** Binds an item of the SELECT list that has the output name {@code name}. */
   Expression bindSelectItem(String name, SqlNode item) {
-    Expression expression = resolveName(name, bindExpression(item, Scope.SELECT), Scope.SELECT);
-    return item instanceof SqlIdentifier ? expression : resolveName("", expression, Scope.SELECT);
+    return resolveName(name, bindKeyItem(item, Scope.SELECT), Scope.SELECT);
+  }
+
+  /** Binds an item that must be a group key, and not its value, if it names a constant key. */
+  private Expression bindKeyItem(SqlNode item, Scope scope) {
+    String name = item instanceof SqlIdentifier column ? column.names.getLast() : "";
+    return resolveName(name, bindExpression(item, scope), scope);
   }
 
   /** Binds one of the input columns that {@code star} selects. */
@@ -135,7 +140,10 @@ final class ExpressionBinder {
         aliased != null && usableColumn.isEmpty()
             ? bindNode(aliased, new Scope(scope.allowsAggregates, scope.allowsRanking, false))
             : input.getColumn(identifier).expression();
-    return resolveName(identifier.names.getLast(), expression, scope);
+    // Without grouping sets a constant key has its value in every row, and stays a constant.
+    return state.isGrouped() && !state.hasGroupingSets()
+        ? expression
+        : resolveName(identifier.names.getLast(), expression, scope);
   }
 
   /**
@@ -146,7 +154,7 @@ final class ExpressionBinder {
     if (groupsRows && !state.isGrouped()) {
       groupedNames.add(normalizeName(name, expression));
     } else if (scope.allowsAggregates
-        && expression instanceof Expression.Literal
+        && Expressions.isConstant(expression)
         && groupedNames.contains(normalizeName(name, expression))) {
       return Objects.requireNonNullElse(state.findGroupKey(expression), expression);
     }
@@ -172,11 +180,9 @@ final class ExpressionBinder {
     }
     return AggregateFunctions.isAggregate(name)
         ? bindAggregate(call, null, scope)
-        : state
-            .getWindowColumns()
-            .simplifyWindowColumn(
-                new ScalarFunctions(call, state.getTimeZone(), operand -> bindNode(operand, scope))
-                    .bindCall());
+        : state.simplifyWindowColumn(
+            new ScalarFunctions(call, state.getTimeZone(), operand -> bindNode(operand, scope))
+                .bindCall());
   }
 
   private Expression bindGroupingKey(SqlNode node) {
@@ -236,7 +242,7 @@ final class ExpressionBinder {
     return state.setRanking(
         over,
         RankFunction.valueOf(name),
-        window.getPartitionList().stream().map(item -> bindExpression(item, Scope.HAVING)).toList(),
+        window.getPartitionList().stream().map(item -> bindKeyItem(item, Scope.HAVING)).toList(),
         window.getOrderList().stream().map(this::bindSortKey).toList());
   }
 
@@ -247,7 +253,7 @@ final class ExpressionBinder {
     SqlNode directed = explicit ? ((SqlCall) item).operand(0) : item;
     boolean descending = directed.getKind() == SqlKind.DESCENDING;
     SqlNode value = descending ? ((SqlCall) directed).operand(0) : directed;
-    Expression expression = bindExpression(value, Scope.HAVING);
+    Expression expression = bindKeyItem(value, Scope.HAVING);
     if (value instanceof SqlLiteral) {
       throw refuseConstruct(item, "ORDER BY a constant or a column number");
     }

@@ -102,6 +102,10 @@ final class Expressions {
     };
   }
 
+  static boolean isConstant(Expression expression) {
+    return expression.streamColumns().findAny().isEmpty();
+  }
+
   static int countNodes(Expression expression) {
     return expression instanceof Call call
         ? 1 + call.operands().stream().mapToInt(Expressions::countNodes).sum()

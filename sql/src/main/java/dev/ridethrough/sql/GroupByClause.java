@@ -5,6 +5,7 @@ import static dev.ridethrough.sql.QueryException.refuseConstruct;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Operator;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -52,10 +53,31 @@ record GroupByClause(
     if (Set.copyOf(sets).size() < sets.size()) {
       throw refuseConstruct(clause, "a grouping set that occurs twice");
     }
-    return new GroupByClause(
-        fixedItems,
-        items,
-        clause.stream().anyMatch(node -> CONSTRUCTS.contains(node.getKind())) ? sets : List.of());
+    return new GroupByClause(fixedItems, items, hasSets(clause) ? sets : List.of());
+  }
+
+  static boolean hasSets(SqlNodeList clause) {
+    return clause.stream().anyMatch(node -> CONSTRUCTS.contains(node.getKind()));
+  }
+
+  /**
+   * Gives each computed or repeated column of a flattened subquery an expression that nothing else
+   * equals, since a grouping set makes only the keys NULL that it names.
+   */
+  static Relation distinguishColumns(Relation input, WindowColumns windowColumns) {
+    Set<Expression> expressions = new HashSet<>();
+    List<NamedExpression> columns = new ArrayList<>();
+    for (NamedExpression column : input.columns()) {
+      Expression value = column.expression();
+      if (!windowColumns.isWindowColumn(windowColumns.removePresence(value))
+          && !(value instanceof Expression.ColumnReference && expressions.add(value))) {
+        do {
+          value = Expressions.createCall(Operator.COALESCE, value.type(), value);
+        } while (!expressions.add(value));
+      }
+      columns.add(new NamedExpression(column.name(), value));
+    }
+    return new Relation(input.qualifiers(), columns);
   }
 
   /**

@@ -243,7 +243,10 @@ final class QueryBinder {
       stage = StageCombiner.nestStage(select, stage);
     }
     QueryState state = stage.state();
-    Relation input = stage.relation();
+    Relation input =
+        groupItems != null && GroupByClause.hasSets(groupItems)
+            ? GroupByClause.distinguishColumns(stage.relation(), state.getWindowColumns())
+            : stage.relation();
     ExpressionBinder binder =
         new ExpressionBinder(state, input, collectAliases(select), groupItems != null);
     if (groupItems != null) {

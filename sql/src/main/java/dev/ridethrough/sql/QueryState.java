@@ -97,6 +97,11 @@ final class QueryState {
     return windowColumns;
   }
 
+  /** Recognizes the expressions that are a window column. */
+  Expression simplifyWindowColumn(Expression expression) {
+    return windowColumns.simplifyCoalesce(windowColumns.removeTruncation(expression, window));
+  }
+
   WindowSpec getWindow() {
     return Objects.requireNonNull(window);
   }
@@ -117,6 +122,10 @@ final class QueryState {
   /** Returns the zone of windows, EXTRACT and TIMESTAMP literals, or null for UTC. */
   @Nullable ZoneSnapshot getTimeZone() {
     return timeZone;
+  }
+
+  boolean hasGroupingSets() {
+    return !groupingSets.isEmpty();
   }
 
   boolean isGrouped() {
@@ -241,14 +250,13 @@ final class QueryState {
   }
 
   /**
-   * Rewrites an expression of a grouped SELECT so that it refers to no source column. A literal
+   * Rewrites an expression of a grouped SELECT so that it refers to no source column. A constant
    * stays, because only its name can tell whether it is a constant key.
    */
   Expression substituteGroupKeys(SqlNode node, Expression expression) {
     return expression.replaceSubtrees(
         subtree -> {
-          if (!(subtree instanceof Expression.Literal)
-              && findGroupKey(subtree) instanceof Expression key) {
+          if (!Expressions.isConstant(subtree) && findGroupKey(subtree) instanceof Expression key) {
             return key;
           }
           if (Lookup.fromExpression(subtree) instanceof Lookup lookup) {

@@ -164,7 +164,8 @@ public final class UpdatePlanner {
     boolean isRunning = removedIndexes.contains(index);
     LogicalQuery bound = bindQuery(file, name, target.tables());
     boolean hasSameText = isRunning && equalsStoredQuery(bound, name);
-    if (hasSameText && !hasUnfoldedLiteral(queries.get(index), query)) {
+    boolean hasUnfoldedLiteral = hasSameText && hasUnfoldedLiteral(queries.get(index), query);
+    if (hasSameText && !hasUnfoldedLiteral && !hasOutdatedPlan(queries.get(index), bound)) {
       removedIndexes.remove((Integer) index);
       compareSetting(
           Kind.ERROR_BUDGET,
@@ -176,7 +177,9 @@ public final class UpdatePlanner {
     }
     if (isRunning && !mayReplace) {
       changeQuery(
-          queries.get(index), catalog.planQuery(bound, name, query.errorBudget()), hasSameText);
+          queries.get(index),
+          catalog.planQuery(bound, name, query.errorBudget()),
+          hasUnfoldedLiteral);
       return;
     }
     if (index >= 0 && !mayReplace && current.resultSink() != null) {
@@ -196,14 +199,11 @@ public final class UpdatePlanner {
   }
 
   /** Ends {@code running} at the boundary. Readers of its name then get the windows of both. */
-  private void changeQuery(QueryPlan running, QueryPlan successor, boolean hasSameText) {
+  private void changeQuery(QueryPlan running, QueryPlan successor, boolean hasUnfoldedLiteral) {
     String difference =
-        hasSameText
+        hasUnfoldedLiteral
             ? "a literal, in which an earlier release kept a line break"
-            : !running.resultSchema().equals(successor.resultSchema())
-                    || !running
-                        .listAggregatedRowColumns()
-                        .equals(successor.listAggregatedRowColumns())
+            : !hasSameColumns(running, successor)
                 ? "the names, types or roles of its result columns"
                 : null;
     if (difference != null) {
@@ -269,6 +269,24 @@ public final class UpdatePlanner {
   private void discardQuery(int index) {
     discardedIndexes.addAll(current.listDefinitionIndexes(index));
     addChange(Kind.QUERY_DISCARDED, queries.get(index).name(), null, null);
+  }
+
+  /**
+   * An earlier release may have planned the same text wrongly. The query keeps its plan if the new
+   * one has other result columns, or other rules for its time zone.
+   */
+  private boolean hasOutdatedPlan(QueryPlan running, LogicalQuery bound) {
+    QueryPlan planned =
+        new AggregationCatalog(JobInputs.fromPlan(target), current, Set.of())
+            .planQuery(bound, running.name(), running.errorBudget());
+    return !planned.root().equals(running.root())
+        && planned.window().equals(running.window())
+        && hasSameColumns(running, planned);
+  }
+
+  private static boolean hasSameColumns(QueryPlan first, QueryPlan second) {
+    return first.resultSchema().equals(second.resultSchema())
+        && first.listAggregatedRowColumns().equals(second.listAggregatedRowColumns());
   }
 
   private boolean equalsStoredQuery(LogicalQuery bound, String name) {

@@ -4,6 +4,7 @@ import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.Expression.Operator;
+import dev.ridethrough.core.plan.WindowSpec;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -70,7 +71,7 @@ final class WindowColumns {
    * The COALESCE of one window column of several sides of joins is that column, except in the rows
    * that have none of those sides.
    */
-  Expression simplifyWindowColumn(Expression expression) {
+  Expression simplifyCoalesce(Expression expression) {
     if (!(expression instanceof Call call) || call.operator() != Operator.COALESCE) {
       return expression;
     }
@@ -86,6 +87,22 @@ final class WindowColumns {
         ? column
         : Expressions.createGuard(
             new Call(Operator.COALESCE, presences, Expressions.BOOLEAN), column);
+  }
+
+  /** A cast to fewer fractional digits does not change a bound that has none beyond them. */
+  Expression removeTruncation(Expression expression, @Nullable WindowSpec window) {
+    if (!(expression instanceof Call call)
+        || call.operator() != Operator.WINDOW_START
+        || window == null) {
+      return expression;
+    }
+    int index = findIndex(removePresence(call.operands().getFirst()));
+    long unitMillis =
+        Long.parseLong(String.valueOf(((Expression.Literal) call.operands().get(1)).text()));
+    boolean isAligned =
+        window.getSliceBoundary(0) % unitMillis == 0
+            && window.getSliceBoundary(1) % unitMillis == 0;
+    return (index == 0 || index == 1) && isAligned ? call.operands().getFirst() : expression;
   }
 
   Expression removePresence(Expression expression) {

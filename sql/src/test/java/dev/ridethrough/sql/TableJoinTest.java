@@ -14,6 +14,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableJoinTest {
   private static final String TABLES =
@@ -85,6 +86,21 @@ class TableJoinTest {
     JobPlan plan = JobFiles.planFile(JobFileTemplate.formatJobFile(sql) + TABLES);
     RowBatch rows =
         RowBatch.fromRows(plan, List.of(Arrays.asList(1L, 1000L, "open", 0L, null, null)));
+
+    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+
+    assertThat(rows.listRejections()).isEmpty();
+    assertThat(rows.listWarnings()).singleElement().asString().contains("is NULL");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "the gateway has no table, and a NULL would hide the overflow in a matching record")
+  void rejectsNoOverflowThatConditionOnTableMayExclude() {
+    JobPlan plan =
+        JobFiles.planFile(formatFile(ITEMS_JOIN).replace("e.amount * i.factor", "e.amount * 2"));
+    RowBatch rows =
+        RowBatch.fromRows(plan, List.of(Arrays.asList(1L, 1000L, "", Long.MAX_VALUE, null, null)));
 
     new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
 

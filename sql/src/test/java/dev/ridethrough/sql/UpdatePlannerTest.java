@@ -82,6 +82,17 @@ class UpdatePlannerTest {
   }
 
   @Test
+  void replacesPlanThatAnEarlierReleaseDerivedFromTheSameText() {
+    plan = JobFiles.planFile(JobFileTemplate.formatJobFile(SUMS + " HAVING tag > ''"));
+    text = JobFileTemplate.formatJobFile(SUMS + " HAVING total > 2");
+
+    assertThat(applyUpdate(text, 20_000))
+        .extracting(JobChange::kind)
+        .containsExactly(JobChange.Kind.QUERY_CHANGED);
+    assertThat(UpdatePlanner.planUpdate(text, plan, text, Set.of()).changes()).isEmpty();
+  }
+
+  @Test
   void reportsNoChangeForEqualSettingsInOtherWords() {
     String reworded =
         text.replace("id: BIGINT, ts: TIMESTAMP", "ts: TIMESTAMP, id: BIGINT")

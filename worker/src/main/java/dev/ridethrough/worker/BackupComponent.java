@@ -46,7 +46,7 @@ final class BackupComponent implements JobComponent {
     policy = BackupPolicy.fromPlan(applied.getPlan());
     warmUp =
         new TakeoverWarmUp(
-            clock, standbyStore, context.mergeService().getEarlyTree()::isRootOrAlternate);
+            clock, standbyStore, memory, context.mergeService().getEarlyTree()::isRootOrAlternate);
   }
 
   @Override

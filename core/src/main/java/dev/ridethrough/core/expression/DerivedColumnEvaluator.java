@@ -23,8 +23,7 @@ public final class DerivedColumnEvaluator {
   /**
    * One derived column that the gateway computes.
    *
-   * @param lenient null unless an update has added the column. An operation without a value is then
-   *     NULL, so that the update takes no row from other queries.
+   * @param lenient null unless it is one of {@link DerivedColumns#findLenientColumns}
    * @param activeTimes the event times for which a query reads it. It is NULL at other times.
    */
   private record CompiledColumn(
@@ -97,7 +96,7 @@ public final class DerivedColumnEvaluator {
   public DerivedColumnEvaluator(JobPlan plan) {
     TimeRanges[] activeTimes = DerivedColumns.findActiveTimes(plan);
     BitSet joinedColumns = DerivedColumns.findJoinedColumns(plan.derivedColumns());
-    int submittedCount = plan.history().epochs().getFirst().derivedColumnCount();
+    BitSet lenientColumns = DerivedColumns.findLenientColumns(plan);
     for (int index = 0; index < activeTimes.length; index++) {
       Column column = plan.derivedColumns().get(index).column();
       Expression expression = plan.derivedColumns().get(index).expression();
@@ -109,16 +108,16 @@ public final class DerivedColumnEvaluator {
                   column.name(),
                   new VectorEvaluator(expression),
                   VectorEvaluator.compileRows(expression, ErrorMode.THROW_ARITHMETIC_EXCEPTION),
-                  index < submittedCount
-                      ? null
-                      : VectorEvaluator.compileRows(expression, ErrorMode.RETURN_NULL),
+                  lenientColumns.get(index)
+                      ? VectorEvaluator.compileRows(expression, ErrorMode.RETURN_NULL)
+                      : null,
                   activeTimes[index]));
     }
   }
 
   /**
    * Appends the derived columns to a batch that has only the source columns. A row on which an
-   * expression overflows is rejected, and so is one on which an expression of the submission fails.
+   * expression overflows is rejected, and so is one on which a column fails that is not lenient.
    */
   public void addDerivedColumns(RowBatch batch) {
     addDerivedColumns(batch, _ -> {});

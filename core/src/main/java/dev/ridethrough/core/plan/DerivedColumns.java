@@ -23,6 +23,32 @@ public final class DerivedColumns {
     return joinedColumns;
   }
 
+  /**
+   * Returns the indexes of the columns in which an operation without a value is NULL, and rejects
+   * no record. An update must take no record from other queries, and neither must a query whose
+   * filter reads a table, since the gateway cannot tell whether that filter excludes the record.
+   */
+  public static BitSet findLenientColumns(JobPlan plan) {
+    int loggedCount = plan.getSubmittedColumnCount();
+    BitSet joinedColumns = findJoinedColumns(plan.derivedColumns());
+    BitSet lenientColumns = new BitSet();
+    lenientColumns.set(0, plan.derivedColumns().size());
+    IntStream.range(0, plan.queries().size())
+        .filter(index -> plan.history().lifetimes().get(index).planVersion() == 0)
+        .mapToObj(index -> plan.queries().get(index).root().listNodes(PlanNode.AggregateScan.class))
+        .flatMap(List::stream)
+        .map(scan -> plan.aggregations().get(scan.aggregationIndex()))
+        .filter(
+            aggregation ->
+                !(aggregation.filterColumnIndex() instanceof Integer filter
+                    && filter >= loggedCount
+                    && joinedColumns.get(filter - loggedCount)))
+        .flatMap(aggregation -> aggregation.listColumnIndexes(_ -> true).stream())
+        .filter(column -> column >= loggedCount)
+        .forEach(column -> lenientColumns.clear(column - loggedCount));
+    return lenientColumns;
+  }
+
   /** Returns the indexes of the derived columns that a query reads, directly or through others. */
   public static BitSet findReadColumns(JobPlan plan, QueryPlan query) {
     BitSet columns = new BitSet();

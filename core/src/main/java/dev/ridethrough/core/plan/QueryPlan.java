@@ -114,9 +114,14 @@ public record QueryPlan(
     return root.streamAllNodes().flatMap(node -> node.listExpressions().stream());
   }
 
-  /** A node that matches or counts equal aggregates has no usable output if they are rounded. */
+  /**
+   * A node that matches or counts equal aggregates has no usable output if they are rounded. A
+   * partition that aggregates intervals again takes ten times as long as with exact values.
+   */
   private boolean needsExactInput(PlanNode node) {
     return switch (node) {
+      case PlanNode.Exchange(_, Reduction.LocalTable local, _, _) ->
+          !local.plan().listNodes(PlanNode.Aggregate.class).isEmpty();
       case PlanNode.Join join -> dependsOnAggregate(node, List.of(join.condition()));
       case PlanNode.Aggregate aggregate ->
           dependsOnAggregate(

@@ -1,17 +1,14 @@
 package dev.ridethrough.worker.backup;
 
-import dev.ridethrough.core.expression.TableReader;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
-import dev.ridethrough.worker.execution.IntervalTable;
-import dev.ridethrough.worker.execution.ResultBuilder;
-import dev.ridethrough.worker.execution.ResultTables;
+import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.merge.OperatorPlan;
+import dev.ridethrough.worker.merge.SpeculativeBuild;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import dev.ridethrough.worker.state.partition.WindowOperator;
@@ -25,6 +22,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restores and reduces a few standby copies, and discards the result. A takeover otherwise runs
@@ -52,6 +50,7 @@ public final class TakeoverWarmUp {
 
   private final Clock clock;
   private final StandbyStore store;
+  private final JobMemory memory;
   private final BooleanSupplier mayPublish;
   private final Map<Boolean, Integer> countsByOmission = new HashMap<>();
 
@@ -62,7 +61,9 @@ public final class TakeoverWarmUp {
   private long nextRehearsalMillis = Long.MIN_VALUE;
 
   /** Results are half of the cost, so they are built only while {@code mayPublish} is true. */
-  public TakeoverWarmUp(Clock clock, StandbyStore store, BooleanSupplier mayPublish) {
+  public TakeoverWarmUp(
+      Clock clock, StandbyStore store, JobMemory memory, BooleanSupplier mayPublish) {
+    this.memory = memory;
     this.mayPublish = mayPublish;
     this.clock = clock;
     this.store = store;
@@ -144,22 +145,19 @@ public final class TakeoverWarmUp {
   }
 
   /** The root and its alternates may never have built an approximate result. */
-  private static void buildResult(
-      JobPlan plan, int queryIndex, Function<Reduction, byte[]> partials) {
+  private void buildResult(JobPlan plan, int queryIndex, Function<Reduction, byte[]> partials) {
     QueryPlan query = plan.queries().get(queryIndex);
-    List<IntervalTable> tables = new ArrayList<>();
-    for (PlanNode.Exchange exchange : query.listExchanges()) {
-      Reduction reduction = exchange.reduction();
+    List<@Nullable PartialMerger> mergers = new ArrayList<>();
+    for (Reduction reduction : query.listReductions()) {
       PartialMerger merger = new PartialMerger(plan, reduction);
       merger.addPartial(partials.apply(reduction));
-      tables.add(merger.buildTable(exchange));
+      mergers.add(merger);
     }
     WindowResult result =
-        ResultTables.buildWithTables(
-            TableReader.EMPTY,
-            () ->
-                new ResultBuilder(plan, queryIndex)
-                    .buildResult(query.window().getLastEnd(0), 0, false, tables));
-    new ResultRecordCodec(plan).encodeCandidate(result, 0);
+        SpeculativeBuild.tryBuildResult(
+            query, queryIndex, query.window().getLastEnd(0), mergers, false, memory);
+    if (result != null) {
+      new ResultRecordCodec(plan).encodeCandidate(result, 0);
+    }
   }
 }

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Computes aggregate calls over the groups of a table. Each output has one row for each group. */
 final class GroupAggregator {
@@ -24,6 +25,7 @@ final class GroupAggregator {
   private final IntervalTable input;
   private final RowGroups groups;
   private final Map<List<Expression>, GroupPercentiles> percentilesByArguments = new HashMap<>();
+  private BoxedAggregate.@Nullable GroupedRows groupedRows;
 
   GroupAggregator(IntervalTable input, RowGroups groups) {
     this.input = input;
@@ -88,24 +90,15 @@ final class GroupAggregator {
       nullRows.andNot(otherRows);
       combineLongs(kind, longs.values(), nullRows, otherRows, totals);
     }
+    IntervalColumn primitiveTotals = IntervalColumn.fromLongs(totals, type, IntervalColumn.NULLS);
     if (otherRows.isEmpty()) {
-      return IntervalColumn.fromLongs(totals, type, IntervalColumn.NULLS);
+      return primitiveTotals;
     }
-    ValueAccumulator[] accumulators = new ValueAccumulator[groups.groupCount()];
-    for (int group = 0; group < accumulators.length; group++) {
-      accumulators[group] = new ValueAccumulator(kind);
-      if (!totals.nullRows().get(group)) {
-        accumulators[group].addValue(totals.decodeValue(group, type), true);
-      }
+    if (groupedRows == null) {
+      groupedRows =
+          new BoxedAggregate.GroupedRows(input, groups.sortRows(), groups.listGroupStarts());
     }
-    int[] groupOfRow = groups.groupOfRow();
-    nullRows.stream().forEach(row -> accumulators[groupOfRow[row]].addValue(null, true));
-    otherRows.stream()
-        .forEach(
-            row ->
-                accumulators[groupOfRow[row]].addValue(
-                    column.getValue(row), !input.uncertainRows().isSet(row)));
-    return group -> accumulators[group].computeValue();
+    return new BoxedAggregate(kind, groupedRows, column, otherRows, nullRows, primitiveTotals);
   }
 
   /** Adds to {@code otherRows} each row that would make its sum overflow. */

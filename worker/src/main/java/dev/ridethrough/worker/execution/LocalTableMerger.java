@@ -40,8 +40,8 @@ public final class LocalTableMerger {
     types = reduction.plan().listColumnTypes();
   }
 
-  /** Returns the partial of one partition, given the output of the plan's exchange for its rows. */
-  public static byte[] computePartial(
+  /** Returns the partial of some keys, given the output of the plan's exchange for their rows. */
+  static byte[] computePartial(
       Reduction.LocalTable reduction, IntervalTable input, TimeRange window) {
     try {
       IntervalTable table =

@@ -6,7 +6,6 @@ import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.worker.execution.ResultBuilder;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import java.util.ArrayList;
@@ -118,17 +117,14 @@ final class EarlyResults {
   /** Skips a query with a lookup, since its table may change until the close. */
   private void buildResult(
       ResultKey key, QueryPlan query, List<@Nullable PartialMerger> mergers, boolean isExact) {
-    long byteCount = BuildEstimator.estimateBytes(query, mergers, isExact);
-    if (query.streamExpressions().anyMatch(Lookup::containsLookup)
-        || !QueryAssembler.isInline(query, mergers, byteCount)
-        || !memory.hasRoom(2 * byteCount)) {
-      return;
-    }
-    WindowResult result =
-        new ResultBuilder(query, key.queryIndex)
-            .buildResult(key.endMillis, 0, isExact, QueryAssembler.buildTables(query, mergers));
-    if (result.status() != ResultStatus.UNAVAILABLE) {
-      results.put(key, new BuiltResult(mergers, result, byteCount));
+    if (query.streamExpressions().noneMatch(Lookup::containsLookup)
+        && SpeculativeBuild.tryBuildResult(
+                query, key.queryIndex, key.endMillis, mergers, isExact, memory)
+            instanceof WindowResult result
+        && result.status() != ResultStatus.UNAVAILABLE) {
+      results.put(
+          key,
+          new BuiltResult(mergers, result, BuildEstimator.estimateBytes(query, mergers, isExact)));
     }
   }
 }

@@ -50,6 +50,9 @@ public final class AggregationState implements SegmentOwner {
 
   private final AggregationSchema schema;
 
+  /** Among the group columns, or -1. */
+  private final int partitionKeyIndex;
+
   private final RowBuffer buffer;
   private KeyDictionary dictionary;
 
@@ -62,6 +65,8 @@ public final class AggregationState implements SegmentOwner {
   public AggregationState(JobPlan plan, int aggregationIndex, int partition) {
 
     schema = AggregationSchema.fromPlan(plan, aggregationIndex);
+    partitionKeyIndex =
+        schema.plan().groupColumnIndexes().indexOf(plan.source().partitionKeyIndex());
     dictionary = new KeyDictionary(schema);
     buffer = new RowBuffer(this, plan.listLogColumns(), partition);
   }
@@ -226,7 +231,7 @@ public final class AggregationState implements SegmentOwner {
         .map(
             reduction ->
                 reduction instanceof Reduction.LocalTable local
-                    ? PartialColumns.computeLocalPartial(local, snapshot, window)
+                    ? PartialColumns.computeLocalPartial(local, snapshot, partitionKeyIndex, window)
                     : ReductionOperator.createOperator(reduction)
                         .createPartial(snapshot)
                         .encodePartial())

@@ -3,12 +3,13 @@ package dev.ridethrough.worker.state.partial;
 import dev.ridethrough.core.expression.LongColumn;
 import dev.ridethrough.core.expression.Values;
 import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.worker.execution.IntervalColumn;
 import dev.ridethrough.worker.execution.IntervalTable;
-import dev.ridethrough.worker.execution.LocalTableMerger;
+import dev.ridethrough.worker.execution.LocalPlanSlices;
 import dev.ridethrough.worker.state.measure.MeasureColumn;
 import dev.ridethrough.worker.state.segment.Snapshot;
 import dev.ridethrough.worker.state.vector.LongVector;
@@ -51,9 +52,13 @@ public final class PartialColumns {
 
   private PartialColumns() {}
 
-  /** Runs the plan of {@code reduction} on one partition's rows of {@code window}. */
+  /**
+   * Runs the plan of {@code reduction} on one partition's rows of {@code window}.
+   *
+   * @param partitionKeyIndex the partition key's index among the aggregation's group columns
+   */
   public static byte[] computeLocalPartial(
-      Reduction.LocalTable reduction, Snapshot snapshot, TimeRange window) {
+      Reduction.LocalTable reduction, Snapshot snapshot, int partitionKeyIndex, TimeRange window) {
     PlanNode.Exchange exchange = reduction.plan().listNodes(PlanNode.Exchange.class).getFirst();
     // Without member columns, each slot is the group of the same number.
     int[] groups = snapshot.table().presentSlots().listIndexes();
@@ -69,7 +74,13 @@ public final class PartialColumns {
                 columns.add(
                     new ValueColumn(snapshot.table().measures()[value.index()], value.type())
                         .selectRows(groups)));
-    return LocalTableMerger.computePartial(
-        reduction, new IntervalTable(groups.length, columns), window);
+    int keyIndex =
+        exchange.keys().stream().map(ColumnReference::index).toList().indexOf(partitionKeyIndex);
+    return LocalPlanSlices.computePartial(
+        reduction,
+        new IntervalTable(groups.length, columns),
+        keyIndex,
+        exchange.keys().get(keyIndex).type(),
+        window);
   }
 }
