@@ -12,7 +12,7 @@
 | the in-sync followers | Each crash of a follower would hold idle partitions until Kafka fences it, by default for 9 s. |
 
 Kafka 4.4 forwards the request in `KafkaApis`, and authorizes it in `ControllerApis`, so a refusal proves contact too. It uses its own connection, because a broker answers in order.
-A broker with ZooKeeper does not offer it, so there the in-sync replicas decide. That was not run.
+A broker with ZooKeeper does not offer it, so there the in-sync replicas decide. On Kafka 3.9.1 with ZooKeeper, results stayed current before and 30 s after the loss of a follower; a cut was not run there.
 
 **Cost.** One connection to each replica of an idle partition.
 

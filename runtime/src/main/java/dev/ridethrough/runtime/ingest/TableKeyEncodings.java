@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.plan.ColumnType;
@@ -33,6 +34,11 @@ final class TableKeyEncodings {
 
   private static final Pattern STRUCT_PATTERN =
       Pattern.compile("Struct\\{[^=]+=(.*)}", Pattern.DOTALL);
+
+  /** A JSON object of one integer or unescaped ASCII string, which needs no parser. */
+  private static final Pattern PLAIN_RECORD_PATTERN =
+      Pattern.compile("\\{\"\\w+\": ?(?:(0|-?[1-9]\\d*)|\"([ !#-\\[\\]-~]*)\")}");
+
   private static final byte[] STRUCT_PREFIX = "Struct{".getBytes(UTF_8);
 
   private final ColumnType keyType;
@@ -58,9 +64,19 @@ final class TableKeyEncodings {
     if (mayBeBinary(key) && primaryKey.equals(new BigInteger(key).longValue())) {
       return Encoding.BINARY;
     }
-    boolean isPlain = primaryKey instanceof String || (isExactNumber() && keyType.scale() == 0);
-    return isPlain && Arrays.equals(key, primaryKey.toString().getBytes(UTF_8))
-        ? Encoding.TEXT
+    if (!(primaryKey instanceof String) && !(isExactNumber() && keyType.scale() == 0)) {
+      return null;
+    }
+    if (Arrays.equals(key, primaryKey.toString().getBytes(UTF_8))) {
+      return Encoding.TEXT;
+    }
+    if (key.length == 0 || key[0] != '{') {
+      return null;
+    }
+    Matcher record = PLAIN_RECORD_PATTERN.matcher(new String(key, US_ASCII));
+    return record.matches()
+            && primaryKey.toString().equals(record.group(record.start(1) < 0 ? 2 : 1))
+        ? Encoding.JSON
         : null;
   }
 
