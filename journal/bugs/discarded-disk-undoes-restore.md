@@ -16,5 +16,10 @@ the voters wait, and name the directory to delete.
 | Prefer the majority's log | Loses records after two accidental old disks. |
 | Remember the peers' terms | **Chosen.** The start after a backup always begins a new term. |
 
-**What remains.** A discarded disk with its witness can win an election in the milliseconds between the restored voters' admission and their first commit, if they had not heard it before.
+The first version left two races, which directed tests then showed:
+
+- Only some restored voters had heard the discarded disk, and the others went on. A waiting voter now names the longer log in its reports.
+- The disk appeared between the voters' admission and their first commit. They now ignore it, and it does not take a leader as confirmed before that commit.
+
+**What remains.**
 Brokers that have replaced every voter since the backup still form a cluster of their own.

@@ -90,7 +90,7 @@ final class ClientFilter implements MessageLink.Receiver {
     TermHistory history = context.state().getHistory();
     return position.index() <= commitIndex
         && (!needsHistory
-            || context.raft().findLeaderAddress().isPresent()
+            || context.raft().findConfirmedLeaderAddress().isPresent()
             || (position.index() > 0
                 && position.termId() == history.getPosition(commitIndex).termId()
                 && !history.contradictsPosition(position)));
@@ -113,7 +113,7 @@ final class ClientFilter implements MessageLink.Receiver {
     while (!waitingMessages.isEmpty() && waitingMessages.element().expiryMillis <= nowMillis) {
       waitingBytes -= waitingMessages.remove().measureBytes();
     }
-    boolean hasLeader = raft.findLeaderAddress().isPresent();
+    boolean hasLeader = raft.findConfirmedLeaderAddress().isPresent();
     boolean hasNewLeader = hasLeader && !hadLeader;
     hadLeader = hasLeader;
     if (hasNewLeader || checkedIndex != raft.getCommitIndex()) {

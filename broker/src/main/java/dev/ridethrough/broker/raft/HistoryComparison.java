@@ -67,6 +67,10 @@ final class HistoryComparison {
   /** Call it for each new process at {@code address}, which may have another disk. */
   void forgetCommitIndex(String address) {
     commitIndexesByAddress.remove(address);
+    forgetMatch(address);
+  }
+
+  void forgetMatch(String address) {
     matchingAddresses.remove(address);
   }
 

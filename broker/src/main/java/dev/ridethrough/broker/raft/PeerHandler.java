@@ -96,6 +96,13 @@ record PeerHandler(
       handleForeignReport(report);
       return false;
     }
+    if (!replica.hasNewCommit()
+        && replica.getFence() instanceof RecoveryFence fence
+        && fence.contradictsAdmission(address, report)) {
+      // The restored voters go on, and their first commit shows that the histories differ.
+      histories.forgetMatch(address);
+      return false;
+    }
     RaftMember member = replica.getMember();
     return (isCompared || (areDisksCurrent && histories.hasMatched(address)))
         && (member == null || member.reconcileWithSample(sample));

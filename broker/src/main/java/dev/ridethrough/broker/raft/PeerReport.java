@@ -9,8 +9,8 @@ import java.util.Optional;
  *
  * @param sequence grows with every report of one process
  * @param durableTerm the term that the journal has synced
- * @param diskTerm that term at the start, until the broker has committed an entry that its disk
- *     lacked
+ * @param diskTerm that term at the start, until {@code hasNewCommit}
+ * @param hasNewCommit whether it has committed an entry that its disk lacked at the start
  * @param position covers every entry that this broker has counted, or can count, as committed
  * @param attachment opaque to this package
  * @param knownMembers those of the broker's {@link ClusterIdentity}, which its log may lack
@@ -25,6 +25,7 @@ public record PeerReport(
     int term,
     int durableTerm,
     int diskTerm,
+    boolean hasNewCommit,
     RaftRole role,
     LogPosition position,
     boolean hasCommitted,

@@ -157,7 +157,7 @@ public final class RaftReplica {
       member.checkTimers(nowMillis);
     }
     if (nowMillis >= discoveryMillis || !hasKnownLeader || identity.isOutdated(getMembers())) {
-      findLeaderAddress().ifPresent(this::updateIdentity);
+      findConfirmedLeaderAddress().ifPresent(this::updateIdentity);
     }
     if (member == null && hasKnownLeader && !getMembers().hasMember(config.address())) {
       identity.writeWithoutLog(context, restoredTerm, nowMillis);
@@ -238,7 +238,8 @@ public final class RaftReplica {
         ++reportSequence,
         getTerm(),
         member == null ? 0 : member.getDurableTerm(),
-        member != null && getCommitIndex() > restoredIndex ? member.getDurableTerm() : restoredTerm,
+        member != null && hasNewCommit() ? member.getDurableTerm() : restoredTerm,
+        hasNewCommit(),
         member == null ? RaftRole.LEARNER : member.getState().role(),
         member == null ? LogPosition.EMPTY : member.getReportedPosition(),
         getCommitIndex() > 0,
@@ -348,6 +349,19 @@ public final class RaftReplica {
       return Optional.of(MemberEndpoint.getAddress(leader));
     }
     return peers.findReportedLeader(getTerm());
+  }
+
+  /** Until its first new commit, a restored leader's history also matches a discarded disk's. */
+  public Optional<String> findConfirmedLeaderAddress() {
+    return findLeaderAddress()
+        .filter(
+            leader ->
+                leader.equals(config.address())
+                    || peers.findReport(leader).filter(PeerReport::hasNewCommit).isPresent());
+  }
+
+  boolean hasNewCommit() {
+    return getCommitIndex() > restoredIndex || isLeader();
   }
 
   /** Returns a log index that covers every entry committed before the leader's latest report. */

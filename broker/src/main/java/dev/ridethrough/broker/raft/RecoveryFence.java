@@ -285,6 +285,25 @@ final class RecoveryFence {
     return reason;
   }
 
+  /**
+   * Returns whether the first report from {@code peerAddress} shows that too many voters' disks are
+   * old, and has come after the admission that it would have prevented.
+   */
+  boolean contradictsAdmission(String peerAddress, PeerReport report) {
+    if (!isAdmitted
+        || ownReport == null
+        || trustsDisk
+        || peers.findReport(peerAddress).isPresent()) {
+      return false;
+    }
+    DiskInspection disks = inspectDisks();
+    disks.reports().put(peerAddress, report);
+    List<String> reportedVoters =
+        report.effectiveMembers().voters().stream().filter(disks.reports()::containsKey).toList();
+    return disks.listVoters(reportedVoters, PeerReport.DiskState.DAMAGED).size()
+        > report.effectiveMembers().voters().size() / 2;
+  }
+
   private DiskInspection inspectDisks() {
     Map<String, PeerReport> reports = peers.copyReports();
     reports.put(address, Objects.requireNonNull(ownReport));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
 import dev.ridethrough.broker.ordered.OrderedCluster.Machine;
+import dev.ridethrough.broker.raft.PeerReport.DiskState;
 import dev.ridethrough.simulator.SimulatedDisk;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,12 +37,7 @@ class PartialRestoreTest extends OrderedScenario {
   @ValueSource(longs = {1, 2, 3})
   void voterThatJoinedAfterTheBackupDoesNotUndoTheRestore(long seed) {
     backUpCluster(seed, 3);
-    Machine added = cluster.addBroker();
-    cluster.waitUntilHealthy();
-    setState(getMachine(0), BrokerState.DRAINING);
-    cluster.waitUntil("a drain", () -> getClient().getMetadata().isDrained("broker0"));
-    createTopic("discarded");
-    stopBrokers();
+    Machine added = replaceFirstVoter();
     cluster.cutPower(added);
     cluster.startBroker(added);
     restartOnDisk(getMachine(1), backups.get(1));
@@ -86,6 +82,45 @@ class PartialRestoreTest extends OrderedScenario {
           .as("the ID that starts its store")
           .isZero();
     }
+  }
+
+  /** Slow disks prolong the time between the restored voters' admission and their first commit. */
+  @ParameterizedTest
+  @ValueSource(longs = {50, 250, 450, 650, 850})
+  void discardedDiskThatAppearsBeforeTheFirstCommitChangesNothing(long delayMillis) {
+    backUpCluster(delayMillis, 3);
+    Machine added = replaceFirstVoter();
+    Runnable heal = cluster.isolateBroker(added);
+    cluster.startBroker(added);
+    backups.forEach(disk -> disk.setExtraLatencyMillis(200));
+    restoreOthers(added);
+    cluster.waitUntil(
+        "the admissions",
+        () ->
+            cluster.machines.subList(0, 3).stream()
+                .allMatch(
+                    machine -> machine.process.getAgent().getDiskState() == DiskState.CURRENT));
+    cluster.scheduler.runFor(delayMillis);
+    heal.run();
+
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> added.process.getAgent().getConfirmedClusterId() != 0, 10_000))
+        .as("the discarded disk serves clients")
+        .isFalse();
+    startWriter();
+    assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).containsExactly("ledger");
+  }
+
+  /** Returns the new voter, and leaves all brokers stopped. */
+  private Machine replaceFirstVoter() {
+    Machine added = cluster.addBroker();
+    cluster.waitUntilHealthy();
+    setState(getMachine(0), BrokerState.DRAINING);
+    cluster.waitUntil("a drain", () -> getClient().getMetadata().isDrained("broker0"));
+    createTopic("discarded");
+    stopBrokers();
+    return added;
   }
 
   private void backUpCluster(long seed, int voterCount) {
