@@ -21,5 +21,8 @@ The first version left two races, which directed tests then showed:
 - Only some restored voters had heard the discarded disk, and the others went on. A waiting voter now names the longer log in its reports.
 - The disk appeared between the voters' admission and their first commit. They now ignore it, and it does not take a leader as confirmed before that commit.
 
-**What remains.**
+It also stopped a restore from copies that were taken one broker after another, which look like two old disks and a missed one. Such copies have seen each other's restarts,
+so the voters also store the journal sequence at which each peer last started.
+
+**What remains.** After a restore from such copies, a missed disk is still taken for the last copy.
 Brokers that have replaced every voter since the backup still form a cluster of their own.

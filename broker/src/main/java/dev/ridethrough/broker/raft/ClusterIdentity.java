@@ -12,8 +12,8 @@ import java.util.Optional;
  */
 record ClusterIdentity(
     long clusterId, Members members, String address, Optional<List<PeerTerm>> peerTerms) {
-  /** The term that the broker at {@code address} has synced. */
-  record PeerTerm(String address, int term) {}
+  /** See {@link PeerReport#diskTerm} and {@link PeerReport#startSequence}. */
+  record PeerTerm(String address, int term, long startSequence) {}
 
   static final ClusterIdentity NONE =
       new ClusterIdentity(0, new Members(0, List.of(), List.of()), "", Optional.empty());

@@ -14,7 +14,9 @@ import java.util.Objects;
  */
 record DiskInspection(Map<String, PeerReport> reports) {
   DiskState getDiskState(String address) {
-    return listWitnesses(address).isEmpty() ? getReport(address).diskState() : DiskState.DAMAGED;
+    return listWitnesses(address).isEmpty() || isEarlierCopy(address)
+        ? getReport(address).diskState()
+        : DiskState.DAMAGED;
   }
 
   List<String> listVoters(List<String> voters, DiskState state) {
@@ -58,6 +60,18 @@ record DiskInspection(Map<String, PeerReport> reports) {
                     .anyMatch(
                         seen -> seen.address().equals(address) && seen.term() > report.diskTerm()))
         .toList();
+  }
+
+  /**
+   * Returns whether another old disk has seen this one's broker start again. They were then copied
+   * one after another, and the longer log is the last copy of that backup.
+   */
+  private boolean isEarlierCopy(String address) {
+    long startSequence = getReport(address).startSequence();
+    return reports.keySet().stream()
+        .filter(other -> !listWitnesses(other).isEmpty())
+        .flatMap(other -> getReport(other).peerTerms().stream())
+        .anyMatch(seen -> seen.address().equals(address) && seen.startSequence() >= startSequence);
   }
 
   private PeerReport getReport(String address) {

@@ -35,15 +35,18 @@ final class IdentityTracker {
    * Returns the voters' latest synced terms, or the stored ones of those that have not reported.
    */
   List<ClusterIdentity.PeerTerm> mergePeerTerms(PeerTable peers, Members members) {
-    Map<String, Integer> termsByAddress = new TreeMap<>();
-    identity.listPeerTerms().forEach(seen -> termsByAddress.put(seen.address(), seen.term()));
+    Map<String, ClusterIdentity.PeerTerm> termsByAddress = new TreeMap<>();
+    identity.listPeerTerms().forEach(seen -> termsByAddress.put(seen.address(), seen));
     peers
         .copyReports()
-        .forEach((address, report) -> termsByAddress.put(address, report.diskTerm()));
+        .forEach(
+            (address, report) ->
+                termsByAddress.put(
+                    address,
+                    new ClusterIdentity.PeerTerm(
+                        address, report.diskTerm(), report.startSequence())));
     termsByAddress.keySet().retainAll(members.voters());
-    return termsByAddress.entrySet().stream()
-        .map(entry -> new ClusterIdentity.PeerTerm(entry.getKey(), entry.getValue()))
-        .toList();
+    return List.copyOf(termsByAddress.values());
   }
 
   boolean isOutdated(Members latestMembers) {

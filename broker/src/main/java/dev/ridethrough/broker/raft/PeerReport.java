@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param sequence grows with every report of one process
  * @param durableTerm the term that the journal has synced
  * @param diskTerm that term at the start, until {@code hasNewCommit}
+ * @param startSequence that of the journal's last frame at the start
  * @param hasNewCommit whether it has committed an entry that its disk lacked at the start
  * @param position covers every entry that this broker has counted, or can count, as committed
  * @param attachment opaque to this package
@@ -25,6 +26,7 @@ public record PeerReport(
     int term,
     int durableTerm,
     int diskTerm,
+    long startSequence,
     boolean hasNewCommit,
     RaftRole role,
     LogPosition position,

@@ -68,6 +68,7 @@ public final class RaftReplica {
   private Members convertedMembers;
   private int restoredTerm;
   private long restoredIndex;
+  private long restoredSequence;
   private long reportSequence;
   private long discoveryMillis = Long.MIN_VALUE;
   private boolean wasLeader;
@@ -120,6 +121,7 @@ public final class RaftReplica {
     if (restored != null) {
       identity.setIdentity(restored.identity());
       restoredTerm = restored.term();
+      restoredSequence = restored.sequence();
       member = restored.hasEmptyLog() ? null : new RaftMember(context, fence, restored);
       restoredIndex = getLastIndex();
       if (member != null
@@ -239,6 +241,7 @@ public final class RaftReplica {
         getTerm(),
         member == null ? 0 : member.getDurableTerm(),
         member != null && hasNewCommit() ? member.getDurableTerm() : restoredTerm,
+        restoredSequence,
         hasNewCommit(),
         member == null ? RaftRole.LEARNER : member.getState().role(),
         member == null ? LogPosition.EMPTY : member.getReportedPosition(),

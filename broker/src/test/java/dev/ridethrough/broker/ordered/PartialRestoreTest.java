@@ -7,11 +7,16 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
 import dev.ridethrough.broker.ordered.OrderedCluster.Machine;
 import dev.ridethrough.broker.raft.PeerReport.DiskState;
 import dev.ridethrough.simulator.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore misses one broker, whose discarded disk keeps its witness. */
 class PartialRestoreTest extends OrderedScenario {
@@ -110,6 +115,51 @@ class PartialRestoreTest extends OrderedScenario {
         .isFalse();
     startWriter();
     assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).containsExactly("ledger");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,3", "2,3", "3,3", "4,5", "5,5"})
+  void resumesFromCopiesThatWereTakenOneAfterAnother(long seed, int voterCount) {
+    startCluster(new OrderedCluster(seed, voterCount, voterCount, voterCount / 2));
+    writer.cutPower();
+    // The leader's restart begins a term that only the last copy has.
+    List<Machine> order = new ArrayList<>(cluster.listFollowers());
+    order.add(order.size() - 1, cluster.getLeader());
+    Map<Machine, SimulatedDisk> copies = copyDisksInTurn(order);
+    cluster.machines.forEach(cluster::cutPower);
+    copies.forEach(this::restartOnDisk);
+    cluster.waitUntilHealthy();
+    cluster.readHistory(history);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a missed disk looks like the last of the copies",
+      withExceptions = AssertionError.class)
+  void discardedDiskDoesNotUndoARestoreFromSuccessiveCopies() {
+    startCluster(1, 3);
+    Map<Machine, SimulatedDisk> copies = copyDisksInTurn(cluster.machines);
+    createTopic("discarded");
+    stopBrokers();
+    cluster.machines.forEach(cluster::startBroker);
+    cluster.waitUntilHealthy();
+    stopBrokers();
+    cluster.machines.subList(0, 2).forEach(machine -> restartOnDisk(machine, copies.get(machine)));
+    cluster.startBroker(getMachine(2));
+    assertRestoreWaitsFor(getMachine(2));
+  }
+
+  private Map<Machine, SimulatedDisk> copyDisksInTurn(List<Machine> order) {
+    Map<Machine, SimulatedDisk> copies = new LinkedHashMap<>();
+    for (Machine machine : order) {
+      machine.process.killProcess();
+      copies.put(machine, machine.disk.copyDisk());
+      cluster.scheduler.runFor(1_000);
+      cluster.startBroker(machine);
+      cluster.waitUntilHealthy();
+      cluster.scheduler.runFor(1_000);
+    }
+    return copies;
   }
 
   /** Returns the new voter, and leaves all brokers stopped. */
