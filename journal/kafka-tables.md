@@ -19,6 +19,8 @@ The options were compared on paper, and only the last was built.
 
 The proof (`PartitionerCheck`) is that every key has had one form, and that murmur2 or CRC-32 has given its partition, for the present number of partitions. It is three numbers in the ledger. Once it fails, the reader replays the committed messages into a `TableKeyIndex`. It then also merges by timestamp, so that the history of a table with `valid_from` is applied, and not skipped as outdated.
 
+With `valid_from`, the first version still dropped an older row that was read second, and took two versions in one millisecond for a tie; a model that reviewed the change found both. Versions are now ordered only against the same `valid_from` and against deletions. One that misses the change of a newer version is named, since it would outrank that (`TableKeyIndexTest`).
+
 The same index tells a new key from a known one once the table is full.
 
 ## Failures

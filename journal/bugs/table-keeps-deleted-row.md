@@ -11,4 +11,8 @@
 
 **Fix.** A key is any single value (`MessageParser.createKeyParser`). `TableKeyResolver` compares it with each upsert's primary key, in the column's type. A message that fails is [named until it is replaced](../kafka-tables.md). With `valid_from`, a deletion starts no earlier than its Kafka timestamp.
 
+A model that reviewed the fix found two gaps, both with keys that are not the primary key. Debezium's deletion event still removed a live row, and another row with the same key cleared an invalid one. Both are now named.
+
+**Cost.** A first load of 900,000 keys took 1.9 to 4.2 s with text keys, against 3.4 to 4.0 s before, on a shared machine. Parsing JSON keys took it from about 3.3 s to between 4.5 and 10.4 s, so plain ones are compared by a pattern, which gave 4.0 to 5.5 s.
+
 **Test.** `TableMessagesTest`, `VersionedTableTest`.

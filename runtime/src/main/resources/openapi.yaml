@@ -188,6 +188,10 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/JobId"}
         - {name: action, in: query, schema: {type: string, enum: [upsert, delete], default: upsert}}
+        - name: part
+          in: query
+          description: Makes the request a part of a load, which has its own Producer-Id and sequences from 0.
+          schema: {type: string, enum: [more, last]}
         - {name: Producer-Id, in: header, schema: {type: string}}
         - name: Producer-Sequence
           in: header
@@ -214,6 +218,9 @@ paths:
                     format: date-time
                     description: The event time from which it applies; null for all times.
                   warnings: {type: array, items: {type: string}}
+        "202":
+          description: The table has valid_from, so this part is durable, but applies only with the last one.
+          content: {application/json: {schema: {type: object, properties: {accepted: {type: integer}}}}}
         4XX: {$ref: "#/components/responses/Problem"}
         5XX: {$ref: "#/components/responses/Problem"}
     get:

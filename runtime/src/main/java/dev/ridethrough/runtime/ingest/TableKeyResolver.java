@@ -82,6 +82,17 @@ final class TableKeyResolver {
     messages.stream()
         .filter(message -> !message.isDeletion)
         .forEach(message -> encodings.recordEncoding(message.keyEncoding));
+    for (TableMessage message : messages) {
+      if (message.isDeletion && message.keyEncoding == Encoding.UNRELATED) {
+        // Another message key may have written the row since.
+        message.failure =
+            message.createFailure(
+                TableFailure.Kind.AMBIGUOUS,
+                "a deletion names no single row, as the topic's keys are not primary_key="
+                    + table.getKeyColumn().name());
+        message.primaryKey = null;
+      }
+    }
   }
 
   private void readKeys(List<TableMessage> messages) {

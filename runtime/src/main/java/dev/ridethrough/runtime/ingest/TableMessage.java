@@ -25,6 +25,9 @@ final class TableMessage {
   /** In its stored form. Null for a failure, and for a tombstone that precedes every upsert. */
   @Nullable Object primaryKey;
 
+  /** Of an upsert in a table with valid_from. */
+  @Nullable Object validFrom;
+
   TableKeyEncodings.Encoding keyEncoding = TableKeyEncodings.Encoding.ABSENT;
   @Nullable TableFailure failure;
 

@@ -57,7 +57,8 @@ final class TableMessageFilter implements AutoCloseable {
             endpoint.schemaRegistry() != null,
             stored.keyLayout().encodingBits());
     partitioner = new PartitionerCheck(stored.keyLayout(), partitionCount);
-    index = stored.keyLayout().needsIndex() ? new TableKeyIndex() : null;
+    index =
+        stored.keyLayout().needsIndex() ? new TableKeyIndex(table.validFromIndex() != null) : null;
     limitCause =
         String.format(
             Locale.ROOT,
@@ -96,9 +97,12 @@ final class TableMessageFilter implements AutoCloseable {
         keyLimitFailureCount > 0);
   }
 
-  /** Returns the messages to apply. Throws {@link IndexRequiredException}. */
-  List<TableMessage> filterMessages(List<TableMessage> messages) {
-    reserveMemory(messages.size());
+  /**
+   * Returns the messages to apply. {@code isLoading} is whether they take effect together with all
+   * earlier ones. Throws {@link IndexRequiredException}.
+   */
+  List<TableMessage> filterMessages(List<TableMessage> messages, boolean isLoading) {
+    startBatch(messages.size(), isLoading);
     List<TableMessage> accepted = new ArrayList<>();
     for (TableMessage message : messages) {
       if (message.failure instanceof TableFailure failure
@@ -121,7 +125,7 @@ final class TableMessageFilter implements AutoCloseable {
    * Throws {@link IndexRequiredException}.
    */
   void replayMessages(List<TableMessage> messages) {
-    reserveMemory(messages.size());
+    startBatch(messages.size(), true);
     for (TableMessage message : messages) {
       boolean wasRefused =
           message.primaryKey != null
@@ -144,12 +148,12 @@ final class TableMessageFilter implements AutoCloseable {
     }
     switch (outcome) {
       case null -> {
-        removeFailure(message.hashMessageKey());
+        removeFailureOfMessageKey(message);
         Optional.ofNullable(message.failure).ifPresent(this::addFailure);
       }
       case APPLIED -> {
         if (!failuresByKeyHash.isEmpty()) {
-          removeFailure(message.hashMessageKey());
+          removeFailureOfMessageKey(message);
           removeFailure(message.hashPrimaryKey());
         }
       }
@@ -158,7 +162,8 @@ final class TableMessageFilter implements AutoCloseable {
           addFailure(
               message.createFailure(
                   TableFailure.Kind.AMBIGUOUS,
-                  "another partition has a message with the same primary key and Kafka timestamp"));
+                  "a message of its primary key in another partition has the same Kafka timestamp,"
+                      + " or a later one and has taken effect"));
       case REFUSED -> addFailure(message.createFailure(TableFailure.Kind.KEY_LIMIT, limitCause));
     }
     return outcome == TableKeyIndex.Outcome.APPLIED;
@@ -182,14 +187,27 @@ final class TableMessageFilter implements AutoCloseable {
     }
   }
 
+  /** Several rows can share a key that is not the primary key, so that replaces no invalid one. */
+  private void removeFailureOfMessageKey(TableMessage message) {
+    TableFailure failure = failuresByKeyHash.get(message.hashMessageKey());
+    if (failure != null
+        && (failure.kind() != TableFailure.Kind.INVALID
+            || !encodings.isObserved(TableKeyEncodings.Encoding.UNRELATED))) {
+      removeFailure(failure.keyHash());
+    }
+  }
+
   private void removeFailure(long keyHash) {
     TableFailure removed = failuresByKeyHash.remove(keyHash);
     keyLimitFailureCount -=
         removed != null && removed.kind() == TableFailure.Kind.KEY_LIMIT ? 1 : 0;
   }
 
-  private void reserveMemory(int messageCount) {
-    long keyCount = index == null ? 0 : index.getKeyCount() + messageCount;
+  private void startBatch(int messageCount, boolean isLoading) {
+    long keyCount = index == null ? 0 : index.getEntryCount() + 2L * messageCount;
+    if (index != null) {
+      index.startBatch(isLoading);
+    }
     long byteCount =
         keyCount * TableKeyIndex.KEY_BYTES + (long) FAILURE_BYTES * failuresByKeyHash.size();
     if (!memory.tryResize(byteCount)) {

@@ -222,6 +222,7 @@ final class TableMessages implements AutoCloseable {
                   .formatted(operation, table.getKeyColumn().name()));
     } else {
       message.primaryKey = primaryKey;
+      message.validFrom = getter.apply(Objects.requireNonNullElse(table.validFromIndex(), -1));
     }
   }
 

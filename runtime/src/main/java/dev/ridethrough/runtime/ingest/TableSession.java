@@ -241,7 +241,7 @@ final class TableSession implements AutoCloseable {
       throw new TableMessageFilter.IndexRequiredException();
     }
     rowCountBeforeBatch = filter.getRowCount();
-    TableChange change = reader.finishBatch(filter.filterMessages(messages));
+    TableChange change = reader.finishBatch(filter.filterMessages(messages, phase == Phase.LOAD));
     List<TopicScan.Partition> partitions = reader.getScan().listPartitions();
     List<CommittedSourceOffset> offsets =
         partitions.stream().map(TopicScan.Partition::createOffset).toList();

@@ -174,7 +174,12 @@ final class TableTopicReader implements AutoCloseable {
    */
   private void handleFullTable(TableTopic committed) {
     if (committed.keyLayout().needsIndex()) {
-      maxRowCount = Objects.requireNonNull(session).getRowCountBeforeBatch();
+      long rowCount = Objects.requireNonNull(session).getRowCountBeforeBatch();
+      if (rowCount >= maxRowCount) {
+        throw new KafkaException(
+            "the table is full, and its topic does not show which keys are new");
+      }
+      maxRowCount = rowCount;
     } else {
       pendingBatch =
           new TopicBatch(

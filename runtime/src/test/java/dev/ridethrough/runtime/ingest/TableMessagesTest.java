@@ -148,6 +148,16 @@ class TableMessagesTest {
   }
 
   @Test
+  void refusesADeletionEventWithACompositeKey() {
+    byte[] key = encodeText("{'feeder_id':1,'meter_id':7}");
+
+    TableMessage message = readMessage(key, encodeText("{'meter_id':7,'__deleted':'true'}"));
+
+    assertThat(message.primaryKey).isNull();
+    assertThat(message.failure.kind()).isEqualTo(TableFailure.Kind.AMBIGUOUS);
+  }
+
+  @Test
   void refusesATombstoneWithACompositeAvroKey() {
     byte[] key = startFrame(3).writeSignedVarLong(7).writeSignedVarLong(1).toByteArray();
     assertThat(readMessage(key, encodeRow(7)).failure).isNull();

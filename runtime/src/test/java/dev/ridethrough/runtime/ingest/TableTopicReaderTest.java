@@ -146,6 +146,17 @@ class TableTopicReaderTest {
     assertThat(table.topic.invalidMessages().count()).isEqualTo(3);
   }
 
+  @Test
+  void keepsNamingAnInvalidMessageWhoseKeyOtherRowsShare() throws Exception {
+    createTopic(1, Map.of());
+    sendValue(0, 99, "invalid");
+    sendValue(0, 99, "{\"meter_id\": 3, \"feeder_id\": 1}");
+
+    table.readUntil(() -> table.topic.stage() != TableTopic.Stage.LOADING);
+
+    assertThat(table.listFailedOffsets()).containsExactly(0L);
+  }
+
   /** The ledger lists only 32 failures. */
   @Test
   void namesLaterInvalidMessagesUntilTheirKeysAreWrittenAgain() throws Exception {
