@@ -1,5 +1,9 @@
 package dev.ridethrough.gateway.commit;
 
+import dev.ridethrough.core.control.LogCapacity;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.table.TableChange;
+import java.util.List;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -24,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * input. Otherwise the oldest window needs more records, and refusing its producers is a deadlock.
  * A live job then exceeds {@code max_log_size}, since its readings cannot wait. A backfill pauses
  * until the limit is raised. {@link #findProblem} reports both.
+ *
+ * <p>Checkpoints and compactions write before they free, so no write may take the room for them.
  */
 public final class CapacityGuard {
   /** The measured size includes released input until it has been trimmed, and polled again. */
@@ -35,10 +41,7 @@ public final class CapacityGuard {
   /** Above this share of the size limit, only the producer that holds the watermark is served. */
   private static final double SOFT_LIMIT_SHARE = 0.9;
 
-  /** The disk space kept for seals, results and the control topic, which let the log shrink. */
-  private static final long DISK_RESERVE_BYTES = 128L << 20;
-
-  /** Producers that hold the oldest open window may use the rest, as only a close frees space. */
+  /** Producers that hold the oldest open window may go down to this, as a close frees space. */
   private static final long HOLDER_DISK_RESERVE_BYTES = 64L << 20;
 
   private final Clock clock;
@@ -66,11 +69,11 @@ public final class CapacityGuard {
   private long excessStartBytes;
 
   public CapacityGuard(
-      NodeEnvironment environment, JobState job, Supplier<WatermarkPolicy> policySupplier) {
+      NodeEnvironment environment, Supplier<ClusterState> cluster, JobState job, Supplier<WatermarkPolicy> policySupplier) {
     this.clock = environment.clock();
     this.job = job;
     this.policySupplier = policySupplier;
-    usage = new LogUsage(environment, job.getId());
+    usage = new LogUsage(environment, cluster, job);
   }
 
   void addAppendedBytes(long byteCount) {
@@ -94,7 +97,7 @@ public final class CapacityGuard {
   public boolean isNearAnyLimit(LedgerState state) {
     return isNearSizeLimit(state)
         || isNearManifestLimit(state)
-        || usage.getUsableBytes() < DISK_RESERVE_BYTES + usage.estimateInFlightBytes();
+        || usage.getUsableBytes() < computeDiskReserveBytes();
   }
 
   /** Returns whether, at the latest check, at most the holder could add result windows. */
@@ -186,9 +189,13 @@ public final class CapacityGuard {
     return state.getManifests().getEntryCount() >= ManifestTable.MAX_ENTRY_COUNT * SOFT_LIMIT_SHARE;
   }
 
+  private long computeDiskReserveBytes() {
+    return LogCapacity.DISK_RESERVE_BYTES + usage.estimateCommittedBytes();
+  }
+
   private boolean hasDiskSpaceForHolder() {
     return usage.getQuorumUsableBytes()
-        >= HOLDER_DISK_RESERVE_BYTES + usage.estimateInFlightBytes();
+        >= HOLDER_DISK_RESERVE_BYTES + usage.estimateCommittedBytes();
   }
 
   /** The excess stays below the remaining disk space, which leaves half of it to other jobs. */
@@ -241,6 +248,30 @@ public final class CapacityGuard {
     return resultRefusal != null
         ? resultRefusal
         : findIndexRefusal(state, producerKey, clockMillis);
+  }
+
+  /**
+   * Counts {@code change} and returns null, or returns why it must be refused. A compaction appends
+   * a table's live rows before it frees the others, so the disks keep room for all of them again.
+   */
+  public @Nullable String admitTableChange(TableChange change) {
+    if (change.rowCount() == 0) {
+      return null;
+    }
+    List<List<byte[]>> shards = change.recordsByShard();
+    usage.pollSizeAndDisksIfDue();
+    usage.pollTablesIfDue(shards.size());
+    long reserveBytes = computeDiskReserveBytes() + usage.estimateSnapshotBytes();
+    if (usage.getUsableBytes() < reserveBytes) {
+      return ("a broker has %d bytes of free disk space, below the reserve of %d bytes, which"
+              + " includes the room to compact the job's tables; workers free the replaced rows,"
+              + " so start them if they are down, or else enlarge the brokers' disks")
+          .formatted(usage.getUsableBytes(), reserveBytes);
+    }
+    for (int shard = 0; shard < shards.size(); shard++) {
+      usage.addTableBytes(shard, shards.get(shard).stream().mapToLong(each -> each.length).sum());
+    }
+    return null;
   }
 
   private @Nullable String findIndexRefusal(
@@ -307,7 +338,7 @@ public final class CapacityGuard {
   private @Nullable String findDiskRefusal(
       LedgerState state, @Nullable ProducerKey producerKey, long clockMillis) {
     long usableBytes = usage.getUsableBytes();
-    long reserveBytes = DISK_RESERVE_BYTES + usage.estimateInFlightBytes();
+    long reserveBytes = computeDiskReserveBytes();
     if (usableBytes >= reserveBytes) {
       return null;
     }

@@ -1,18 +1,27 @@
 package dev.ridethrough.gateway.commit;
 
+import java.util.stream.IntStream;
+import dev.ridethrough.core.control.LogCapacity;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.JobState;
+import java.util.function.Supplier;
+import java.util.HashMap;
+import java.util.Map;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
-import java.util.UUID;
 import java.util.function.LongConsumer;
 
-/** One gateway's estimate of a job's input log size, and of the brokers' free disk space. */
+/** One gateway's estimate of a job's log size, and of the brokers' free and reserved disk space. */
 final class LogUsage {
   static final long POLL_INTERVAL_MILLIS = 2_000;
 
   /** The appends in flight are estimated as this many polling intervals, for other gateways too. */
   private static final int IN_FLIGHT_INTERVAL_COUNT = 4;
+
+  /** One copy of a topic is spread over at least the brokers' count divided by this. */
+  private static final int MAX_REPLICA_COUNT = 5;
 
   /** Paces one kind of request to the brokers. */
   private final class Poller {
@@ -41,18 +50,28 @@ final class LogUsage {
 
   private final Poller sizePoller = new Poller();
   private final Poller diskPoller = new Poller();
+  private final Poller tablePoller = new Poller();
   private final NodeEnvironment environment;
+  private final Supplier<ClusterState> cluster;
+  private final JobState job;
+  private final Map<Integer, Long> tableBytesByShard = new HashMap<>();
   private final String inputTopic;
 
   private long logBytes;
   private long usableBytes = Long.MAX_VALUE;
   private long quorumUsableBytes = Long.MAX_VALUE;
+  private long releaseBytes;
+  private long closedWindowBytes;
+  private int brokerCount = 1;
+  private long appendedTableBytes;
   private long appendedBytes;
   private long previousAppendedBytes;
 
-  LogUsage(NodeEnvironment environment, UUID jobId) {
+  LogUsage(NodeEnvironment environment, Supplier<ClusterState> cluster, JobState job) {
     this.environment = environment;
-    inputTopic = Topics.getInput(jobId, 0).topic();
+    this.cluster = cluster;
+    this.job = job;
+    inputTopic = Topics.getInput(job.getId(), 0).topic();
   }
 
   void addAppendedBytes(long byteCount) {
@@ -60,9 +79,15 @@ final class LogUsage {
     appendedBytes += byteCount;
   }
 
-  /** Returns the size of one replica. */
+  /** Counts a change of a table until the next polls have measured it. */
+  void addTableBytes(int shard, long byteCount) {
+    tableBytesByShard.merge(shard, byteCount, Long::sum);
+    appendedTableBytes += byteCount;
+  }
+
+  /** Returns the size of one replica, with {@link LogCapacity#computeClosedWindowBytes}. */
   long getLogBytes() {
-    return logBytes;
+    return logBytes + closedWindowBytes;
   }
 
   /** See {@link Log#getUsableBytes}. */
@@ -75,14 +100,54 @@ final class LogUsage {
     return quorumUsableBytes;
   }
 
-  long estimateInFlightBytes() {
-    return IN_FLIGHT_INTERVAL_COUNT * Math.max(appendedBytes, previousAppendedBytes);
+  /** Returns the room on one broker for the appends in flight, and for releasing checkpoints. */
+  long estimateCommittedBytes() {
+    return IN_FLIGHT_INTERVAL_COUNT * Math.max(appendedBytes, previousAppendedBytes)
+        + computeBrokerShare(releaseBytes);
+  }
+
+  /** Returns the room on one broker for the snapshots that compact the job's tables. */
+  long estimateSnapshotBytes() {
+    return appendedTableBytes + computeBrokerShare(sumTableBytes());
+  }
+
+  void pollTablesIfDue(int shardCount) {
+    if (tablePoller.tryStartInterval()) {
+      IntStream.range(0, shardCount).forEach(this::pollShard);
+    }
+  }
+
+  private void pollShard(int shard) {
+    environment
+        .log()
+        .getTopicBytes(
+            Topics.getTableShard(job.getId(), shard).topic(),
+            tablePoller.createCallback(byteCount -> tableBytesByShard.put(shard, byteCount)));
+  }
+
+  private long sumTableBytes() {
+    return tableBytesByShard.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private long computeBrokerShare(long byteCount) {
+    return byteCount * MAX_REPLICA_COUNT / Math.max(MAX_REPLICA_COUNT, brokerCount);
+  }
+
+  /** The count of brokers costs a listing of all topics, so it is read only when it matters. */
+  private void recordUsableBytes(long byteCount) {
+    usableBytes = byteCount;
+    appendedTableBytes = 0;
+    long spreadBytes = releaseBytes + sumTableBytes();
+    if (spreadBytes > 0 && usableBytes / 2 < LogCapacity.DISK_RESERVE_BYTES + spreadBytes) {
+      environment.log().getBrokerCount(Callback.of(count -> brokerCount = count, _ -> {}));
+    }
   }
 
   void pollSizeIfDue() {
     if (sizePoller.tryStartInterval()) {
       previousAppendedBytes = appendedBytes;
       appendedBytes = 0;
+      closedWindowBytes = LogCapacity.computeClosedWindowBytes(job);
       environment
           .log()
           .getTopicBytes(
@@ -94,8 +159,9 @@ final class LogUsage {
   void pollSizeAndDisksIfDue() {
     pollSizeIfDue();
     if (diskPoller.tryStartInterval()) {
+      releaseBytes = LogCapacity.computeReleaseBytes(cluster.get());
       Log log = environment.log();
-      log.getUsableBytes(diskPoller.createCallback(byteCount -> usableBytes = byteCount));
+      log.getUsableBytes(diskPoller.createCallback(this::recordUsableBytes));
       log.getQuorumUsableBytes(
           diskPoller.createCallback(byteCount -> quorumUsableBytes = byteCount));
     }

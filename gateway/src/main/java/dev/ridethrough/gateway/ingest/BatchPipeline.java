@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.ingest;
 
+import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -41,6 +42,7 @@ final class BatchPipeline {
 
   BatchPipeline(
       NodeEnvironment environment,
+      Supplier<ClusterState> cluster,
       JobState job,
       LedgerClient ledger,
       ProducerLeases leases,
@@ -50,7 +52,7 @@ final class BatchPipeline {
     this.admissions = admissions;
     appendGroup = new AppendGroup(environment.clock());
     notices = new NoticeWriter(environment, job.getId());
-    capacity = new CapacityGuard(environment, job, ledger::getPolicy);
+    capacity = new CapacityGuard(environment, cluster, job, ledger::getPolicy);
     rejectedLog = new RejectedLog(environment, ledger.getConditions(), job.getId());
     rejectionReporter = new RejectionReporter(environment.clock(), ledger.getReader(), ledger);
     committer =

@@ -72,13 +72,13 @@ final class JobIngest implements LedgerReader.Listener {
     admissions = new AdmissionTable(environment, job, reader, writer, conditions);
     schedule = new EntrySchedule(environment, writer, admissions);
     leases = new ProducerLeases(ledger);
-    pipeline = new BatchPipeline(environment, job, ledger, leases, admissions);
+    pipeline = new BatchPipeline(environment, controlClient::getState, job, ledger, leases, admissions);
     closes = new CloseCoordinator(environment, controlClient, peers, job, ledger);
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
     planGuard = new PlanGuard(job, ledger);
     maintenance = new InputMaintenance(environment, job, ledger);
     source = new SourceIngest(environment, peers, job, this, pipeline.getCapacity());
-    tables = new TableIngest(environment, job.getId(), ledger);
+    tables = new TableIngest(environment, job.getId(), ledger, pipeline.getCapacity());
     workTimeMillis = environment.clock().getMonotonicMillis();
     slowCheckTimeMillis = workTimeMillis;
   }

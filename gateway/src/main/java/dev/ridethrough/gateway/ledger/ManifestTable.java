@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.ledger;
 
+import dev.ridethrough.core.control.LogCapacity;
 import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.RevisionManifest;
@@ -32,7 +33,7 @@ import java.util.stream.Stream;
  */
 public final class ManifestTable {
   /** The count of (series, log partition) pairs at which gateways refuse further records. */
-  public static final int MAX_ENTRY_COUNT = 500_000;
+  public static final int MAX_ENTRY_COUNT = LogCapacity.MAX_MANIFEST_ENTRY_COUNT;
 
   private static final long SERIES_BYTES = 128;
   private static final long ENTRY_BYTES = 144;

@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.table;
 
+import dev.ridethrough.gateway.commit.CapacityGuard;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -41,12 +42,14 @@ public final class TableIngest {
   private final NodeEnvironment environment;
   private final UUID jobId;
   private final LedgerClient ledger;
+  private final CapacityGuard capacity;
   private final TablePublisher publisher;
   private final SortedMap<Integer, TableKeyLimit> limitsByTable = new TreeMap<>();
   private final List<RowQuery> runningQueries = new ArrayList<>();
   private final Deque<Supplier<RowQuery>> waitingQueries = new ArrayDeque<>();
 
-  public TableIngest(NodeEnvironment environment, UUID jobId, LedgerClient ledger) {
+  public TableIngest(NodeEnvironment environment, UUID jobId, LedgerClient ledger, CapacityGuard capacity) {
+    this.capacity = capacity;
     this.environment = environment;
     this.jobId = jobId;
     this.ledger = ledger;
@@ -254,6 +257,12 @@ public final class TableIngest {
       Function<List<List<Long>>, TableCommit> commitFactory,
       Runnable continuation,
       Consumer<Exception> failureHandler) {
+    String refusal = capacity.admitTableChange(change);
+    if (refusal != null) {
+      failureHandler.accept(
+          new IngestRefusedException(IngestRefusedException.Reason.OVERLOADED, refusal));
+      return;
+    }
     Consumer<LedgerWriter.Submission> commitHandler =
         _ -> {
           publisher.takeOwnership(ledger.getState().getTables().getVersion());

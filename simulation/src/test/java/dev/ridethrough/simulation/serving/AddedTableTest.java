@@ -1,5 +1,7 @@
 package dev.ridethrough.simulation.serving;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +33,34 @@ class AddedTableTest extends UpdateFixture {
 
     awaitOutcome(updateJob(first, UPDATED_TEXT, Set.of()));
     assertThat(commitChange(jobId, change)).isZero();
+  }
+
+  @Test
+  void refusesChangesThatLeaveNoRoomToCompactTheTable() {
+    UUID jobId = awaitOutcome(submitJob(first));
+    JobPlan plan = UpdatePlanner.planUpdate(SOURCE_TEXT, PLAN, UPDATED_TEXT, Set.of()).plan();
+    awaitOutcome(updateJob(first, UPDATED_TEXT, Set.of()));
+    ColumnVector keys = new ColumnVector(plan.tables().getFirst().getKeyColumn().type(), 10_000);
+    LongStream.range(0, 10_000).forEach(key -> keys.appendLong(key * 0x9E3779B97F4A7C15L));
+    TableChange change = TableChange.encodeChange(plan, 0, List.of(keys), _ -> false);
+    Runnable reload =
+        () -> {
+          commitChange(jobId, change);
+          cluster.getScheduler().runFor(2_000);
+        };
+    cluster.getBroker().setUsableBytes(129 << 20);
+    reload.run();
+
+    assertThatThrownBy(() -> LongStream.range(0, 20).forEach(_ -> reload.run()))
+        .hasCauseInstanceOf(IngestRefusedException.class)
+        .hasMessageContaining("room to compact");
+
+    cluster.getBroker().setUsableBytes(1 << 30);
+    cluster.getScheduler().runFor(2_000);
+    // This attempt makes the gateway poll the disks.
+    catchThrowable(reload::run);
+    cluster.getScheduler().runFor(2_000);
+    reload.run();
   }
 
   private long commitChange(UUID jobId, TableChange change) {

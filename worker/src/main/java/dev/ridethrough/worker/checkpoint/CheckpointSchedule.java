@@ -76,6 +76,7 @@ final class CheckpointSchedule {
   }
 
   boolean isDue() {
+    pressure.pollIfDue();
     if (staggerFactor == 0) {
       staggerFactor = environment.random().nextDouble(1, MAX_STAGGER_FACTOR);
     }
@@ -100,9 +101,10 @@ final class CheckpointSchedule {
               estimateMeanInputBytes(chain.inputBytesAtPrevious()));
     }
 
-    if (Math.max(chain.findReleasedMillis(), target.findNeededStartMillis())
-        < pressure.getFullUntilMillis()) {
-      retainedBytes = Math.max(retainedBytes, getMaxLogBytes());
+    boolean holdsLog = holdsLog(chain);
+    long neededMillis = Math.max(chain.findReleasedMillis(), target.findNeededStartMillis());
+    if (holdsLog && pressure.requiresCheckpoint(neededMillis, stateBytes)) {
+      retainedBytes = Long.MAX_VALUE;
     }
     return new CheckpointPolicy.Inputs(
         Math.max(countInputBytes(), estimateMeanInputBytes(chain.inputBytesAtLatest())),
@@ -111,7 +113,7 @@ final class CheckpointSchedule {
         environment.clock().getMonotonicMillis() - startMillis,
         getMaxLogBytes(),
         target.getPartitionCount(),
-        holdsLog(chain));
+        holdsLog);
   }
 
   /**

@@ -162,9 +162,6 @@ public final class CheckpointService {
    * @param primaries the partitions of which this worker writes checkpoints
    */
   public boolean startWrite(Collection<PartitionState> primaries) {
-    if (isInUse() && !primaries.isEmpty()) {
-      pressure.pollIfDue();
-    }
     if (isAtWriteLimit()) {
       return false;
     }

@@ -1,14 +1,18 @@
 package dev.ridethrough.worker.checkpoint;
 
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.control.LogCapacity;
+import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 
 /**
- * Measures a job's input log as the gateways do. A partition counts only the blocks that it has
- * aggregated, but those of failed attempts fill the log too, and a full log admits no further input
- * that would make a checkpoint due.
+ * Measures a job's log against each {@link LogCapacity limit} of the gateways. A full log admits no
+ * further input that would make a checkpoint due. A partition's own count of its input does not
+ * suffice: failed attempts fill the log too, other jobs the disks, and small panes the manifests.
  */
 final class LogPressure {
   private static final long MIN_INTERVAL_MILLIS = 10_000;
@@ -19,19 +23,27 @@ final class LogPressure {
   /** Below the share at which gateways start to refuse requests. */
   private static final double FULL_LOG_SHARE = 0.75;
 
+  /** Lower, because the estimate omits late rows and the restarts of gateways. */
+  private static final double FULL_MANIFEST_SHARE = 0.5;
+
   private final CheckpointContext context;
   private final JobState job;
   private long nextPollMillis = Long.MIN_VALUE;
   private long fullUntilMillis;
+  private long releasableBytes;
 
   LogPressure(CheckpointContext context, JobState job) {
     this.context = context;
     this.job = job;
   }
 
-  /** Returns the job's closed time when the log was last found nearly full, or 0. */
-  long getFullUntilMillis() {
-    return fullUntilMillis;
+  /**
+   * Returns whether the log was last found nearly full with input from {@code neededMillis} on, and
+   * that input is worth a checkpoint of {@code stateBytes} in every partition.
+   */
+  boolean requiresCheckpoint(long neededMillis, long stateBytes) {
+    return neededMillis < fullUntilMillis
+        && stateBytes <= releasableBytes / job.getPlan().layout().partitionCount();
   }
 
   void pollIfDue() {
@@ -44,16 +56,38 @@ final class LogPressure {
             + Math.max(
                 MIN_INTERVAL_MILLIS,
                 INTERVAL_MILLIS_PER_WORKER * context.controlClient().getState().getWorkerCount());
-    context
-        .environment()
-        .log()
-        .getTopicBytes(
-            Topics.getInput(job.getId(), 0).topic(), Callback.of(this::recordLogBytes, _ -> {}));
+    Log log = context.environment().log();
+    log.getTopicBytes(
+        Topics.getInput(job.getId(), 0).topic(),
+        Callback.of(
+            inputBytes ->
+                log.getUsableBytes(
+                    Callback.of(usableBytes -> recordUsage(inputBytes, usableBytes), _ -> {})),
+            _ -> {}));
   }
 
-  private void recordLogBytes(long byteCount) {
-    if (byteCount >= FULL_LOG_SHARE * job.getPlan().source().maxLogBytes()) {
+  private void recordUsage(long inputBytes, long usableBytes) {
+    ClusterState cluster = context.controlClient().getState();
+    long logBytes = inputBytes + LogCapacity.computeClosedWindowBytes(job);
+    long freeBytes =
+        usableBytes - LogCapacity.DISK_RESERVE_BYTES - LogCapacity.computeReleaseBytes(cluster);
+    boolean hasFullManifests =
+        estimateManifestEntryCount(cluster)
+            >= FULL_MANIFEST_SHARE * LogCapacity.MAX_MANIFEST_ENTRY_COUNT;
+    if (hasFullManifests
+        || logBytes >= FULL_LOG_SHARE * job.getPlan().source().maxLogBytes()
+        || inputBytes >= FULL_LOG_SHARE * ((double) inputBytes + freeBytes)) {
       fullUntilMillis = job.getClosedTimeMillis();
+      releasableBytes = hasFullManifests ? Long.MAX_VALUE : inputBytes;
     }
+  }
+
+  /** Assumes that every gateway has written every retained pane to every log partition. */
+  private double estimateManifestEntryCount(ClusterState cluster) {
+    long closedMillis = job.getClosedTimeMillis();
+    return (double) (closedMillis - job.findInputFloorMillis())
+        / job.getPlan().estimatePaneMillis(closedMillis)
+        * job.getPlan().layout().logPartitionCount()
+        * cluster.listMembers(NodeIdentity.Role.GATEWAY).size();
   }
 }
