@@ -92,7 +92,7 @@ public final class StoredPartition {
     return defects.get(new Copy(replicaIndex, offset));
   }
 
-  long getRetainedBytes() {
+  public long getRetainedBytes() {
     return retainedBytes;
   }
 

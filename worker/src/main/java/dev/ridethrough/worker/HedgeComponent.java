@@ -5,6 +5,7 @@ import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.worker.backup.BackupScheduler;
 import dev.ridethrough.worker.backup.StandbyStore;
 import dev.ridethrough.worker.backup.WorkerSpeed;
+import java.util.Set;
 
 /**
  * Runs the hedges that {@link HedgePolicy} selects, and measures how late this worker's own seals
@@ -86,7 +87,9 @@ final class HedgeComponent implements JobComponent {
     counters.addHedges(
         host.setHedgedPartitions(
             applied.getJob(),
-            hedges.selectPartitions(applied.getJob(), isEager, isOverdue, sealMillis)));
+            host.getPassPolicy().isSequential()
+                ? Set.of()
+                : hedges.selectPartitions(applied.getJob(), isEager, isOverdue, sealMillis)));
   }
 
   /**

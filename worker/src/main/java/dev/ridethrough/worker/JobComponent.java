@@ -11,12 +11,17 @@ interface JobComponent {
   /** Memory that a job can free without a suspension, in the order in which it does. */
   enum ExpendableState {
     EARLY_WINDOWS,
+    /** The open panes of a backlog, beyond those of a steady state. */
+    BACKLOG_PANES,
     REVISION_CACHE,
+    UNUSED_KEYS,
     DECODED_STANDBY_KEYS,
     HEDGES,
     STANDBY_COPIES,
     SCALE_HINTS,
-    MERGER_BACKLOG
+    MERGER_BACKLOG,
+    /** All open panes but the oldest. */
+    OPEN_PANES
   }
 
   /** Follows an update of the job. */

@@ -162,9 +162,16 @@ final class JobHost {
   }
 
   private void resumeJob() {
+    PassPolicy policy =
+        Objects.requireNonNull(lastSuspension)
+            .selectRetryPolicy(getAvailableBytes(), countAssignments());
     LOGGER.info(
-        "Resuming job={} with availableBytes={}", job.getPlan().name(), getAvailableBytes());
+        "Resuming job={} with availableBytes={} passPolicy={}",
+        job.getPlan().name(),
+        getAvailableBytes(),
+        policy);
     createRunner();
+    callRunner(current -> current.setPassPolicy(policy));
     callRunner(current -> current.handleJobChange(job));
   }
 
@@ -181,16 +188,25 @@ final class JobHost {
   /** Closing changes only the worker's shared state, so an exception from it halts the node. */
   private void suspendJob(long requiredBytes) {
     Throwable failure = latch.findFailure();
+    PassPolicy policy = runner == null ? PassPolicy.CONCURRENT : runner.getPassPolicy();
+    boolean hasProgressed =
+        lastSuspension != null && job.findUnfinishedStartMillis() > unfinishedStartMillis;
+    boolean hasSmallerRetry =
+        failure == null
+            && policy.selectSmallerPolicy() != policy
+            && runner != null
+            && runner.hasOverdueWindow();
     latch = new FailureLatch();
     close();
     lastSuspension =
         JobSuspension.startSuspension(
             requiredBytes,
             failure,
+            policy,
             countAssignments(),
             environment.clock().getMonotonicMillis(),
             lastSuspension,
-            job.findUnfinishedStartMillis() > unfinishedStartMillis);
+            hasProgressed || hasSmallerRetry);
     unfinishedStartMillis = job.findUnfinishedStartMillis();
     retryReason =
         describeReason(lastSuspension) + ". A retry is running, and has not caught up yet";

@@ -219,6 +219,20 @@ final class JobRunner {
     return context.mergeService().findAppendStallReason();
   }
 
+  /** Returns whether a window has closed, and has no exact result. */
+  boolean hasOverdueWindow() {
+    return applied.getFirstUnfinishedEndMillis() <= applied.getJob().getClosedTimeMillis();
+  }
+
+  PassPolicy getPassPolicy() {
+    return context.host().getPassPolicy();
+  }
+
+  /** Applies until the partitions have read their backlog. Must precede their start. */
+  void setPassPolicy(PassPolicy policy) {
+    context.host().setPassPolicy(policy);
+  }
+
   JobMemory getMemory() {
     return context.memory();
   }

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requiredBytes a lower bound, as the job was still growing
  * @param load the job's partitions and mergers on this worker at that time
+ * @param passPolicy that of the attempt that failed
  * @param retryDelayMillis the time after which the job runs again although nothing has changed
  * @param failure what the job's computation threw, or null if it lacked memory
  */
 record JobSuspension(
     long requiredBytes,
     Load load,
+    PassPolicy passPolicy,
     long startMillis,
     long retryDelayMillis,
     @Nullable Throwable failure) {
@@ -46,24 +48,28 @@ record JobSuspension(
   /**
    * Doubles the retry delay of {@code previous}, unless the job has run well since.
    *
-   * @param hasProgressed whether the job's oldest window has finished since {@code previous}
+   * @param isRetryPromising whether the job's oldest window has finished since {@code previous}, or
+   *     a smaller {@link PassPolicy} may finish it
    */
   static JobSuspension startSuspension(
       long requiredBytes,
       @Nullable Throwable failure,
+      PassPolicy passPolicy,
       Load load,
       long nowMillis,
       @Nullable JobSuspension previous,
-      boolean hasProgressed) {
+      boolean isRetryPromising) {
     // A backlog that only just fits advances with every retry.
-    if (previous != null && hasProgressed) {
-      return new JobSuspension(requiredBytes, load, nowMillis, MIN_DURATION_MILLIS, failure);
+    if (isRetryPromising) {
+      return new JobSuspension(
+          requiredBytes, load, passPolicy, nowMillis, MIN_DURATION_MILLIS, failure);
     }
     // A failure may depend on the order of events, so its first retry is early.
     long minDelayMillis = failure == null ? FIRST_RETRY_DELAY_MILLIS : MIN_DURATION_MILLIS;
     return new JobSuspension(
         requiredBytes,
         load,
+        passPolicy,
         nowMillis,
         previous != null && nowMillis - previous.startMillis < 2 * MAX_RETRY_DELAY_MILLIS
             ? Math.clamp(2 * previous.retryDelayMillis, minDelayMillis, MAX_RETRY_DELAY_MILLIS)
@@ -72,16 +78,30 @@ record JobSuspension(
   }
 
   boolean canResume(long availableBytes, Load currentLoad, long nowMillis) {
-    double expectedBytes =
-        currentLoad.partitionCount < load.partitionCount
-            ? (double) requiredBytes * currentLoad.partitionCount / load.partitionCount
-            : requiredBytes;
     long durationMillis = nowMillis - startMillis;
     return durationMillis >= retryDelayMillis
         || (failure == null
             && durationMillis >= MIN_DURATION_MILLIS
-            && (RESUME_MARGIN * expectedBytes <= availableBytes
+            && (hasRoom(availableBytes, currentLoad)
                 || currentLoad.mergerCount < load.mergerCount));
+  }
+
+  /** Unless memory has been freed, a retry needs less than the attempt that failed. */
+  PassPolicy selectRetryPolicy(long availableBytes, Load currentLoad) {
+    if (failure != null) {
+      return passPolicy;
+    }
+    return hasRoom(availableBytes, currentLoad)
+        ? PassPolicy.CONCURRENT
+        : passPolicy.selectSmallerPolicy();
+  }
+
+  private boolean hasRoom(long availableBytes, Load currentLoad) {
+    double expectedBytes =
+        currentLoad.partitionCount < load.partitionCount
+            ? (double) requiredBytes * currentLoad.partitionCount / load.partitionCount
+            : requiredBytes;
+    return RESUME_MARGIN * expectedBytes <= availableBytes;
   }
 
   String describeReason(String workerId, long availableBytes, long heapBytes) {

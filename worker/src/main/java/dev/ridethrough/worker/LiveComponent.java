@@ -8,6 +8,8 @@ import dev.ridethrough.worker.backup.BackupScheduler;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.memory.MemoryUsage;
 import dev.ridethrough.worker.merge.MergeService;
+import dev.ridethrough.worker.state.partition.OpenPaneLimit;
+import dev.ridethrough.worker.state.partition.PartitionState;
 import java.util.function.IntSupplier;
 
 /**
@@ -73,8 +75,14 @@ final class LiveComponent implements JobComponent {
   @Override
   public void runMaintenance() {
     JobState job = applied.getJob();
+    if (host.getPassPolicy().isSequential() && hasReadBacklog()) {
+      host.setPassPolicy(PassPolicy.CONCURRENT);
+    }
     host.restartStalledPartitions(
-        job, job.isLive() && merges.findLivePauseTimeMillis() == Long.MAX_VALUE);
+        job,
+        job.isLive()
+            && !host.getPassPolicy().isSequential()
+            && merges.findLivePauseTimeMillis() == Long.MAX_VALUE);
     stallCheckMillis = clock.getMonotonicMillis();
     stallStartMillis =
         host.isAnyAwaitingSeal(job, live.takeIdleAssemblers())
@@ -87,6 +95,16 @@ final class LiveComponent implements JobComponent {
   public void addMemoryUsage(MemoryUsage usage) {
     usage.addPartitions(host.measurePartitions());
     usage.addState(live.getPendingBytes());
+  }
+
+  @Override
+  public boolean dropState(ExpendableState kind) {
+    return switch (kind) {
+      case BACKLOG_PANES -> halveOpenPanes(OpenPaneLimit.MAX.paneCount());
+      case UNUSED_KEYS -> host.listPartitions().stream().anyMatch(PartitionState::dropUnusedKeys);
+      case OPEN_PANES -> halveOpenPanes(1);
+      default -> false;
+    };
   }
 
   @Override
@@ -113,11 +131,7 @@ final class LiveComponent implements JobComponent {
     return !applied.isClosing()
         && mergeService.isQuiet()
         && !live.isCatchingUp()
-        && host.listPartitions().stream()
-            .allMatch(
-                state ->
-                    state.getLiveAssembler().getSealedTimeMillis()
-                        >= applied.getJob().getClosedTimeMillis());
+        && hasSealedClosedPanes();
   }
 
   /** {@code pollMillis} is the deadline unless the job is quiet. */
@@ -161,6 +175,21 @@ final class LiveComponent implements JobComponent {
       counters.addBackupCost(backups.takeSentBytes(), clock.getNanos() - startNanos);
     }
     return workCount;
+  }
+
+  /** Halves all partitions at once, because those of one log partition share their passes. */
+  private boolean halveOpenPanes(int minCount) {
+    return host.listPartitions().stream().filter(each -> each.halveOpenPanes(minCount)).count() > 0;
+  }
+
+  private boolean hasReadBacklog() {
+    return !host.isStartingPartitions() && !live.isCatchingUp() && hasSealedClosedPanes();
+  }
+
+  private boolean hasSealedClosedPanes() {
+    long closedMillis = applied.getJob().getClosedTimeMillis();
+    return host.listPartitions().stream()
+        .allMatch(state -> state.getLiveAssembler().getSealedTimeMillis() >= closedMillis);
   }
 
   private int startPartitions() {

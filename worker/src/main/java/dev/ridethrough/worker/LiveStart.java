@@ -36,8 +36,12 @@ final class LiveStart {
       long endMillis = window.getFirstEnd(finishedEnds.findFirstAbsent(recentMillis) - 1);
       startMillis = Math.min(startMillis, job.getPlan().getPaneStart(endMillis - 1));
     }
-    return Math.max(
-        Math.max(job.findUnfinishedStartMillis(), job.findInputFloorMillis()), startMillis);
+    return Math.max(findEarliestStartMillis(job), startMillis);
+  }
+
+  /** Returns the start that leaves no unfinished window to replay. */
+  static long findEarliestStartMillis(JobState job) {
+    return Math.max(job.findUnfinishedStartMillis(), job.findInputFloorMillis());
   }
 
   /**

@@ -13,11 +13,13 @@ final class MergeComponent implements JobComponent {
   private final AppliedJob applied;
   private final JobMemory memory;
   private final MergeService mergeService;
+  private final PartitionHost host;
 
   MergeComponent(JobContext context) {
     applied = context.applied();
     memory = context.memory();
     mergeService = context.mergeService();
+    host = context.host();
   }
 
   @Override
@@ -45,7 +47,7 @@ final class MergeComponent implements JobComponent {
   }
 
   long findLivePauseTimeMillis() {
-    return applied.getJob().isLive()
+    return applied.getJob().isLive() && !host.getPassPolicy().isSequential()
         ? findPauseTimeMillis(memory.getLimitBytes(BufferLimit.LIVE_PARTIALS))
         : findBacklogPauseTimeMillis();
   }
@@ -58,6 +60,7 @@ final class MergeComponent implements JobComponent {
   /** Returns the event time at which reading pauses, or Long.MAX_VALUE within the limit. */
   private long findPauseTimeMillis(long limitBytes) {
     return mergeService.getRetainedBytes() > limitBytes
+            || host.getPassPolicy() == PassPolicy.MINIMAL
         ? applied.getFirstUnfinishedEndMillis()
         : Long.MAX_VALUE;
   }

@@ -63,6 +63,7 @@ final class PartitionHost {
   private final TreeMap<Integer, PartitionRestore> restores = new TreeMap<>();
   private final Set<Integer> hedgedPartitions = new TreeSet<>();
   private Runnable partitionListener = () -> {};
+  private PassPolicy passPolicy = PassPolicy.CONCURRENT;
   private long placementVersion;
   private int nextEmittingPartition;
 
@@ -85,6 +86,14 @@ final class PartitionHost {
   /** {@code listener} runs after each change of {@link #listPartitions}. */
   void setPartitionListener(Runnable listener) {
     partitionListener = listener;
+  }
+
+  PassPolicy getPassPolicy() {
+    return passPolicy;
+  }
+
+  void setPassPolicy(PassPolicy policy) {
+    passPolicy = policy;
   }
 
   SkippedWindowReplay getSkippedWindows() {
@@ -383,13 +392,16 @@ final class PartitionHost {
   private PartitionRestore beginRestore(JobState job, FinishedWindows finished, int partition) {
     // A successor starts from the log alone, so that a planned move causes no approximate result.
     boolean isSuccessor = environment.identity().equals(job.getAssignment(partition).successor());
-    StandbyCopy copy = isSuccessor ? null : standbyStore.findCopy(partition);
+    boolean isSequential = passPolicy.isSequential();
+    StandbyCopy copy = isSuccessor || isSequential ? null : standbyStore.findCopy(partition);
     long startMillis =
-        LiveStart.chooseStartMillis(
-            job,
-            finished,
-            copy == null ? OptionalLong.empty() : copy.getSealedTimeMillis(),
-            environment.clock().getEpochMillis());
+        isSequential
+            ? LiveStart.findEarliestStartMillis(job)
+            : LiveStart.chooseStartMillis(
+                job,
+                finished,
+                copy == null ? OptionalLong.empty() : copy.getSealedTimeMillis(),
+                environment.clock().getEpochMillis());
     JobPlan plan = job.getPlan();
     Function<List<AggregationState>, PartitionState> stateFactory =
         aggregations ->
@@ -417,6 +429,8 @@ final class PartitionHost {
     int partition = state.getPartition();
     boolean primary = environment.identity().equals(job.getAssignment(partition).primary());
     state.dropFinishedWindows(finished.endsByOperator());
+    state.setOpenPaneLimit(
+        () -> passPolicy.computeOpenPaneLimit(environment.memory(), partitions.size()));
     partitions.put(partition, state);
     partitionListener.run();
     live.setPaused(state, false);

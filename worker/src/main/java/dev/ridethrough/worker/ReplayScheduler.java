@@ -208,6 +208,7 @@ final class ReplayScheduler {
     idleAtMillis = tasks.isEmpty() && countRuns(true) == 0 ? nowMillis : idleAtMillis;
     if (rowLimit != null && !tasks.isEmpty()) {
       idleAtMillis = Math.min(idleAtMillis, nowMillis - computeRecoveryAgeMillis(revises));
+      idleAtMillis = Math.min(idleAtMillis, nowMillis - (revises ? computeRoundAgeMillis() : 0));
     }
     if (tasks.isEmpty() && runs.isEmpty() && nowMillis - lastRunMillis >= lostPaneDelayMillis) {
       tasks = takeRetryTasks(partitions.get());
@@ -279,6 +280,15 @@ final class ReplayScheduler {
     return last.endMillis() == null || (revises && ageMillis < REVISION_DEADLINE_MILLIS)
         ? ageMillis
         : 0;
+  }
+
+  /** A worker can be idle between the rounds of one backlog, while others replay for them. */
+  private long computeRoundAgeMillis() {
+    return job.getRevisions().listRounds().stream()
+        .filter(round -> job.isLive() && round.hasPendingWindow())
+        .mapToLong(round -> job.getClosedTimeMillis() - round.position().getEndMillis())
+        .findFirst()
+        .orElse(0);
   }
 
   /** Rebuilds have their own limit, because one that lacks a block waits for the pane's seal. */
@@ -460,7 +470,12 @@ final class ReplayScheduler {
 
   private void stopRuns(Predicate<Run> condition) {
     for (Run run : runs.stream().filter(condition).toList()) {
-      run.scan.listAssemblers().forEach(PaneAssembler::close);
+      for (PaneAssembler assembler : run.scan.listAssemblers()) {
+        if (run.revises) {
+          assembler.getOwner().getBacklog().recordRevisionPass(assembler);
+        }
+        assembler.close();
+      }
       run.scan.close();
       runs.remove(run);
     }

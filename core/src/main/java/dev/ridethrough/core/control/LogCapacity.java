@@ -1,8 +1,8 @@
 package dev.ridethrough.core.control;
 
-import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import dev.ridethrough.core.checkpoint.Checkpoint;
 import dev.ridethrough.core.checkpoint.CheckpointChain;
+import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 

@@ -1,14 +1,13 @@
 package dev.ridethrough.gateway.commit;
 
-import dev.ridethrough.core.control.LogCapacity;
 import dev.ridethrough.core.control.ClusterState;
-import dev.ridethrough.core.table.TableChange;
-import java.util.List;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.LogCapacity;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.status.JobProblem;
+import dev.ridethrough.core.table.TableChange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.deduplication.ResponseTable;
@@ -17,6 +16,7 @@ import dev.ridethrough.gateway.ledger.ManifestTable;
 import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.watermark.ProducerState;
 import dev.ridethrough.gateway.watermark.WatermarkPolicy;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,10 @@ public final class CapacityGuard {
   private long excessStartBytes;
 
   public CapacityGuard(
-      NodeEnvironment environment, Supplier<ClusterState> cluster, JobState job, Supplier<WatermarkPolicy> policySupplier) {
+      NodeEnvironment environment,
+      Supplier<ClusterState> cluster,
+      JobState job,
+      Supplier<WatermarkPolicy> policySupplier) {
     this.clock = environment.clock();
     this.job = job;
     this.policySupplier = policySupplier;

@@ -1,17 +1,17 @@
 package dev.ridethrough.gateway.commit;
 
-import java.util.stream.IntStream;
-import dev.ridethrough.core.control.LogCapacity;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
-import java.util.function.Supplier;
-import java.util.HashMap;
-import java.util.Map;
+import dev.ridethrough.core.control.LogCapacity;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** One gateway's estimate of a job's log size, and of the brokers' free and reserved disk space. */
 final class LogUsage {

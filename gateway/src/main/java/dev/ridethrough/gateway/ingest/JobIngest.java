@@ -72,7 +72,8 @@ final class JobIngest implements LedgerReader.Listener {
     admissions = new AdmissionTable(environment, job, reader, writer, conditions);
     schedule = new EntrySchedule(environment, writer, admissions);
     leases = new ProducerLeases(ledger);
-    pipeline = new BatchPipeline(environment, controlClient::getState, job, ledger, leases, admissions);
+    pipeline =
+        new BatchPipeline(environment, controlClient::getState, job, ledger, leases, admissions);
     closes = new CloseCoordinator(environment, controlClient, peers, job, ledger);
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
     planGuard = new PlanGuard(job, ledger);

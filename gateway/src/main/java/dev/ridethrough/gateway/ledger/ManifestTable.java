@@ -1,6 +1,5 @@
 package dev.ridethrough.gateway.ledger;
 
-import dev.ridethrough.core.control.LogCapacity;
 import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.RevisionManifest;
@@ -9,6 +8,7 @@ import dev.ridethrough.core.block.SequenceRanges;
 import dev.ridethrough.core.block.Series;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.control.LogCapacity;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.time.LatePosition;

@@ -1,6 +1,5 @@
 package dev.ridethrough.gateway.table;
 
-import dev.ridethrough.gateway.commit.CapacityGuard;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -9,6 +8,7 @@ import dev.ridethrough.core.table.TableChange;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.commit.CapacityGuard;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.entry.TableCommit;
 import dev.ridethrough.gateway.entry.TableTopic;
@@ -48,7 +48,8 @@ public final class TableIngest {
   private final List<RowQuery> runningQueries = new ArrayList<>();
   private final Deque<Supplier<RowQuery>> waitingQueries = new ArrayDeque<>();
 
-  public TableIngest(NodeEnvironment environment, UUID jobId, LedgerClient ledger, CapacityGuard capacity) {
+  public TableIngest(
+      NodeEnvironment environment, UUID jobId, LedgerClient ledger, CapacityGuard capacity) {
     this.capacity = capacity;
     this.environment = environment;
     this.jobId = jobId;

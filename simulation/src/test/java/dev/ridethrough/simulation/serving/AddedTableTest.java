@@ -1,9 +1,8 @@
 package dev.ridethrough.simulation.serving;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.plan.JobPlan;
@@ -14,6 +13,7 @@ import dev.ridethrough.sql.UpdatePlanner;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AddedTableTest extends UpdateFixture {

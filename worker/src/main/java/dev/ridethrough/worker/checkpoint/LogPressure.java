@@ -1,13 +1,13 @@
 package dev.ridethrough.worker.checkpoint;
 
-import dev.ridethrough.core.node.Log;
-import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.control.LogCapacity;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.LogCapacity;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeIdentity;
 
 /**
  * Measures a job's log against each {@link LogCapacity limit} of the gateways. A full log admits no

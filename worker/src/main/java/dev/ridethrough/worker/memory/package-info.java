@@ -5,15 +5,19 @@
  * and the others keep running:
  *
  * <ol>
- *   <li>The worker drops that job's decoded standby keys, then its hedges, and then its standby
- *       copies for 30 s. A takeover then reads the log instead. Last, it drops the partly merged
- *       windows of a backlog, which their senders repeat.
+ *   <li>The worker drops what it can read again: the newest open panes of a backlog, the cache of
+ *       revisions, and keys that no window has. It then drops that job's decoded standby keys, its
+ *       hedges, and its standby copies for 30 s. A takeover then reads the log instead. Last, it
+ *       drops the partly merged windows of a backlog, which their senders repeat, and all open
+ *       panes but the oldest.
  *   <li>If that is not enough, the worker suspends the job and frees all its state. The job's
  *       status is {@code suspended}, with the sizes and the remedy. Ingest continues, the input
  *       stays in the log, and live windows are {@code unavailable}.
  *   <li>The job resumes within seconds when another job frees memory or partitions move to new
  *       workers. Otherwise it tries again after 30 s, and then at most every 2 minutes, or after 2
- *       s if its last retry finished windows. Every window then gets its exact result.
+ *       s if its last retry finished windows. Unless memory was freed, each retry has a smaller
+ *       {@code PassPolicy}, and follows after 2 s while a closed window waits. Every window then
+ *       gets its exact result.
  * </ol>
  *
  * <p>A job reserves its state and 1.25 to 2.5 times its largest partition again, so more {@code

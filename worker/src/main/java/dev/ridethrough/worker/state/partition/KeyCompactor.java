@@ -57,4 +57,14 @@ final class KeyCompactor {
     }
     return hasRenumbered;
   }
+
+  /** As {@link #compactKeys}, for all dictionaries and at any time. */
+  boolean compactAllKeys(IntFunction<Stream<Segment>> segmentsByAggregation) {
+    boolean hasRenumbered = false;
+    for (int index = 0; index < aggregations.size(); index++) {
+      hasRenumbered |=
+          aggregations.get(index).compactKeys(segmentsByAggregation.apply(index).toList());
+    }
+    return hasRenumbered;
+  }
 }

@@ -16,6 +16,9 @@ final class LateRows {
   /** Bounds the rows that a seal has to aggregate. */
   private static final int MAX_BUFFERED_ROW_COUNT = 4_096;
 
+  /** Bounds the copies that a flush of wide rows allocates. */
+  private static final long MAX_BUFFERED_BYTES = 256 << 10;
+
   /** The rows from before an update of the job may have fewer columns. */
   private record BufferKey(LatePosition position, int columnCount) {}
 
@@ -25,6 +28,7 @@ final class LateRows {
   private final Map<BufferKey, LateRowBuffer> buffers = new LinkedHashMap<>();
   private final Map<SegmentKey, Segment> openSegments = new HashMap<>();
   private final List<LateSegment> segments = new ArrayList<>();
+  private long bufferedBytes;
 
   LateRows(PartitionState owner) {
     this.owner = owner;
@@ -35,8 +39,11 @@ final class LateRows {
         buffers.computeIfAbsent(
             new BufferKey(block.getLatePosition(), block.getColumnCount()),
             _ -> new LateRowBuffer(block, owner.getPartition()));
+    bufferedBytes -= buffer.getRowCount() == 0 ? 0 : buffer.getRetainedBytes();
     buffer.addRows(block);
+    bufferedBytes += buffer.getRetainedBytes();
     if (buffer.getRowCount() >= MAX_BUFFERED_ROW_COUNT
+        || bufferedBytes >= MAX_BUFFERED_BYTES
         || buffers.size() >= MAX_BUFFERED_ROW_COUNT) {
       flushRows();
     }
@@ -58,6 +65,7 @@ final class LateRows {
       mergeSteps();
     }
     buffers.clear();
+    bufferedBytes = 0;
     return hasBufferedRows;
   }
 
@@ -67,7 +75,7 @@ final class LateRows {
   }
 
   long getBufferedBytes() {
-    return buffers.values().stream().mapToLong(LateRowBuffer::getRetainedBytes).sum();
+    return bufferedBytes;
   }
 
   private void addRows(LatePosition position, Block block) {

@@ -23,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  * {@link PartitionState} if it holds every block of the pane's manifest.
  */
 public final class PaneAssembler {
-  private static final int ALWAYS_OPEN_PANE_COUNT = 8;
-  private static final long MAX_FURTHER_PANE_BYTES = 16 << 20;
+  private static final int PREPARED_PANE_COUNT = 8;
   private static final long MEMORY_CHECK_INTERVAL_ROWS = 16_384;
+
+  /** Up to this many open panes, each new one causes a check, and beyond it each such multiple. */
+  private static final int MEMORY_CHECK_INTERVAL_PANES = 64;
 
   private final PartitionState owner;
   private final NavigableMap<Long, Pane> openPanes = new TreeMap<>();
@@ -194,6 +196,7 @@ public final class PaneAssembler {
       return 0;
     }
     int rowCount = owner.getRouter().estimateRowCount(block);
+    int paneCount = openPanes.size();
     Pane pane = rowCount == 0 ? null : openPane(block.getPaneStartMillis());
     if (pane == null) {
       return 0;
@@ -210,7 +213,11 @@ public final class PaneAssembler {
     pane.addInputBytes(byteCount);
     owner.addInputBytes(byteCount);
     rowsSinceMemoryCheck += rowCount;
-    if (rowsSinceMemoryCheck >= MEMORY_CHECK_INTERVAL_ROWS) {
+    boolean isPaneCheckDue =
+        openPanes.size() > paneCount
+            && (paneCount < MEMORY_CHECK_INTERVAL_PANES
+                || paneCount % MEMORY_CHECK_INTERVAL_PANES == 0);
+    if (isPaneCheckDue || rowsSinceMemoryCheck >= MEMORY_CHECK_INTERVAL_ROWS) {
       rowsSinceMemoryCheck = 0;
       limitMemory();
     }
@@ -236,7 +243,7 @@ public final class PaneAssembler {
   /** Aggregates the buffered rows of one segment that {@code manifest} seals, or returns false. */
   public boolean prepareSeal(Manifest manifest) {
     return openPanes.headMap(manifest.getEndMillis(), false).reversed().values().stream()
-        .limit(ALWAYS_OPEN_PANE_COUNT)
+        .limit(PREPARED_PANE_COUNT)
         .anyMatch(Pane::flushNextSegment);
   }
 
@@ -346,7 +353,7 @@ public final class PaneAssembler {
     }
   }
 
-  private long getEndMillis() {
+  long getEndMillis() {
     return selectedPanes.hasAny() ? selectedPanes.ranges().getLast().endMillis() : 0;
   }
 
@@ -376,14 +383,25 @@ public final class PaneAssembler {
     return recentPane;
   }
 
-  /** Deselects the newest panes when unordered input opens too many. Replay reads them later. */
+  /** Deselects the newer half of the open panes, or returns false with at most {@code minCount}. */
+  boolean halveOpenPanes(int minCount) {
+    if (openPanes.size() <= minCount) {
+      return false;
+    }
+    int keptCount = Math.max(minCount, openPanes.size() / 2);
+    deselectPanes(openPanes.keySet().stream().skip(keptCount).findFirst().orElseThrow());
+    return true;
+  }
+
+  /** Deselects the open panes beyond the {@link OpenPaneLimit}. A later pass reads them. */
   private void limitMemory() {
+    OpenPaneLimit limit = owner.getOpenPaneLimit();
     long byteCount = 0;
-    Iterator<Pane> panes = openPanes.values().stream().skip(ALWAYS_OPEN_PANE_COUNT).iterator();
+    Iterator<Pane> panes = openPanes.values().stream().skip(limit.paneCount()).iterator();
     while (panes.hasNext()) {
       Pane pane = panes.next();
       byteCount += pane.getRetainedBytes();
-      if (byteCount > MAX_FURTHER_PANE_BYTES) {
+      if (byteCount > limit.furtherBytes()) {
         deselectPanes(pane.getStartMillis());
         return;
       }

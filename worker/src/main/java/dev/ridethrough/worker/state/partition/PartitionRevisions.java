@@ -32,6 +32,9 @@ public final class PartitionRevisions {
   /** An entry of a sorted map, with two boxed numbers. */
   private static final long SEAL_ENTRY_BYTES = 88;
 
+  /** Beyond this, as in a backfill, a seal first caches the oldest queued panes itself. */
+  private static final int MAX_QUEUED_PANE_COUNT = 16;
+
   private record SealedPanes(TimeRanges range, List<Pane> panes) {}
 
   private final List<RevisionOperator> operators = new ArrayList<>();
@@ -171,6 +174,10 @@ public final class PartitionRevisions {
   void addSealedPanes(Seal seal, TimeRanges range, List<Pane> panes) {
     if (!operators.isEmpty()) {
       closedAtBySealTime.putIfAbsent(seal.timeMillis(), seal.closedAtMillis());
+      while (queue.stream().mapToInt(queued -> Math.max(1, queued.panes.size())).sum()
+          >= MAX_QUEUED_PANE_COUNT) {
+        cacheNextPanes();
+      }
       panes.forEach(Pane::retain);
       queue.addLast(new SealedPanes(range, panes));
     }

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class PartitionState {
   private SealedInput sealedInput = new SealedInput(0, 0);
   private int dictionaryVersion;
   private BiFunction<Block, Integer, Block> joiner = (block, _) -> block;
+  private Supplier<OpenPaneLimit> openPaneLimit = () -> OpenPaneLimit.MAX;
 
   /** Creates an empty partition whose live assembler starts at {@code liveStartMillis}. */
   public PartitionState(
@@ -278,6 +280,28 @@ public final class PartitionState {
         + aggregations.stream().mapToLong(AggregationState::getRetainedBytes).sum()
         + operators.stream().mapToLong(WindowOperator::getRetainedBytes).sum()
         + revisions.getRetainedBytes();
+  }
+
+  public void setOpenPaneLimit(Supplier<OpenPaneLimit> limit) {
+    openPaneLimit = limit;
+  }
+
+  OpenPaneLimit getOpenPaneLimit() {
+    return openPaneLimit.get();
+  }
+
+  /** Leaves panes of each assembler with more than {@code minCount} to a later pass, if any has. */
+  public boolean halveOpenPanes(int minCount) {
+    return assemblers.stream().filter(each -> each.halveOpenPanes(minCount)).count() > 0;
+  }
+
+  /** Drops the keys that no segment has, and returns whether that has halved any dictionary. */
+  public boolean dropUnusedKeys() {
+    boolean hasRenumbered = compactor.compactAllKeys(this::streamSegments);
+    if (hasRenumbered) {
+      invalidateBackups();
+    }
+    return hasRenumbered;
   }
 
   Pane createPane(long startMillis) {

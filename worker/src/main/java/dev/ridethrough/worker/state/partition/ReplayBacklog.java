@@ -16,6 +16,7 @@ public final class ReplayBacklog {
   private TimeRanges lostPanes = TimeRanges.EMPTY;
   private TimeRanges panesWithoutManifest = TimeRanges.EMPTY;
   private TimeRanges retriedPanes = TimeRanges.EMPTY;
+  private long revisionPassEndMillis;
 
   /** {@code operators} is the partition's own list, which grows with updates. */
   ReplayBacklog(
@@ -37,9 +38,20 @@ public final class ReplayBacklog {
     return findUnfinishedPanes().subtractRanges(lostPanes);
   }
 
-  /** Returns the panes behind the live assembler that revisions lack, and that are not lost. */
+  /**
+   * Returns the panes behind the live assembler that revisions lack, and that are not lost. Those
+   * after the last pass come first. Otherwise the panes that the cache evicts would be read again
+   * and again, and never the late rows without which no revision frees the cache.
+   */
   public TimeRanges findUnreadRevisionPanes() {
-    return findSealedPanes(revisions.findUnreadTimes()).subtractRanges(lostPanes);
+    TimeRanges panes = findSealedPanes(revisions.findUnreadTimes()).subtractRanges(lostPanes);
+    TimeRanges laterPanes = panes.subtractRanges(TimeRanges.of(0, revisionPassEndMillis));
+    return laterPanes.hasAny() ? laterPanes : panes;
+  }
+
+  /** Records how far {@code assembler} has read for revisions. */
+  public void recordRevisionPass(PaneAssembler assembler) {
+    revisionPassEndMillis = Math.min(assembler.getSealedTimeMillis(), assembler.getEndMillis());
   }
 
   /** Returns the needed panes of which a scan has found a record on no replica. */

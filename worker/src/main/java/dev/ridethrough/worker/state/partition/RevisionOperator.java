@@ -55,6 +55,7 @@ final class RevisionOperator {
   private final int partition;
 
   private final SliceTree cache;
+  private final StepMerger stepMerger;
   private final LateSlices lateSlices;
 
   /** The tasks of {@link #revisions}, without the windows whose partials have been emitted. */
@@ -83,6 +84,7 @@ final class RevisionOperator {
     plan = onTimeOperator.getPlan();
     window = plan.window();
     cache = new SliceTree(plan, aggregation);
+    stepMerger = new StepMerger(window, cache);
     lateSlices = onTimeOperator.getLateSlices();
   }
 
@@ -105,7 +107,10 @@ final class RevisionOperator {
       }
     }
     removePanes(cachedPanes.subtractRanges(revisions.neededPanes()));
-    cache.mergeSlices(revisions.finalEnds());
+    TimeRanges outdatedPanes = stepMerger.findOutdatedPanes(findPendingEnds());
+    removePanes(outdatedPanes);
+    stepMerger.separateSteps(outdatedPanes);
+    stepMerger.mergeFinalSteps(revisions.finalEnds());
     // A hopping window's result at its close leaves out the later rows too.
     long pendingEndMillis =
         window.isHopping() ? onTimeOperator.getFirstPendingEnd() : Long.MAX_VALUE;
@@ -230,16 +235,19 @@ final class RevisionOperator {
     return taskInput;
   }
 
+  /** Removes the whole slices that have any of {@code panes}. */
   void removePanes(TimeRanges panes) {
     if (!panes.hasAny()) {
       return;
     }
-    for (TimeRange range : panes.ranges()) {
-      cache.removeSlices(
-          new TimeRange(cache.getLayout().findStart(range.startMillis()), range.endMillis()));
-    }
-    cachedPanes = cachedPanes.subtractRanges(panes);
-    recordChangedPanes(panes);
+    TimeRanges slicePanes = cache.getLayout().alignRanges(panes);
+    slicePanes.ranges().forEach(cache::removeSlices);
+    cachedPanes = cachedPanes.subtractRanges(slicePanes);
+    recordChangedPanes(slicePanes);
+  }
+
+  private TimeRanges findPendingEnds() {
+    return TimeRanges.computeUnion(tasksByRound.values().stream().map(Task::ends));
   }
 
   private void recordChangedPanes(TimeRanges panes) {
@@ -307,10 +315,13 @@ final class RevisionOperator {
   }
 
   /**
-   * Drops one cached slice, and returns false if it cannot. It drops first the oldest slice that no
-   * task needs, then the newest, and never the next one to emit or to store.
+   * Merges two cached steps or drops one slice, and returns false if it cannot. It drops first the
+   * oldest slice that no task needs, then the newest, and never the next one to emit or to store.
    */
   boolean evictSlice() {
+    if (stepMerger.mergeOldestSlices(findPendingEnds())) {
+      return true;
+    }
     TimeRanges taskPanes = unsavedPanes;
     TimeRanges nextPanes = findNextPanes(Task::ends).addRanges(findNextPanes(Task::unblockedEnds));
     if (unsavedPanes.hasAny()) {

@@ -27,6 +27,20 @@ final class SliceLayout {
     return newEnds;
   }
 
+  /** Restores the boundaries at {@code ends}. No slice with rows may span one of them. */
+  void restoreBoundaries(TimeRanges ends) {
+    removedEnds = removedEnds.subtractRanges(ends);
+  }
+
+  /** Extends {@code panes} to whole slices. */
+  TimeRanges alignRanges(TimeRanges panes) {
+    return TimeRanges.computeUnion(
+        panes.ranges().stream()
+            .map(
+                range ->
+                    TimeRanges.of(findStart(range.startMillis()), findEnd(range.endMillis() - 1))));
+  }
+
   /** Returns the start of the slice that contains {@code timeMillis}. */
   long findStart(long timeMillis) {
     long startMillis = window.getSliceStart(timeMillis);

@@ -23,24 +23,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the measured size of nearly empty partitions with the live heap that they take. */
 class PartitionSizeTest {
-  private static final JobPlan PLAN =
-      JobPlanner.planJob(
-          """
-          name: job
-          source:
-            name: events
-            columns: {id: BIGINT, amount: BIGINT, ts: TIMESTAMP}
-            partition_key: id
-            event_time: ts
-            partitions: 1
-          queries:
-            totals:
-              sql: >
-                SELECT window_start, window_end, id, COUNT(*), SUM(amount), MIN(amount), MAX(amount)
-                FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
-                GROUP BY window_start, window_end, id
-          """,
-          new ClusterSize(1, 1));
+  private static final String JOB_FILE =
+      """
+      name: job
+      source:
+        name: events
+        columns: {id: BIGINT, amount: BIGINT, ts: TIMESTAMP}
+        partition_key: id
+        event_time: ts
+        partitions: 1
+      queries:
+        totals:
+          sql: >
+            SELECT window_start, window_end, id, COUNT(*), SUM(amount), MIN(amount), MAX(amount)
+            FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+            GROUP BY window_start, window_end, id
+      """;
+  private static final JobPlan PLAN = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
   private static final List<OperatorPlan> OPERATORS = OperatorPlan.listOperators(PLAN);
 
   @ParameterizedTest
@@ -73,6 +72,16 @@ class PartitionSizeTest {
     assertThat(state.getRetainedBytes()).isBetween(1L, fullBytes / 10);
   }
 
+  /** Every measurement visits the queued panes. */
+  @Test
+  void queuesFewPanesForRevisionsWhileOnlyLiveWorkRuns() {
+    String jobFile = JOB_FILE.replace("partitions: 1", "partitions: 1\n  allowed_lateness: 1h");
+    JobPlan plan = JobPlanner.planJob(jobFile, new ClusterSize(1, 1));
+    PartitionState state = createPartition(plan, OperatorPlan.listOperators(plan), 500);
+
+    assertThat(state.getRevisions().streamQueuedPanes()).hasSizeBetween(1, 16);
+  }
+
   private static long measureCpuNanos(PartitionState state) {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     assertThat(LongStream.generate(state::getRetainedBytes).limit(5_000).sum()).isPositive();
@@ -80,13 +89,18 @@ class PartitionSizeTest {
   }
 
   private static PartitionState createPartition(int sliceCount) {
-    PartitionState state = new PartitionState(PLAN, OPERATORS, 0, 0, _ -> {});
+    return createPartition(PLAN, OPERATORS, sliceCount);
+  }
+
+  private static PartitionState createPartition(
+      JobPlan plan, List<OperatorPlan> operators, int sliceCount) {
+    PartitionState state = new PartitionState(plan, operators, 0, 0, _ -> {});
     for (long startMillis = 0; startMillis < sliceCount * 1_000L; startMillis += 1_000) {
-      RowBatch rows = RowBatch.fromRows(PLAN, List.of(List.of(1L, 1L, startMillis)));
+      RowBatch rows = RowBatch.fromRows(plan, List.of(List.of(1L, 1L, startMillis)));
       byte[] block =
-          new BlockEncoder(PLAN).encodeBlocks(rows, 1, Long.MAX_VALUE).getFirst().bytes();
+          new BlockEncoder(plan).encodeBlocks(rows, 1, Long.MAX_VALUE).getFirst().bytes();
       Pane pane = state.createPane(startMillis);
-      pane.getSegment(0).addRows((Block) new InputRecordCodec(PLAN).decodeRecord(block));
+      pane.getSegment(0).addRows((Block) new InputRecordCodec(plan).decodeRecord(block));
       long endMillis = startMillis + 1_000;
       state.addSealedPanes(
           state.getLiveAssembler(),
