@@ -1,5 +1,6 @@
 package dev.ridethrough.migration;
 
+import java.util.ArrayList;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.log.LogPartition;
@@ -17,7 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,20 +45,27 @@ public final class LogImport {
   /** The block stores hold the records of {@code partition} before {@code endOffset}. */
   record InputProgress(LogPartition partition, long endOffset) {}
 
+  /** What this process can tell of a gateway of the earlier release. */
+  enum GatewayState {
+    RUNNING,
+    STOPPED,
+    UNKNOWN
+  }
+
   private final SourceLog source;
   private final TargetLog target;
   private final EndpointSettings endpoints;
-  private final Predicate<String> isGatewayRunning;
+  private final Function<String, GatewayState> gatewayProbe;
 
   LogImport(
       SourceLog source,
       TargetLog target,
       EndpointSettings endpoints,
-      Predicate<String> isGatewayRunning) {
+      Function<String, GatewayState> gatewayProbe) {
     this.source = source;
     this.target = target;
     this.endpoints = endpoints;
-    this.isGatewayRunning = isGatewayRunning;
+    this.gatewayProbe = gatewayProbe;
   }
 
   /**
@@ -65,9 +73,10 @@ public final class LogImport {
    *
    * @param config names the brokers, and the address at which they reach this process
    * @param endpoints the settings of sources and sinks that the new gateways will have
+   * @param stoppedGateways the old gateways that the operator states to be stopped
    */
   public static void importLog(
-      NodeConfig config, KafkaClientSettings kafka, EndpointSettings endpoints) {
+      NodeConfig config, KafkaClientSettings kafka, EndpointSettings endpoints, List<Endpoint> stoppedGateways) {
     try (KafkaSourceLog source = new KafkaSourceLog(kafka);
         NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.GATEWAY)) {
       runtime.startAgent(() -> 0);
@@ -75,7 +84,7 @@ public final class LogImport {
               source,
               new TargetLog(runtime, RETRY_TIMEOUT),
               endpoints,
-              address -> probeGateway(config, Endpoint.parseEndpoint(address)))
+              address -> probeGateway(config, Endpoint.parseEndpoint(address), stoppedGateways))
           .runImport();
     } catch (FormatException cause) {
       throw new ConfigurationException(
@@ -131,12 +140,22 @@ public final class LogImport {
 
   /** An idle gateway moves no offset, but would acknowledge records that the copy lacks. */
   private void requireGatewaysStopped(List<String> addresses) {
+    List<String> unknownAddresses = new ArrayList<>();
     for (String address : addresses) {
-      if (isGatewayRunning.test(address)) {
-        throw new ConfigurationException(
-            "the gateway at %s is running; stop all gateways and workers, and repeat the import"
-                .formatted(address));
+      switch (gatewayProbe.apply(address)) {
+        case RUNNING ->
+            throw new ConfigurationException(
+                "the gateway at %s is running; stop all gateways and workers, and repeat the import"
+                    .formatted(address));
+        case UNKNOWN -> unknownAddresses.add(address);
+        case STOPPED -> {}
       }
+    }
+    if (!unknownAddresses.isEmpty()) {
+      throw new ConfigurationException(
+          ("this machine cannot tell whether the gateways at %1$s run, and the copy would lack what"
+                  + " they acknowledge; stop them, and repeat the import with --stopped-gateways %1$s")
+              .formatted(String.join(",", unknownAddresses)));
     }
   }
 
@@ -186,8 +205,15 @@ public final class LogImport {
   }
 
   /** A new broker may have taken the port of a former gateway. */
-  private static boolean probeGateway(NodeConfig config, Endpoint gateway) {
-    return !Endpoint.parseEndpoints(config.bootstrapServers()).contains(gateway)
-        && ServerProbe.detectProtocol(gateway, config.credentials()) == ServerProbe.Protocol.HTTP;
+  static GatewayState probeGateway(
+      NodeConfig config, Endpoint gateway, List<Endpoint> stoppedGateways) {
+    if (Endpoint.parseEndpoints(config.bootstrapServers()).contains(gateway)) {
+      return GatewayState.STOPPED;
+    }
+    return switch (ServerProbe.detectProtocol(gateway, config.credentials())) {
+      case HTTP -> GatewayState.RUNNING;
+      case NONE, KAFKA -> GatewayState.STOPPED;
+      case UNKNOWN -> stoppedGateways.contains(gateway) ? GatewayState.STOPPED : GatewayState.UNKNOWN;
+    };
   }
 }

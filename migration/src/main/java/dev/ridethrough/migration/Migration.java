@@ -106,6 +106,8 @@ public final class Migration implements SenderFilter {
       requireOldBrokersStopped(config.bootstrapServers(), config.credentials());
       migration.loadMarker(dataDirectory);
       migration.startMigration();
+    } else if (!migration.hadRaftFiles) {
+      migration.kafkaDirectory.requireOtherCopy(config.bootstrapServers());
     }
     migration.peers.startServing(migration::handleRequest);
     return migration;

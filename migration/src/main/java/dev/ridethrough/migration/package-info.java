@@ -24,6 +24,8 @@
  *       the files, or accept the loss: truncate them at any named position, and delete those
  *       brokers' {@code log/synced-ranges}. In both cases, restart those brokers. A batch that a
  *       crash has cut short is dropped.
+ *   <li>The only broker has no partition at all: It refuses to start. Restore them, or move {@code
+ *       log/} elsewhere to start without jobs.
  *   <li>A broker has been down since before a job was cancelled, and its replica of that job is
  *       corrupt or truncated: The upgrade is refused as in the row above. Accept the loss, which is
  *       only that job's.

@@ -50,7 +50,7 @@ class LogImportTest {
   private static TargetLog target;
 
   private SampleLog log;
-  private boolean isGatewayRunning;
+  private LogImport.GatewayState gatewayState = LogImport.GatewayState.STOPPED;
 
   private static final class SimulatedKillException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -126,10 +126,33 @@ class LogImportTest {
 
   @Test
   void writesNothingWhileAnOldGatewayRuns() {
-    isGatewayRunning = true;
+    gatewayState = LogImport.GatewayState.RUNNING;
 
     assertThatThrownBy(() -> runImport(() -> {})).hasMessageContaining("is running");
     assertThat(target.listTopics()).isEmpty();
+  }
+
+  @Test
+  void writesNothingWhileAnOldGatewayIsUnreachable() {
+    gatewayState = LogImport.GatewayState.UNKNOWN;
+
+    assertThatThrownBy(() -> runImport(() -> {})).hasMessageContaining("--stopped-gateways");
+    assertThat(target.listTopics()).isEmpty();
+  }
+
+  /** A socket that never accepts stands for a paused gateway, or a firewall that drops packets. */
+  @Test
+  void countsASilentGatewayAsStoppedOnlyOnTheOperatorsWord() throws IOException {
+    Endpoint client = new Endpoint("127.0.0.1", 0);
+    NodeConfig config = new NodeConfig("import", "rack", client, client, 0, "127.0.0.1:1", null);
+    try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Endpoint gateway = client.withPort(silent.getLocalPort());
+
+      assertThat(LogImport.probeGateway(config, gateway, List.of()))
+          .isEqualTo(LogImport.GatewayState.UNKNOWN);
+      assertThat(LogImport.probeGateway(config, gateway, List.of(gateway)))
+          .isEqualTo(LogImport.GatewayState.STOPPED);
+    }
   }
 
   @Test
@@ -194,7 +217,7 @@ class LogImportTest {
             log,
             observed,
             new EndpointSettings("broker.invalid:1", List.of()),
-            _ -> isGatewayRunning)
+            _ -> gatewayState)
         .runImport();
   }
 

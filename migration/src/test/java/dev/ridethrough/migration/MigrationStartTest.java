@@ -107,6 +107,17 @@ final class MigrationStartTest {
   }
 
   @Test
+  void refusesTheOnlyBrokerIfItsLogHasNoPartition(@TempDir Path directory) throws IOException {
+    KafkaDirectory log = createLog(directory, "");
+    log.requireOtherCopy("a:1,b:1,c:1");
+
+    assertThatThrownBy(() -> log.requireOtherCopy("a:1")).hasMessageContaining("has no partition");
+
+    Files.move(directory.resolve("log"), directory.resolve("old-log"));
+    log.requireOtherCopy("a:1");
+  }
+
+  @Test
   void requiresNoMigrationOfPartitionsThatAMigrationHasDeleted(@TempDir Path directory)
       throws IOException {
     createLogWithoutPartitions(directory).fenceOldRelease();

@@ -71,6 +71,13 @@ final class LogImportCommand implements Runnable {
       description = "Port for the brokers' replies; 0 is any free port.")
   private int transportPort;
 
+  @Option(
+      names = "--stopped-gateways",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Old gateways that this machine cannot reach, and that you have stopped.")
+  private List<Endpoint> stoppedGateways = List.of();
+
   @Mixin private ExternalKafkaOption externalKafka;
 
   @Override
@@ -99,7 +106,8 @@ final class LogImportCommand implements Runnable {
     LogImport.importLog(
         config,
         KafkaClientSettings.fromConnection(Endpoint.joinEndpoints(kafkaServers), kafkaConfigFile),
-        new EndpointSettings(config.bootstrapServers(), externalKafka.listFiles()));
+        new EndpointSettings(config.bootstrapServers(), externalKafka.listFiles()),
+ stoppedGateways);
     System.out.println("The log is imported. Start the gateways and workers.");
   }
 }

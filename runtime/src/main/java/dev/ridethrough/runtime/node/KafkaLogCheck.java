@@ -41,7 +41,7 @@ public final class KafkaLogCheck {
   private static void probeServer(Endpoint server, AtomicBoolean hasResponse) {
     while (!hasResponse.get()) {
       ServerProbe.Protocol protocol = ServerProbe.detectProtocol(server, null);
-      if (protocol == ServerProbe.Protocol.UNKNOWN) {
+      if (protocol == ServerProbe.Protocol.UNKNOWN || protocol == ServerProbe.Protocol.NONE) {
         LockSupport.parkNanos(PROBE_INTERVAL.toNanos());
       } else if (!hasResponse.getAndSet(true) && protocol == ServerProbe.Protocol.KAFKA) {
         ProcessExit.haltAfterFailure(createRefusal(server));

@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.node;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.net.ConnectException;
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.security.Credentials;
 import java.io.DataInputStream;
@@ -25,6 +26,8 @@ public final class ServerProbe {
   public enum Protocol {
     HTTP,
     KAFKA,
+    /** The machine has refused the connection, so nothing listens on the port. */
+    NONE,
     /** The server is unreachable, or has not answered in either protocol. */
     UNKNOWN
   }
@@ -47,6 +50,8 @@ public final class ServerProbe {
         return Protocol.KAFKA;
       }
       return new String(header, US_ASCII).startsWith("HTTP/") ? Protocol.HTTP : Protocol.UNKNOWN;
+    } catch (ConnectException _) {
+      return Protocol.NONE;
     } catch (IOException _) {
       return Protocol.UNKNOWN;
     }
