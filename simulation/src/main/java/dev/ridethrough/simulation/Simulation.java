@@ -54,6 +54,7 @@ public final class Simulation {
   private final int workerCount;
   private final boolean allowsLateness;
   private final boolean hasTables;
+  private final boolean favorsUpdates;
   private final BrokerFleet brokers;
   private final Fleet fleet;
   private final BackupThresholds backupThresholds;
@@ -65,6 +66,7 @@ public final class Simulation {
     allowsLateness = allowsLateness(seed);
     backupThresholds = chooseBackupThresholds(seed);
     hasTables = Math.floorMod(seed, 5) == 3;
+    favorsUpdates = favorsUpdates(seed);
     scheduler = cluster.getScheduler();
     random = scheduler.getRandom().split();
     report = new RunReport(scheduler, trace);
@@ -86,7 +88,7 @@ public final class Simulation {
             : new BrokerFleet(
                 cluster,
                 logKind == LogKind.BROKERS ? Draws.drawElement(random, 1, 3, 3, 3, 3, 3, 4, 5) : 0);
-    fleet = new Fleet(cluster, rackCount, random.nextInt(1, 4), workerCount, backupThresholds);
+    fleet = new Fleet(cluster, rackCount, random.nextInt(1, 4), workerCount, backupThresholds, favorsUpdates);
     report.traceEvent(
         () -> "%s in %d racks, brokers=%s".formatted(fleet.listMachines(), rackCount, brokers));
     cluster.getBroker().addAppendListener(this::traceControlRecord);
@@ -96,6 +98,14 @@ public final class Simulation {
   /** Returns whether the jobs of {@code seed} have an allowed lateness. */
   public static boolean allowsLateness(long seed) {
     return Math.floorMod(seed, 3) == 1;
+  }
+
+  /**
+   * Returns whether the jobs of {@code seed} have split panes, checkpoints, rows behind the
+   * watermark, and updates that replace their queries. The first seeds keep their earlier workload.
+   */
+  public static boolean favorsUpdates(long seed) {
+    return seed >= 2_000 && seed % 13 == 12;
   }
 
   /** Returns whether the production brokers of {@code seed} run in five racks. */
@@ -183,6 +193,7 @@ public final class Simulation {
             backupThresholds.forcesOmission(),
             allowsLateness,
             hasTables,
+            favorsUpdates,
             random);
     report.traceEvent(spec::yaml);
     jobs.add(

@@ -36,6 +36,16 @@ class SimulationTest {
     }
   }
 
+  @Test
+  void keepsPromisesThroughUpdatesOfSplitPanes() {
+    LongStream.range(2_000, 2_200)
+        .filter(Simulation::favorsUpdates)
+        .parallel()
+        .mapToObj(seed -> Simulation.runSeed(seed, LogKind.MODEL, null, null))
+        .toList()
+        .forEach(SimulationTest::assertPassed);
+  }
+
   /** The journal describes how each of these seeds failed. */
   @ParameterizedTest
   @CsvSource({

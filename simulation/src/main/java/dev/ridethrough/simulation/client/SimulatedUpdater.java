@@ -51,7 +51,7 @@ final class SimulatedUpdater {
     this.jobId = jobId;
     this.versionHandler = versionHandler;
     versionsByText.put(setup.spec().yaml(), JobVersion.fromSubmission(setup.spec()));
-    if (random.nextInt(3) == 0) {
+    if (setup.spec().favorsUpdates() || random.nextInt(3) == 0) {
       setup.cluster().getBroker().addAppendListener(this::handleAppend);
       long maxIntervalMillis = Draws.drawElement(random, 300, 3_000, 3_000, 10_000);
       scheduleUpdate(setup.spec().name(), maxIntervalMillis);

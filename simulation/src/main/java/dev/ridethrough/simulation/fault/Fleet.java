@@ -34,11 +34,12 @@ public final class Fleet {
       int rackCount,
       int gatewayCount,
       int workerCount,
-      BackupThresholds backupThresholds) {
+      BackupThresholds backupThresholds,
+      boolean favorsCheckpoints) {
     this.cluster = cluster;
     this.backupThresholds = backupThresholds;
     this.rackCount = rackCount;
-    CheckpointPolicy drawnPolicy = drawCheckpointPolicy(cluster.getScheduler().getRandom());
+    CheckpointPolicy drawnPolicy = drawCheckpointPolicy(favorsCheckpoints, cluster.getScheduler().getRandom());
     checkpointPolicy =
         workerCount <= MAX_DRAWN_POLICY_WORKER_COUNT ? drawnPolicy : CheckpointPolicy.DEFAULT;
     for (int index = 0; index < gatewayCount; index++) {
@@ -90,8 +91,8 @@ public final class Fleet {
   }
 
   /** In half of the seeds, even windows of seconds with a few rows get checkpoints. */
-  private static CheckpointPolicy drawCheckpointPolicy(RandomGenerator random) {
-    return random.nextBoolean()
+  private static CheckpointPolicy drawCheckpointPolicy(boolean favorsCheckpoints, RandomGenerator random) {
+    return !favorsCheckpoints && random.nextBoolean()
         ? CheckpointPolicy.DEFAULT
         : new CheckpointPolicy(
             0,

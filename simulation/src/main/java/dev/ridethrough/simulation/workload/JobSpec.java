@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     this zone, and the windows are hours or days long
  * @param latenessMillis the allowed lateness, or 0
  * @param expiresResults whether the retention of results is shorter than the simulation
+ * @param favorsUpdates whether its panes are split, updates often replace its queries by a hopping
+ *     one, and rows arrive behind the watermark even without lateness
  */
 public record JobSpec(
     String name,
@@ -33,6 +35,7 @@ public record JobSpec(
     boolean expiresResults,
     long latenessMillis,
     boolean hasTables,
+    boolean favorsUpdates,
     boolean hasTextItems,
     int amountScale,
     BigDecimal relativeBudget,
@@ -62,9 +65,10 @@ public record JobSpec(
       boolean favorsOmission,
       boolean allowsLateness,
       boolean hasTables,
+      boolean favorsUpdates,
       RandomGenerator random) {
     boolean bulk = random.nextInt(500) == 0 && workerCount < 10;
-    ZoneId calendarZone = !bulk && random.nextInt(10) == 0 ? WindowShape.drawZone(random) : null;
+    ZoneId calendarZone = !bulk && !favorsUpdates && random.nextInt(10) == 0 ? WindowShape.drawZone(random) : null;
     boolean hasTextItems = random.nextInt(4) == 0;
     int amountScale = random.nextInt(4) == 0 ? 2 : 0;
     int partitionCount = 1 + random.nextInt(2 * workerCount + 2);
@@ -132,6 +136,7 @@ public record JobSpec(
         expiresResults,
         latenessMillis,
         hasTables,
+        favorsUpdates,
         hasTextItems,
         amountScale,
         new BigDecimal(relativePercent).movePointLeft(2),

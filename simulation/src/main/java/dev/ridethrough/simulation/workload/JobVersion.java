@@ -1,5 +1,6 @@
 package dev.ridethrough.simulation.workload;
 
+import java.time.ZoneOffset;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,12 +43,14 @@ public record JobVersion(
   public JobVersion drawUpdate(RandomGenerator random) {
     boolean hasExtra = yaml.contains(EXTRA_COLUMN) || random.nextInt(3) == 0;
     SequencedMap<String, QuerySpec> newQueries = new LinkedHashMap<>(queries);
-    newQueries.keySet().removeIf(_ -> random.nextInt(4) == 0);
+    // A slide that ends no window of any query leaves its later rows on time.
+    boolean replacesQueries = job.favorsUpdates() && random.nextBoolean();
+    newQueries.keySet().removeIf(_ -> replacesQueries || random.nextInt(4) == 0);
     Set<String> discarded = new TreeSet<>(queries.keySet());
-    discarded.removeIf(name -> newQueries.containsKey(name) || random.nextInt(3) > 0);
-    while (newQueries.isEmpty() || (newQueries.size() < MAX_QUERY_COUNT && random.nextBoolean())) {
+    discarded.removeIf(name -> newQueries.containsKey(name) || (!replacesQueries && random.nextInt(3) > 0));
+    while (newQueries.isEmpty() || (!replacesQueries && newQueries.size() < MAX_QUERY_COUNT && random.nextBoolean())) {
       String name = "query_" + random.nextInt(NAME_COUNT);
-      QuerySpec query = drawQuery(hasExtra, random);
+      QuerySpec query = drawQuery(drawWindow(replacesQueries, random), hasExtra, random);
       QuerySpec running = queries.get(name);
       if (running == null || (discarded.contains(name) && !haveSameColumns(query, running))) {
         newQueries.put(name, query);
@@ -67,6 +70,7 @@ public record JobVersion(
     return job.yaml()
             .substring(0, job.yaml().indexOf("queries:\n"))
             .replace("area: INT", "area: INT" + (hasExtra ? EXTRA_COLUMN : ""))
+            .replace("event_time: ts", "event_time: ts" + (hasExtra ? "\n  optional_columns: [extra]" : ""))
             .replaceFirst("error_budget: .*", "error_budget: " + newBudget.formatYaml())
             .replace("retention: 3s", "retention: " + Draws.drawElement(random, "3s", "5s", "1h"))
         + (job.hasTables() && random.nextBoolean() ? TableJoins.SPARE_TABLE : "")
@@ -106,12 +110,16 @@ public record JobVersion(
             "partitions: %d\n  log_partitions: %d".formatted(partitionCount, logPartitionCount));
   }
 
-  private QuerySpec drawQuery(boolean hasExtra, RandomGenerator random) {
-    WindowShape window =
-        job.calendarZone() == null
-            ? WindowShape.drawShape(
-                1_000L * random.nextInt(1, 3), job.favorsApproximation(), random)
-            : WindowShape.drawCalendarShape(job.calendarZone(), random);
+  private WindowShape drawWindow(boolean isHopping, RandomGenerator random) {
+    if (isHopping) {
+      return new WindowShape(1_000L * random.nextInt(4, 10), 1_000, 0, ZoneOffset.UTC);
+    }
+    return job.calendarZone() == null
+        ? WindowShape.drawShape(1_000L * random.nextInt(1, 3), job.favorsApproximation(), random)
+        : WindowShape.drawCalendarShape(job.calendarZone(), random);
+  }
+
+  private QuerySpec drawQuery(WindowShape window, boolean hasExtra, RandomGenerator random) {
     // A copy shares the aggregation of a running query.
     QuerySpec query =
         random.nextInt(3) == 0
