@@ -1,6 +1,7 @@
 # Wrong input that equals valid input
 
 These remain of the [input rules](single-record-input-rules.md). In each, the bytes equal those of input that the manual promises to accept. Refusing both is possible, but breaks that promise.
+The first three cases [have since been fixed](bugs/ambiguous-input-of-earlier-jobs.md) in that way.
 
 ## Day numbers that are whole seconds
 

@@ -1,7 +1,6 @@
 package dev.ridethrough.formats;
 
 import dev.ridethrough.core.block.RowBatch;
-import java.util.function.IntPredicate;
 
 /** Finds the columns that no record of a batch has a key for. */
 final class AbsentColumns {
@@ -22,19 +21,15 @@ final class AbsentColumns {
     absentCounts[column]++;
   }
 
-  boolean isAbsent(int column) {
+  private boolean isAbsent(int column) {
     return recordCount > 0 && absentCounts[column] == recordCount;
   }
 
-  boolean isLargeBatch() {
-    return recordCount >= MIN_LARGE_BATCH_RECORDS;
-  }
-
-  void addWarnings(RowBatch batch, InputSchema schema, IntPredicate mayBeRenamed) {
+  void addWarnings(RowBatch batch, InputSchema schema) {
     for (int column = 0; column < schema.requiredColumnCount(); column++) {
       String name = schema.getColumnName(column);
       if (isAbsent(column)
-          && (isLargeBatch() || mayBeRenamed.test(column))
+          && recordCount >= MIN_LARGE_BATCH_RECORDS
           && !schema.epochs().getLast().optionalColumns().contains(name)
           && batch.getRejectedCount() < batch.getRowCount()) {
         batch.addWarning("no record of the batch has the key " + name + ", so that column is NULL");

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,6 @@ final class BatchBuilder {
   private final InputSchema schema;
   private final SourcePlan source;
   private final AbsentColumns absentColumns;
-  private final Version1KeyRules version1Rules;
   private final ColumnVector[] vectors;
   private final ValueParser[] parsers;
   private final int maxRowCount;
@@ -37,17 +35,17 @@ final class BatchBuilder {
   private final BitSet planRejectedRows = new BitSet();
   private final IntList detailedRows = new IntArrayList();
   private final List<String> messages = new ArrayList<>();
-  private ColumnVector[] omittedVectors = new ColumnVector[0];
+  private int[] omittedColumns = new int[0];
   private int rowCount;
+  private boolean pausesAtAmbiguity;
 
-  /** The last row whose keys are invalid under the parser version of the submission. */
+  /** The last row whose keys are invalid. */
   private int uncountedRow = -1;
 
   BatchBuilder(InputSchema schema, int expectedRowCount) {
     this.schema = schema;
     source = schema.source();
     absentColumns = new AbsentColumns(source.columns().size());
-    version1Rules = new Version1KeyRules(schema);
     List<Column> columns = source.columns();
     maxRowCount = Math.min(MAX_ROW_COUNT, MAX_VALUE_COUNT / columns.size());
     vectors = new ColumnVector[columns.size()];
@@ -66,7 +64,7 @@ final class BatchBuilder {
                   : ValueParser.Rounding.BY_ROW,
               () ->
                   new TimestampParser(
-                      source.textFormat(), schema.isSubmittedWithVersion1(), equivalenceTest));
+                      source.textFormat(), equivalenceTest));
     }
   }
 
@@ -92,11 +90,10 @@ final class BatchBuilder {
 
   /** Makes every row NULL in the optional columns that a header lacks. */
   void setPresentColumns(int[] columns) {
-    omittedVectors =
+    omittedColumns =
         IntStream.range(getRequiredColumnCount(), vectors.length)
             .filter(column -> Arrays.stream(columns).noneMatch(present -> present == column))
-            .mapToObj(column -> vectors[column])
-            .toArray(ColumnVector[]::new);
+            .toArray();
   }
 
   /** Returns the count of finished rows, which is the index of the current row. */
@@ -133,9 +130,9 @@ final class BatchBuilder {
           "the request has more than %d records; split it".formatted(maxRowCount));
     }
     rowCount += (int) addedCount;
-    for (ColumnVector vector : omittedVectors) {
-      while (vector.getRowCount() < rowCount) {
-        vector.appendNull();
+    for (int column : omittedColumns) {
+      while (vectors[column].getRowCount() < rowCount) {
+        vectors[column].appendNull();
       }
     }
   }
@@ -157,27 +154,35 @@ final class BatchBuilder {
   }
 
   /**
-   * Rejects the current row, which lacks a column, if the check for the parser version at its event
-   * time returns an error. {@link #finishSparseRow} must follow.
+   * Rejects the current row, which lacks a column, if {@code check} returns an error for the rules
+   * at its event time. {@link #finishSparseRow} must follow.
    */
-  void checkKeys(
-      Supplier<@Nullable String> version1Check,
-      Function<EpochRules, @Nullable String> currentCheck) {
-    EpochRules rules = findRules(rowCount);
-    // Version 1 judges a row by its batch, so it must see the rows of later epochs too.
-    String version1Error = schema.isSubmittedWithVersion1() ? version1Check.get() : null;
-    String error = rules.isVersion1() ? version1Error : currentCheck.apply(rules);
-    if ((schema.isSubmittedWithVersion1() ? version1Error : error) != null) {
-      uncountedRow = rowCount;
-    }
+  void checkKeys(Function<EpochRules, @Nullable String> check) {
+    String error = check.apply(findRules(rowCount));
     if (error != null) {
+      pauseIfUnconfirmed(error);
+      uncountedRow = rowCount;
       rejectRow(rowCount, error);
       planRejectedRows.set(rowCount);
     }
   }
 
-  Version1KeyRules getVersion1Rules() {
-    return version1Rules;
+  /**
+   * Makes a record that the job's earlier release may have accepted throw {@link
+   * SchemaUnavailableException}, for a sender that would not learn of a rejection.
+   */
+  void pauseAtUnconfirmedRules() {
+    pausesAtAmbiguity = schema.hasUnconfirmedRules();
+  }
+
+  private void pauseIfUnconfirmed(String error) {
+    if (pausesAtAmbiguity) {
+      clearRow();
+      throw new SchemaUnavailableException(
+          ("an earlier release may have accepted this message, but %s; to resume, run `job update`"
+                  + " with the settings that it needs, or with none to reject such messages")
+              .formatted(error));
+    }
   }
 
   /** Removes the values of the current row. */
@@ -190,6 +195,11 @@ final class BatchBuilder {
 
   /** Finishes the current row as invalid. */
   void finishInvalidRow(String message) {
+    for (int column = 0; pausesAtAmbiguity && column < parsers.length; column++) {
+      if (parsers[column].getTimestamps().takeAmbiguousTime()) {
+        pauseIfUnconfirmed(message);
+      }
+    }
     rejectRow(rowCount, message);
     clearRow();
     for (ColumnVector vector : vectors) {
@@ -208,19 +218,14 @@ final class BatchBuilder {
 
   RowBatch buildBatch(@Nullable IntFunction<String> originalText) {
     rejectRoundedRows();
+    rejectRowsWithOmittedColumns();
     RowBatch batch = new RowBatch(source, List.of(vectors), originalText);
     for (int index = 0; index < messages.size(); index++) {
       copyRejection(batch, detailedRows.getInt(index), messages.get(index));
     }
     rejectedRows.stream().forEach(row -> copyRejection(batch, row, SUMMARY_MESSAGE));
     batch.rejectUnroutableRows(source);
-    for (int column = 0; column < parsers.length; column++) {
-      if (parsers[column].getTimestamps().hasUnusualNumber()) {
-        Version1TimestampRules.checkColumn(batch, column, schema);
-      }
-    }
-    version1Rules.checkBatch(batch, absentColumns);
-    absentColumns.addWarnings(batch, schema, version1Rules::mayBeRenamed);
+    absentColumns.addWarnings(batch, schema);
     return batch;
   }
 
@@ -247,6 +252,23 @@ final class BatchBuilder {
                 rejectRow(row, rounded.getMessage(row));
                 planRejectedRows.set(row);
               });
+    }
+  }
+
+  private void rejectRowsWithOmittedColumns() {
+    for (int column : omittedColumns) {
+      String name = schema.getColumnName(column);
+      if (schema.epochs().stream().noneMatch(rules -> rules.requiresColumn(column, name))) {
+        continue;
+      }
+      String message =
+          "the header lacks the column %s; add it, or list it in source.optional_columns".formatted(name);
+      for (int row = 0; row < rowCount; row++) {
+        if (!rejectedRows.get(row) && findRules(row).requiresColumn(column, name)) {
+          rejectRow(row, message);
+          planRejectedRows.set(row);
+        }
+      }
     }
   }
 

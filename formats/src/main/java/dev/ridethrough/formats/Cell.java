@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.plan.ColumnType;
-import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 
@@ -66,11 +65,7 @@ final class Cell {
     } catch (InvalidRecordException cause) {
       throw parser.describeError(Long.toString(value), cause.getMessage());
     }
-    // Parser version 1 reads this type as UTC, and the times of a running job must not shift.
-    boolean assumesUtc =
-        builder.getSchema().isSubmittedWithVersion1()
-            && encoding.typeName().equals(TimeEncoding.DEBEZIUM_TIMESTAMP);
-    setTime(millis, encoding.isLocal() && !assumesUtc);
+    setTime(millis, encoding.isLocal());
   }
 
   void setFloat(double value, boolean isSingle) throws InvalidRecordException {
@@ -78,12 +73,7 @@ final class Cell {
   }
 
   void setTime(long epochMillis, boolean isLocal) throws InvalidRecordException {
-    KafkaEndpoint endpoint = builder.getSource().kafka();
-    boolean assumesUtc =
-        endpoint != null
-            && endpoint.requiresTimeZone() == null
-            && builder.getSource().textFormat().timeZone() == null;
-    parser.appendTime(clearValue(), epochMillis, isLocal && !assumesUtc);
+    parser.appendTime(clearValue(), epochMillis, isLocal);
   }
 
   void setBoolean(boolean value) throws InvalidRecordException {

@@ -16,9 +16,10 @@ import java.util.stream.Stream;
  * What a job's queries and settings mean for the validity of the records from an event time on. A
  * later update changes none of it, so a record is as valid at a retry as at its first attempt.
  *
- * @param alwaysReadColumns the source columns that a query has read ever since the submission. So
- *     no update makes a column required.
- * @param optionalColumns those in {@code source.optional_columns}
+ * @param alwaysReadColumns the source columns that a query reads throughout the epoch. Before the
+ *     current parser version, only those that one has read ever since the submission.
+ * @param optionalColumns those in {@code source.optional_columns}. Parser version 1 lacked that
+ *     setting, so its epochs follow the current list.
  * @param readsEventTime whether a query uses the event time for more than its window
  */
 public record EpochRules(
@@ -35,7 +36,7 @@ public record EpochRules(
     for (InputEpoch epoch : plan.history().epochs()) {
       Set<Integer> columns = findReadColumns(plan, epoch.queryIndexes());
       boolean readsEventTime = columns.contains(plan.source().eventTimeIndex());
-      if (!epochs.isEmpty()) {
+      if (!epochs.isEmpty() && epoch.parserVersion() < InputEpoch.CURRENT_PARSER_VERSION) {
         columns.retainAll(epochs.getLast().alwaysReadColumns);
       }
       PaneLayout panes =
@@ -46,7 +47,9 @@ public record EpochRules(
               epoch.fromMillis(),
               epoch.parserVersion(),
               columns,
-              epoch.optionalColumns(),
+              epoch.parserVersion() == InputEpoch.RELEASED_PARSER_VERSION
+                  ? plan.source().optionalColumns()
+                  : epoch.optionalColumns(),
               epoch.listRoundedColumns(plan),
               panes,
               readsEventTime));
@@ -54,8 +57,8 @@ public record EpochRules(
     return epochs;
   }
 
-  boolean isVersion1() {
-    return parserVersion == InputEpoch.RELEASED_PARSER_VERSION;
+  boolean requiresColumn(int column, String name) {
+    return alwaysReadColumns.contains(column) && !optionalColumns.contains(name);
   }
 
   private static Set<Integer> findReadColumns(JobPlan plan, List<Integer> queryIndexes) {

@@ -40,7 +40,6 @@ final class JsonRecordParser {
   private final ColumnNames names;
   private final FlatJsonScanner scanner;
   private final boolean readsPayload;
-  private final List<String> undeclaredKeys = new ArrayList<>();
   private final List<String> undeclaredKeysWithValue = new ArrayList<>();
 
   /** The columns below a null, or beyond the end of an array. */
@@ -127,7 +126,6 @@ final class JsonRecordParser {
       builder.finishInvalidRow(error);
     }
     types = ConnectTypes.NONE;
-    undeclaredKeys.clear();
     undeclaredKeysWithValue.clear();
     misplacedColumns.clear();
     nullColumns.clear();
@@ -188,23 +186,19 @@ final class JsonRecordParser {
   }
 
   private void checkKeys() {
-    if (undeclaredKeys.isEmpty() && misplacedColumns.isEmpty()) {
+    if (undeclaredKeysWithValue.isEmpty() && misplacedColumns.isEmpty()) {
       return;
     }
-    BitSet columnsWithoutValue = new BitSet();
+    BitSet absentColumns = new BitSet();
     for (int column = 0; column < builder.getColumnCount(); column++) {
-      columnsWithoutValue.set(column, !builder.hasValue(column));
+      absentColumns.set(column, !builder.hasValue(column));
     }
-    if (columnsWithoutValue.isEmpty()) {
+    if (absentColumns.isEmpty()) {
       return;
     }
-    BitSet absentColumns = (BitSet) columnsWithoutValue.clone();
     absentColumns.andNot(nullColumns);
     RecordKeys keys = new RecordKeys(absentColumns, undeclaredKeysWithValue, misplacedColumns);
-    RecordKeys version1Keys = new RecordKeys(columnsWithoutValue, undeclaredKeys, misplacedColumns);
-    builder.checkKeys(
-        () -> builder.getVersion1Rules().checkRecord(builder.getRowCount(), version1Keys),
-        rules -> keys.findError(builder.getSource(), rules));
+    builder.checkKeys(        rules -> keys.findError(builder.getSource(), rules));
   }
 
   /** Reads the rest of an object. {@code pathPrefix} is empty, or its path and a dot. */
@@ -258,9 +252,6 @@ final class JsonRecordParser {
     }
     if (token != JsonToken.VALUE_NULL && undeclaredKeysWithValue.size() < MAX_COMPARED_KEYS) {
       undeclaredKeysWithValue.add(path);
-    }
-    if (undeclaredKeys.size() < MAX_COMPARED_KEYS) {
-      undeclaredKeys.add(path);
     }
     for (int depth = token.isStructStart() ? 1 : 0; depth > 0; ) {
       JsonToken nested = parser.nextToken();

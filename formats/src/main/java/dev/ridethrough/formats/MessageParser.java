@@ -68,6 +68,7 @@ public final class MessageParser {
     this.keyColumnName = keyColumnName;
     this.registry = registry;
     builder = new BatchBuilder(schema, expectedCount);
+    builder.pauseAtUnconfirmedRules();
     json = new JsonRecordParser(builder, true);
     textVectors =
         IntStream.range(0, builder.getColumnCount())

@@ -4,10 +4,8 @@ import dev.ridethrough.core.block.ValueRange;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class NumericDates {
   /** Days since 1970 from the year 1997 on, and spreadsheet serials up to the year 2050. */
   private static final ValueRange DAY_COUNT_RANGE = new ValueRange(10_000, 55_000);
-
-  private static final long SECOND_MILLIS = 1_000;
 
   private static final List<CompactFormat> COMPACT_FORMATS =
       List.of(
@@ -49,19 +45,15 @@ final class NumericDates {
 
   /** Returns null if {@code number} is epoch milliseconds without a declared format. */
   static @Nullable String findProblem(long number) {
-    if (DAY_COUNT_RANGE.containsValue(number) && number % SECOND_MILLIS != 0) {
+    if (DAY_COUNT_RANGE.containsValue(number)) {
       return "may be a spreadsheet date serial number or a count of days since 1970; write the time"
           + " in ISO 8601, or set source.timestamp_format to epoch_millis";
     }
-    return findCompactDateProblem(number).orElse(null);
-  }
-
-  /** Returns a problem if all {@code numbers} are dates in one pattern. */
-  static Optional<String> findCompactDateProblem(long... numbers) {
     return COMPACT_FORMATS.stream()
-        .filter(format -> Arrays.stream(numbers).allMatch(format::matchesNumber))
+        .filter(format -> format.matchesNumber(number))
         .map(CompactFormat::pattern)
         .reduce((first, second) -> first + ", " + second)
-        .map("looks like a date; set source.timestamp_format to %s or epoch_millis"::formatted);
+        .map("looks like a date; set source.timestamp_format to %s or epoch_millis"::formatted)
+.orElse(null);
   }
 }

@@ -186,13 +186,12 @@ final class RecordTarget {
     if (keys.absentColumns().isEmpty()) {
       return () -> {};
     }
-    String version1Error = builder.getVersion1Rules().checkWriterSchema(keys);
     IdentityHashMap<EpochRules, @Nullable String> errorsByEpoch = new IdentityHashMap<>();
     builder
         .getSchema()
         .epochs()
         .forEach(rules -> errorsByEpoch.put(rules, keys.findError(builder.getSource(), rules)));
-    return () -> builder.checkKeys(() -> version1Error, errorsByEpoch::get);
+    return () -> builder.checkKeys(errorsByEpoch::get);
   }
 
   /** Removes the values of the columns at and below {@code path}. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param isLocal whether the type has no time zone
  */
 public record TimeEncoding(String typeName, @Nullable TimeUnit unit, boolean isLocal) {
-  static final String DEBEZIUM_TIMESTAMP = "io.debezium.time.Timestamp";
+  private static final String DEBEZIUM_TIMESTAMP = "io.debezium.time.Timestamp";
 
   /** Returns null unless Avro's {@code logicalType} is temporal. */
   static @Nullable TimeEncoding fromLogicalType(String name) {

@@ -75,21 +75,22 @@ final class TimestampParser {
 
   private final boolean isYearDayFormat;
 
-  private final boolean isVersion1;
+  /** Literal text that may name a time zone. Only the pattern of an earlier release has one. */
+  private final @Nullable String ambiguousLiteral;
+
   private final BiPredicate<Long, Long> equivalenceTest;
   private final long millisPerUnit;
-  private boolean hasUnusualNumber;
+  private boolean hasAmbiguousTime;
 
   TimestampParser(TextFormat format) {
-    this(format, false, (_, _) -> false);
+    this(format, (_, _) -> false);
   }
 
   /**
    * {@code equivalenceTest} gets both meanings, in order, of a local time that a clock change skips
    * or repeats. If it passes, the time is the earlier one.
    */
-  TimestampParser(TextFormat format, boolean isVersion1, BiPredicate<Long, Long> equivalenceTest) {
-    this.isVersion1 = isVersion1;
+  TimestampParser(TextFormat format, BiPredicate<Long, Long> equivalenceTest) {
     this.equivalenceTest = equivalenceTest;
     declaredFormat = format.timestampFormat();
     zone = format.timeZone() == null ? null : ZoneId.of(format.timeZone());
@@ -103,9 +104,10 @@ final class TimestampParser {
     String localPattern =
         TimestampPattern.disableLiterals(
             pattern,
-            isVersion1 ? Version1TimestampRules::namesUtc : TimestampPattern::namesOnlyUtc);
+            TimestampPattern::namesOnlyUtc);
     localFormatter =
         localPattern.equals(pattern) ? null : TimestampPattern.createFormatter(localPattern);
+    ambiguousLiteral = TimestampPattern.findAmbiguousLiteral(pattern, format.timeZone()).orElse(null);
     isYearDayFormat = YEAR_DAY_FORMAT.matcher(pattern).find();
   }
 
@@ -129,9 +131,11 @@ final class TimestampParser {
         && position.getIndex() == text.length();
   }
 
-  /** Returns whether parser version 1 has read a number that may be a date as milliseconds. */
-  boolean hasUnusualNumber() {
-    return hasUnusualNumber;
+  /** Returns whether, since the last call, it has refused a time that an earlier release read. */
+  boolean takeAmbiguousTime() {
+    boolean hadAmbiguousTime = hasAmbiguousTime;
+    hasAmbiguousTime = false;
+    return hadAmbiguousTime;
   }
 
   /** Returns a range of numbers that are valid epoch milliseconds as they are. */
@@ -150,7 +154,6 @@ final class TimestampParser {
   }
 
   long scaleEpochNumber(long number) {
-    recordNumber(number);
     return number * millisPerUnit;
   }
 
@@ -179,7 +182,7 @@ final class TimestampParser {
   /** Converts a time without an offset in the declared zone. */
   long convertLocalMillis(long localMillis) throws InvalidRecordException {
     if (zone == null) {
-      throw new InvalidRecordException(
+      throw createAmbiguity(
           "is of a type without a time zone; use a type with one, or set source.time_zone, such as"
               + " UTC");
     }
@@ -213,11 +216,12 @@ final class TimestampParser {
   }
 
   private @Nullable String findDateProblem(long number) {
-    return declaredFormat != null || isVersion1 ? null : NumericDates.findProblem(number);
+    return declaredFormat != null ? null : NumericDates.findProblem(number);
   }
 
-  private void recordNumber(long number) {
-    hasUnusualNumber |= isVersion1 && declaredFormat == null && !USUAL_MILLIS.containsValue(number);
+  private InvalidRecordException createAmbiguity(String problem) {
+    hasAmbiguousTime = true;
+    return new InvalidRecordException(problem);
   }
 
   private long convertEpochNumber(BigDecimal number) throws InvalidRecordException {
@@ -250,9 +254,8 @@ final class TimestampParser {
     }
     String dateProblem = findDateProblem(number.longValue());
     if (dateProblem != null) {
-      throw new InvalidRecordException(dateProblem);
+      throw createAmbiguity(dateProblem);
     }
-    recordNumber(number.longValue());
     NumberConverter.checkFloatingInteger(number);
     return checkRange(millis.setScale(0, RoundingMode.FLOOR).longValueExact());
   }
@@ -288,6 +291,13 @@ final class TimestampParser {
       Optional<String> name =
           zoneFields.stream().flatMap(field -> field.findName(text).stream()).findFirst();
       return ZoneNames.resolveName(name.orElse(parsedZone.getId()), localTime, parsedZone, zone);
+    }
+    if (ambiguousLiteral != null) {
+      throw createAmbiguity(
+          ("has the literal text %s, which may name a time zone; read it with the letters XXX, O or z"
+                  + " in source.timestamp_format, or set source.time_zone to the fixed offset that"
+                  + " it means, such as UTC")
+              .formatted(ambiguousLiteral.strip()));
     }
     // A literal in an optional section may be absent from the text.
     if (localFormatter != null && !matchesText(localFormatter, text)) {

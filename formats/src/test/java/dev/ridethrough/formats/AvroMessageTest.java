@@ -357,15 +357,6 @@ class AvroMessageTest {
   }
 
   @Test
-  void acceptsALocalTimestampInAnEarlierReleasesJobWithoutAZone() {
-    byte[] stored =
-        JsonCodec.encodeValue(1, Map.of("topic", "input", "schemaRegistry", "http://registry"));
-    assertThat(listValidRows(parseLocalTimestamp(stored)))
-        .map(row -> row.get(1))
-        .containsExactly(TIME_MILLIS);
-  }
-
-  @Test
   void guessesNoZoneForALocalTimestamp() {
     var endpoint = new KafkaEndpoint("input", null, null, null, "http://registry");
     assertThat(listValidRows(parseLocalTimestamp(JsonCodec.encodeValue(1, endpoint)))).isEmpty();
@@ -379,27 +370,20 @@ class AvroMessageTest {
     InputSchema columns =
         createSchema(List.of(), "id BIGINT", "ts TIMESTAMP", "wh BIGINT", "import_wh BIGINT");
     InputSchema schema =
-        new InputSchema(
-            columns.source(),
-            10_000,
-            List.of(List.of(2), List.of(3)),
-            3,
-            TestSources.createSchema(columns.source(), 1, 10_000, List.of()).epochs());
+        TestSources.createSchema(columns.source(), 2, 10_000, List.of(3));
 
     assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L, 6L))))
         .containsExactly(Arrays.asList(7L, TIME_MILLIS, null, 5L));
   }
 
   @ParameterizedTest
-  @CsvSource({"1, voltage_class, 1", "1, volt_age, 0", "2, voltage_class, 0"})
-  void acceptsAnUnrelatedFieldBesideAnAbsentColumnOnlyUnderParserVersion1(
-      int parserVersion, String field, int expectedRowCount) {
+  @CsvSource({"voltage_class", "volt_age"})
+  void rejectsAnyFieldBesideAnAbsentColumn(String field) {
     WriterSchema.Avro writer = parseSchema("{'name': '%s', 'type': 'long'}".formatted(field));
     var source = createSchema(List.of(), "id BIGINT", "ts TIMESTAMP", "voltage BIGINT").source();
-    InputSchema schema = TestSources.createSchema(source, parserVersion, 10_000, List.of(0, 2));
+    InputSchema schema = TestSources.createSchema(source, 2, 10_000, List.of(0, 2));
 
-    assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L))))
-        .hasSize(expectedRowCount);
+    assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L)))).isEmpty();
   }
 
   private static RowBatch parseLocalTimestamp(byte[] storedEndpoint) {

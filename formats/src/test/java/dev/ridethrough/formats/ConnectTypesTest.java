@@ -1,5 +1,6 @@
 package dev.ridethrough.formats;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.ridethrough.formats.TestSources.TIME_MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,10 +64,13 @@ class ConnectTypesTest {
   }
 
   @Test
-  void keepsUtcForADebeziumTimestampUnderParserVersion1() {
+  void pausesAtADebeziumTimestampWithoutAZoneInAJobOfAnEarlierRelease() {
     parserVersion = 1;
-    parseInEveryFormat("io.debezium.time.Timestamp", TIME_MILLIS)
-        .forEach(batch -> assertValue(batch, TIME_MILLIS));
+    timeZone = null;
+
+    assertThatThrownBy(() -> parseInEveryFormat(DEBEZIUM_TIMESTAMP, TIME_MILLIS))
+        .isInstanceOf(SchemaUnavailableException.class)
+        .hasMessageContainingAll("source.time_zone", "job update");
   }
 
   @Test

@@ -46,7 +46,7 @@ class CsvParserTest {
     "20240229, 20270106, 2",
     "20240229, 20270100, 1",
     "20230229, 20270106, 1",
-    "0, 45000, 0"
+    "0, 60000, 0"
   })
   void rejectsEachEventTimeThatIsACompactDate(long first, long second, int expectedCount) {
     RowBatch batch =

@@ -26,14 +26,6 @@ class MisreadInputTest {
 
   @ParameterizedTest
   @CsvFileSource(resources = "/zone-literals.csv")
-  void keepsTheZoneLiteralsOfParserVersion1(String pattern, String text) throws Exception {
-    var parser =
-        new TimestampParser(new TextFormat(',', pattern, "Europe/Berlin"), true, (_, _) -> false);
-    assertThat(Instant.ofEpochMilli(parser.parseTimestamp(text))).isEqualTo("2026-07-01T12:00:00Z");
-  }
-
-  @ParameterizedTest
-  @CsvFileSource(resources = "/zone-literals.csv")
   @CsvSource(
       quoteCharacter = '~',
       value = {
@@ -41,11 +33,14 @@ class MisreadInputTest {
         "dd/MM/yyyy HH:mm:ss.999'-00:00', 01/07/2026 12:00:00.999-00:00"
       })
   void readsAZoneLiteralUnlessItsPatternIsRefused(String pattern, String text) throws Exception {
-    boolean isRefused = TimestampPattern.findAmbiguousLiteral(pattern, "Europe/Berlin").isPresent();
-    Instant time =
-        Instant.ofEpochMilli(createParser(pattern, "Europe/Berlin").parseTimestamp(text));
+    TimestampParser parser = createParser(pattern, "Europe/Berlin");
 
-    assertThat(isRefused ? "refused" : time.toString()).isIn("refused", "2026-07-01T12:00:00Z");
+    // A submission refuses such a pattern, but the job of an earlier release may have it.
+    if (TimestampPattern.findAmbiguousLiteral(pattern, "Europe/Berlin").isPresent()) {
+      assertThatThrownBy(() -> parser.parseTimestamp(text)).hasMessageContaining("source.time_zone");
+    } else {
+      assertThat(Instant.ofEpochMilli(parser.parseTimestamp(text))).isEqualTo("2026-07-01T12:00:00Z");
+    }
   }
 
   @Test

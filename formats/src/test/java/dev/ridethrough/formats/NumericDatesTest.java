@@ -14,6 +14,8 @@ class NumericDatesTest {
   @CsvSource({
     "46393, spreadsheet",
     "46400, spreadsheet",
+    "46000, spreadsheet",
+    "10000, days since 1970",
     "19919, days since 1970",
     "20270106, yyyyMMdd or",
     "202701061800, yyyyMMddHHmm or",
@@ -29,7 +31,7 @@ class NumericDatesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 5, 9_999, 10_000, 40_000, 59_999, 60_000, 631_152_000_000L})
+  @ValueSource(longs = {0, 5, 9_999, 55_001, 59_999, 60_000, 631_152_000_000L})
   void readsAnyOtherIntegerAsMilliseconds(long number) {
     RowBatch batch = parseAfterUsualTime(number, null);
 

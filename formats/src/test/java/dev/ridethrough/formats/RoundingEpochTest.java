@@ -18,8 +18,6 @@ class RoundingEpochTest {
   private static final InputSchema SCHEMA =
       new InputSchema(
           TestSources.SCHEMA.source(),
-          1_000,
-          List.of(List.of()),
           6,
           List.of(
               createRules(0, List.of()),

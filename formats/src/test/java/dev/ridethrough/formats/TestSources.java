@@ -51,7 +51,7 @@ final class TestSources {
             PaneLayout.fromQueries(paneMillis, List.of()),
             false);
     return new InputSchema(
-        source, paneMillis, List.of(summedColumns), source.columns().size(), List.of(rules));
+        source, source.columns().size(), List.of(rules));
   }
 
   static RowBatch parseBody(InputFormat format, String body) {

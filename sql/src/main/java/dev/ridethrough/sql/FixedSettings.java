@@ -1,5 +1,7 @@
 package dev.ridethrough.sql;
 
+import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.List;
@@ -39,6 +41,31 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
     }
   }
 
+  /**
+   * The running producers lack an added column, and a misspelled key looks the same. So the file
+   * states that it is optional, and a later update makes it required.
+   */
+  private void checkAddedColumns(JobPlan current, SourcePlan source) {
+    boolean hasListedEarlierColumns =
+        current.history().epochs().getLast().parserVersion() == InputEpoch.CURRENT_PARSER_VERSION;
+    List<String> names =
+        source.columns().stream()
+            .skip(hasListedEarlierColumns ? current.source().columns().size() : current.getSubmittedColumnCount())
+            .map(Column::name)
+            .filter(name -> !source.optionalColumns().contains(name))
+            .filter(name -> !current.source().optionalColumns().contains(name))
+            .toList();
+    if (!names.isEmpty()) {
+      throw file.getChild("source")
+          .getChild("columns")
+          .getChild(names.getFirst())
+          .createError(
+              ("list the added columns %s in source.optional_columns; once every producer sends"
+                      + " them, an update that removes them from that list makes them required")
+                  .formatted(names));
+    }
+  }
+
   /** Both plans come from the same planner, so equal settings in other words are equal. */
   void checkSettings(JobPlan current, JobPlan plan) {
     int columnCount = current.source().columns().size();
@@ -53,6 +80,7 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
         plan.recovery().withDelayTarget(null),
         "(backup|replay)\\..*");
     checkEqual(current.lifetime(), plan.lifetime(), "time_to_live|hidden");
+    checkAddedColumns(current, plan.source());
   }
 
   /** The error names the keys that match {@code keyPattern} and differ between the files. */
@@ -90,7 +118,8 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
              + " recovery.delay_target and results, add columns, and change these keys of source:"
              + " watermark_delay, allowed_lateness, revision_interval, producer_timeout,"
              + " partitions, log_partitions, max_log_size, optional_columns, rounded_columns,"
-             + " kafka.compacted, .subject and .unknown_schema. Otherwise, submit the file as a new"
+             + " kafka.compacted, .subject and .unknown_schema. It can also add timestamp_format and"
+             + " time_zone. Otherwise, submit the file as a new"
              + " job under another name")
             .formatted(differences));
   }

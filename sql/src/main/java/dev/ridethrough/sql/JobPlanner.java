@@ -182,7 +182,8 @@ public final class JobPlanner {
             current.resultRetentionMillis(),
             null,
             readLifetime(root).orElse(null))
-        .withSink(current.resultSink(), current.sinkFormat());
+        .withSink(current.resultSink(), current.sinkFormat())
+        .withHistory(current.history());
   }
 
   private static void checkLateness(DefinitionValue source, JobPlan plan) {

@@ -74,6 +74,12 @@ final class SettingChanges {
         JobChange.Kind.INPUT_SETTING,
         "source.rounded_columns",
         plan -> plan.source().textFormat().roundedColumns());
+    compareSetting(
+        "source.timestamp_format",
+        plan -> Objects.toString(plan.source().textFormat().timestampFormat(), DEFAULT_TEXT));
+    compareSetting(
+        "source.time_zone",
+        plan -> Objects.toString(plan.source().textFormat().timeZone(), DEFAULT_TEXT));
     compareSetting("source.partitions", plan -> plan.layout().partitionCount());
     compareSetting(
         JobChange.Kind.INPUT_SETTING,

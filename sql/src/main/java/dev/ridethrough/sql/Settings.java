@@ -167,7 +167,6 @@ public final class Settings {
             .orElse(null),
         start.orElse(null),
         registryUrls.orElse(null),
-        registryUrls.isPresent() ? true : null,
         value.findChild("end").map(end -> readKafkaEnd(end, start)).orElse(null),
         value.findChild("subject").map(Settings::readSubject).orElse(null),
         value.findChild("compacted").map(Settings::readBoolean).orElse(false),

@@ -1,5 +1,6 @@
 package dev.ridethrough.sql;
 
+import java.util.Objects;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
@@ -80,7 +81,8 @@ final class SourceSection {
           "the column is %s, and must be TIMESTAMP".formatted(columns.get(eventTimeIndex).type()));
     }
     TextFormat textFormat = TextFormatSection.readTextFormat(source, columns);
-    if (running == null) {
+    if (running == null
+        || !Objects.equals(textFormat.timestampFormat(), running.textFormat().timestampFormat())) {
       source
           .findChild("timestamp_format")
           .ifPresent(value -> TextFormatSection.checkPattern(value, textFormat));

@@ -44,7 +44,7 @@ class SourceSettingsTest {
   }
 
   private static byte[] removeParserVersions(byte[] json) {
-    return new String(json, UTF_8).replace(",\"parserVersion\":2", "").getBytes(UTF_8);
+    return new String(json, UTF_8).replace(",\"parserVersion\":3", "").getBytes(UTF_8);
   }
 
   @Test
@@ -70,7 +70,6 @@ class SourceSettingsTest {
                 null,
                 null,
                 "http://registry",
-                true,
                 new KafkaEnd(60_000L),
                 "s",
                 true,
@@ -181,7 +180,7 @@ class SourceSettingsTest {
 
     assertThat(applyUpdate(stored, update).history().epochs())
         .extracting(InputEpoch::fromMillis, InputEpoch::parserVersion)
-        .containsExactly(tuple(0L, 1), tuple(BOUNDARY_MILLIS, 2));
+        .containsExactly(tuple(0L, 1), tuple(BOUNDARY_MILLIS, 3));
     assertThat(applyUpdate(stored, removeParserVersions(update)).history().epochs())
         .isEqualTo(stored.history().epochs());
   }

@@ -29,7 +29,9 @@ class StoredPlanFormatTest {
     JobPlan plan = JsonCodec.decodeValue(VERSION, stored, JobPlan.class);
 
     PlanValidator.checkPlan(plan);
-    checkContainsFields(parseJson(JsonCodec.encodeValue(VERSION, plan)), parseJson(stored), name);
+    // Every job now requires a time zone, so no plan has that field.
+    byte[] expected = ((char) VERSION + json.replace(",\"requiresTimeZone\":true", "")).getBytes(UTF_8);
+    checkContainsFields(parseJson(JsonCodec.encodeValue(VERSION, plan)), parseJson(expected), name);
   }
 
   private static JsonNode parseJson(byte[] bytes) {

@@ -53,21 +53,16 @@ class UpdatePlannerTest {
         .containsExactly(0, 1, 0, 2);
   }
 
-  @Test
-  void keepsTheTimeZoneRuleOfAnEarlierReleasesKafkaSource() {
-    text =
-        text.replace(
-            "event_time: ts",
-            "event_time: ts\n  kafka: {topic: input, schema_registry: 'http://registry'}");
-    String stored = new String(JsonCodec.encodeValue(1, JobFiles.planFile(text)), UTF_8);
-    assertThat(stored).contains("requiresTimeZone");
-    plan =
-        JsonCodec.decodeValue(
-            1, stored.replace(",\"requiresTimeZone\":true", "").getBytes(UTF_8), JobPlan.class);
+  @ParameterizedTest
+  @CsvSource({"time_zone, UTC, Europe/Berlin", "timestamp_format, epoch_millis, epoch_seconds"})
+  void addsATimeSettingButNeverChangesOne(String key, String value, String otherValue) {
+    String setting = "event_time: ts\n  %s: %s".formatted(key, value);
 
-    applyUpdate(text.replace("q1:", "renamed:"), 20_000);
-
-    assertThat(plan.source().kafka().requiresTimeZone()).isNull();
+    assertThat(applyUpdate(text.replace("event_time: ts", setting), 20_000))
+        .extracting(JobChange::subject)
+        .containsExactly("source." + key);
+    assertThatThrownBy(() -> applyUpdate(text.replace(value, otherValue), 30_000))
+        .hasMessageContaining("cannot change source." + key);
   }
 
   @Test
@@ -150,7 +145,7 @@ class UpdatePlannerTest {
     applyUpdate(
         JobFileTemplate.formatJobFile(
                 SUMS, FILTERED, SUMS.replace("amount", "tax * 9000000000000000000"))
-            .replace("tag: VARCHAR", "tax: INT, tag: VARCHAR"),
+            .replace("tag: VARCHAR", "tax: INT, tag: VARCHAR").replace("event_time: ts", "event_time: ts\n  optional_columns: [tax]"),
         20_000);
     RowBatch rows =
         RowBatch.fromRows(

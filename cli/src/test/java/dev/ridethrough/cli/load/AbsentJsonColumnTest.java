@@ -1,8 +1,10 @@
 package dev.ridethrough.cli.load;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.formats.SchemaUnavailableException;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
@@ -15,7 +17,6 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,7 +46,8 @@ class AbsentJsonColumnTest {
       String column, String aggregate, int recordCount, String fields, String expectedMessage)
       throws IOException {
     String yaml = formatJobFile(column, aggregate, "");
-    for (JobPlan plan : List.of(TestPlans.planJob(yaml), TestPlans.planVersion1Job(yaml))) {
+    JobPlan earlierPlan = TestPlans.planVersion1Job(yaml);
+    for (JobPlan plan : List.of(TestPlans.planJob(yaml), TestPlans.updateJob(earlierPlan, yaml, yaml, 10_000))) {
       assertRejected(plan, recordCount, fields, column, expectedMessage);
     }
   }
@@ -75,16 +77,12 @@ class AbsentJsonColumnTest {
           m.kw     | SUM("m.kw")               | 1   | "m.kw":7                    | 7 | 0
           a.b.c    | SUM("a.b.c")              | 1   | "A":{"b":{"c":7},"x":[{}]}  | 7 | 0
           m.kw     | SUM("m.kw")               | 1   | "m":null                    |   | 0
-          meter.kw | SUM("meter.kw")           | 1   | "meter":{"volts":230}       |   | 1
           load_kw  | SUM(load_kw)              | 1   | "a":{"load_kw":1},"load_kw":7 | 7 | 0
           load_kw  | SUM(load_kw)              | 99  |                             |   | 0
           load_kw  | SUM(load_kw)              | 100 |                             |   | 1
-          load_kw  | SUM(load_kw)              | 99  | "firmware":3                |   | 1
           load_kw  | SUM(load_kw)              | 100 | "firmware":3,"load_kw":null |   | 0
-          load_kw  | COUNT(load_kw)            | 100 | "firmware":3                |   | 1
-          load_kw  | SUM(COALESCE(load_kw, 0)) | 100 | "firmware":3                |   | 1
           """)
-  void readsPathsAndOptionalKeysUnderParserVersion1(
+  void readsPathsAndAbsentKeysInAJobOfAnEarlierRelease(
       String column,
       String aggregate,
       int recordCount,
@@ -164,39 +162,84 @@ class AbsentJsonColumnTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, '', 1", "2, 'optional_columns: [wh]', 0"})
-  void changesTheRulesOnlyFromTheBoundaryOfAnUpdate(
-      int parserVersion, String sourceKey, int expectedRejectedRow) {
+  @Test
+  void changesTheRulesOnlyFromTheBoundaryOfAnUpdate() {
     String yaml = formatJobFile("wh", "SUM(wh)", "");
-    JobPlan submitted =
-        parserVersion == 1 ? TestPlans.planVersion1Job(yaml) : TestPlans.planJob(yaml);
     JobPlan plan =
         TestPlans.updateJob(
-            submitted, yaml, formatJobFile("wh: BIGINT, added", "SUM(wh)", sourceKey), 10_000);
+            TestPlans.planJob(yaml), yaml, formatJobFile("wh", "SUM(wh)", "optional_columns: [wh]"), 10_000);
 
     RowBatch batch =
         parseMessages(
             List.of("{\"id\":1,\"ts\":9999,\"x\":1}", "{\"id\":1,\"ts\":10000,\"x\":1}"), plan);
 
-    assertThat(batch.listRejections()).map(Rejection::index).containsExactly(expectedRejectedRow);
-    assertThat(batch.getMaxPlanRejectedTimeMillis()).isEqualTo(9_999 + expectedRejectedRow);
+    assertThat(batch.listRejections()).map(Rejection::index).containsExactly(0);
+    assertThat(batch.getMaxPlanRejectedTimeMillis()).isEqualTo(9_999);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"id":1,"ts":5,"energy":1} | optional_columns: [wh]
+          {"id":1,"ts":46000,"wh":1} | timestamp_format: epoch_millis
+          """)
+  void rejectsOrPausesAmbiguousInputOfAnEarlierReleaseUntilAnUpdateStatesTheSetting(
+      String record, String setting) {
+    String yaml = formatJobFile("wh", "SUM(wh)", "").replace("timestamp_format: epoch_millis", "");
+    JobPlan plan = TestPlans.planVersion1Job(yaml);
+    String key = "source." + setting.substring(0, setting.indexOf(':'));
+
+    assertThat(BatchParser.parseBatch("application/x-ndjson", record.getBytes(UTF_8), plan).listRejections())
+        .singleElement()
+        .matches(rejection -> rejection.message().contains(key));
+    assertThatThrownBy(() -> parseMessages(List.of(record), plan))
+        .isInstanceOf(SchemaUnavailableException.class)
+        .hasMessageContaining(key);
+    assertThat(parseMessages(List.of("{"), plan).getRejectedCount()).isOne();
+
+    String updatedYaml = yaml.replace("event_time: ts", "event_time: ts\n  " + setting);
+    JobPlan updated = TestPlans.updateJob(plan, yaml, updatedYaml, 60_000);
+    assertThat(parseMessages(List.of(record), updated).listRejections()).isEmpty();
+    JobPlan confirmed = TestPlans.updateJob(plan, yaml, yaml, 60_000);
+    assertThat(parseMessages(List.of(record), confirmed).getRejectedCount()).isOne();
   }
 
   @Test
-  void requiresNoColumnThatOnlyAnAddedQueryReadsButRejectsItsOtherSpelling() {
+  void requiresAnAddedColumnOnceAnUpdateNoLongerListsItAsOptional() {
+    String yaml = formatJobFile("wh", "SUM(wh)", "");
+    String requiredYaml = formatJobFile("wh: BIGINT, volts", "SUM(volts)", "").replace("totals", "sums");
+    String optionalYaml = requiredYaml.replace("event_time: ts", "event_time: ts\n  optional_columns: [volts]");
+    JobPlan submitted = TestPlans.planJob(yaml);
+    assertThatThrownBy(() -> TestPlans.updateJob(submitted, yaml, requiredYaml, 10_000))
+        .hasMessageContaining("[volts] in source.optional_columns");
+
+    JobPlan plan =
+        TestPlans.updateJob(
+            TestPlans.updateJob(submitted, yaml, optionalYaml, 10_000), optionalYaml, requiredYaml, 20_000);
+
+    List<String> records =
+        List.of("{\"id\":1,\"ts\":19999,\"wh\":1,\"v\":1}", "{\"id\":1,\"ts\":20000,\"wh\":1,\"v\":1}");
+    byte[] csv = "id,ts,wh,v\n1,19999,1,1\n1,20000,1,1\n".getBytes(UTF_8);
+    for (RowBatch batch : List.of(parseMessages(records, plan), BatchParser.parseBatch("text/csv", csv, plan))) {
+      assertThat(batch.listRejections()).map(Rejection::index).containsExactly(1);
+    }
+  }
+
+  @Test
+  void requiresADeclaredColumnThatAnAddedQueryReads() {
     String yaml = formatJobFile("load_kw", "COUNT(*)", "");
     JobPlan plan =
         TestPlans.updateJob(
             TestPlans.planJob(yaml),
             yaml,
             formatJobFile("load_kw", "SUM(load_kw)", "").replace("totals", "sums"),
-            0);
+            10_000);
 
     RowBatch batch =
         parseMessages(
-            List.of("{\"id\":1,\"ts\":50000,\"x\":1}", "{\"id\":1,\"ts\":50000,\"loadKw\":1}"),
-            plan);
+            List.of("{\"id\":1,\"ts\":9999,\"x\":1}", "{\"id\":1,\"ts\":10000,\"x\":1}"), plan);
 
     assertThat(batch.listRejections()).map(Rejection::index).containsExactly(1);
   }
@@ -208,26 +251,10 @@ class AbsentJsonColumnTest {
       assertThat(input.listWarnings()).singleElement().asString().contains("load_kw");
     }
     List<String> records =
-        List.of("{\"id\":1,\"ts\":5,\"kw\":1}\n".repeat(200), "{\"id\":1,\"ts\":5,\"load_kw\":1}");
+        List.of("{\"id\":1,\"ts\":5}\n".repeat(200), "{\"id\":1,\"ts\":5,\"load_kw\":1}");
     try (PreparedInput input = readFile(plan, records)) {
       assertThat(input.getEventTimes().getCount()).isEqualTo(201);
       assertThat(input.listWarnings()).isEmpty();
-    }
-  }
-
-  @Test
-  void reportsRecordsThatAreInvalidOnlyInTheirSortedBatchUnderParserVersion1() throws IOException {
-    List<String> records =
-        IntStream.range(0, 600)
-            .mapToObj(
-                pane ->
-                    "{\"id\":1,\"ts\":%d,\"site\":1%s}"
-                        .formatted(pane * 10_000, pane < 200 || pane >= 550 ? ",\"wh\":1" : ""))
-            .toList();
-    try (PreparedInput input = readFile(planVersion1Job("wh", "SUM(wh)"), records)) {
-      assertThat(input.checkBatches()).isEqualTo(600 - 256);
-      assertThat(input.getInvalidSummary().counts()).containsEntry("invalid", 256L);
-      assertThat(input.getInvalidSummary().examples().getFirst().line()).isEqualTo(257);
     }
   }
 

@@ -88,7 +88,7 @@ class PreparedInputTest {
   void groupsOnlyBatchesOfOnePane() throws Exception {
     StringBuilder text = new StringBuilder("id,ts,note\n");
     for (int id = 0; id < 1200; id++) {
-      text.append("%d,%d,%s\n".formatted(id, id < 900 ? 9_999 : 10_000, "a".repeat(40_000)));
+      text.append("%d,%d,%s\n".formatted(id, id < 900 ? 59_999 : 60_000, "a".repeat(40_000)));
     }
     List<Integer> groupSizes = new ArrayList<>();
     try (PreparedInput input = readFiles(writeFile("a.csv", text.toString()))) {
@@ -150,7 +150,7 @@ class PreparedInputTest {
 
   @Test
   void warnsIfEveryEventTimeIsOnFirstDayOf1970() throws Exception {
-    try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n1,46000,a\n"))) {
+    try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n1,60000,a\n"))) {
       assertThat(input.listWarnings()).singleElement().asString().contains("timestamp_format");
     }
   }

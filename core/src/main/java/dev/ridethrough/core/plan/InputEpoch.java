@@ -31,10 +31,11 @@ public record InputEpoch(
     @Nullable List<String> roundedColumns,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long splitPaneMillis,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionLayout layout) {
-  /** The rules of the plans before format version 4. Their next update replaces them. */
+  /** That of the plans before format version 4, whose releases accepted ambiguous records. */
   public static final int RELEASED_PARSER_VERSION = 1;
 
-  public static final int CURRENT_PARSER_VERSION = 2;
+  /** From version 3 on, a column that only an added query reads may be required. */
+  public static final int CURRENT_PARSER_VERSION = 3;
 
   /** Applies the defaults of the fields that a plan before format version 4 lacks. */
   public InputEpoch {

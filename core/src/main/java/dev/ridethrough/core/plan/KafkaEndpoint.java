@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  *     windows; null selects the default
  * @param start null starts a source at the earliest retained message
  * @param schemaRegistry the comma-separated URLs of the registry of a source's messages, if any
- * @param requiresTimeZone true if an Avro local time needs {@code time_zone}; null without a
- *     registry, and in a job of an earlier release, which reads such a time as UTC
  * @param end null for an unbounded source
  * @param subject the registry subject of a source's messages; null selects {@code TOPIC-value}
  * @param compacted true if the job file declares that the source's offsets may have gaps
@@ -31,7 +29,6 @@ public record KafkaEndpoint(
     @Nullable Long idleTimeoutMillis,
     @Nullable KafkaStart start,
     @Nullable String schemaRegistry,
-    @Nullable Boolean requiresTimeZone,
     @Nullable KafkaEnd end,
     @Nullable String subject,
     Boolean compacted,
@@ -56,7 +53,6 @@ public record KafkaEndpoint(
         idleTimeoutMillis,
         start,
         schemaRegistry,
-        schemaRegistry == null ? null : true,
         null,
         null,
         false,
@@ -77,7 +73,6 @@ public record KafkaEndpoint(
         idleTimeoutMillis,
         start,
         schemaRegistry,
-        requiresTimeZone,
         end,
         updated.subject,
         updated.compacted,
@@ -96,7 +91,6 @@ public record KafkaEndpoint(
         idleTimeoutMillis,
         start,
         schemaRegistry,
-        requiresTimeZone,
         end,
         context + topic + "-key",
         compacted,
@@ -111,7 +105,6 @@ public record KafkaEndpoint(
     return new KafkaEndpoint(
         topicsByQuery.firstEntry().getValue(),
         bootstrapServers,
-        null,
         null,
         null,
         null,

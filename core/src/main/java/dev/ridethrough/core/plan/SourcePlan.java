@@ -126,7 +126,7 @@ public record SourcePlan(
         updated.watermarkDelayMillis,
         updated.producerTimeoutMillis,
         updated.maxLogBytes,
-        textFormat.withRoundedColumns(updated.textFormat.roundedColumns()),
+        textFormat.withUpdatableSettings(updated.textFormat),
         kafka == null || updated.kafka == null ? kafka : kafka.withUpdatableSettings(updated.kafka),
         updated.lateness,
         mode,

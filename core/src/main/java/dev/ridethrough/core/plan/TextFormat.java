@@ -67,15 +67,30 @@ public record TextFormat(
 
   /** Returns this format without the settings of other columns than {@code columns}. */
   TextFormat selectColumns(List<Column> columns) {
-    return withRoundedColumns(
+    return copyFormat(timestampFormat, timeZone,
         columns.stream().map(Column::name).filter(roundedColumns::contains).toList());
   }
 
-  TextFormat withRoundedColumns(List<String> rounded) {
+  /**
+   * An update may state a time setting that is missing or ambiguous. It may change no other, as that
+   * would give the repeat of a stored record another time.
+   */
+  TextFormat withUpdatableSettings(TextFormat updated) {
+    boolean isAmbiguous =
+        timestampFormat != null
+            && TimestampPattern.findAmbiguousLiteral(timestampFormat, timeZone).isPresent();
+    return copyFormat(
+        timestampFormat == null || isAmbiguous ? updated.timestampFormat : timestampFormat,
+        timeZone == null || isAmbiguous ? updated.timeZone : timeZone,
+        updated.roundedColumns);
+  }
+
+  private TextFormat copyFormat(
+      @Nullable String newTimestampFormat, @Nullable String newTimeZone, List<String> rounded) {
     return new TextFormat(
         separator,
-        timestampFormat,
-        timeZone,
+        newTimestampFormat,
+        newTimeZone,
         decimalSeparator,
         eventTimeFields,
         rounded,

@@ -104,6 +104,9 @@ public final class JobOptions {
                 addedColumns.stream()
                     .map(name -> ", " + name + ": INT")
                     .collect(Collectors.joining())));
+    if (!addedColumns.isEmpty()) {
+      allSettings.put("source.optional_columns", addedColumns.toString());
+    }
     allSettings.put("source.partition_key", "meter_id");
     allSettings.put("source.event_time", "ts");
     allSettings.put("source.watermark_delay", "500ms");

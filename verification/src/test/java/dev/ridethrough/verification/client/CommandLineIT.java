@@ -177,13 +177,13 @@ class CommandLineIT {
     Process follower = startCli("results", job, SampleJob.QUERY, "--follow");
     try {
       String input =
-          writeFile("a.json", "[{\"id\":1,\"site\":\"a\",\"ts\":15000,\"amount\":4.25}]");
+          writeFile("a.json", "[{\"id\":1,\"site\":\"a\",\"ts\":75000,\"amount\":4.25}]");
       runIngest(input, "--close-windows").requireSuccess();
       Waits.waitUntil("the window is printed", TIMEOUT, () -> readOutput().contains("4.25  exact"));
     } finally {
       follower.destroyForcibly().waitFor();
     }
-    Commands.Result load = runIngest(writeFile("b.csv", HEADER + "1,a,25000,1\n1,a,15000,1\n"));
+    Commands.Result load = runIngest(writeFile("b.csv", HEADER + "1,a,85000,1\n1,a,75000,1\n"));
     assertThat(load.stdout()).contains("Accepted 1 record", "1 late", "b.csv, line 3");
   }
 

@@ -46,6 +46,8 @@ class JobUpdateIT {
   private final ApiClient otherGateway = cluster.getGateway(1);
   private final String job = SharedCluster.createJobName("update");
   private final String settings = JOB_FILE.formatted(job);
+  private final String taxSettings =
+      settings.replace("event_time: ts", "event_time: ts\n  optional_columns: [tax]");
   private final String totals = formatQuery("totals", "SUM(amount)", 60, "");
 
   @TempDir Path directory;
@@ -79,7 +81,7 @@ class JobUpdateIT {
     String firstBatch = HEADER + formatRow(1, "5") + formatRow(11, "") + formatRow(12, "0");
     String firstReply = postBatch(gateway, 0, firstBatch).requireStatus(422).body();
     String yaml =
-        settings.replace("site: VARCHAR", "tax: INT, site: VARCHAR").replace("1%", "2%")
+        taxSettings.replace("site: VARCHAR", "tax: INT, site: VARCHAR").replace("1%", "2%")
             + totals
             + formatQuery("taxes", "SUM(amount * tax)", 4, "WHERE site <> 'b'")
             + sink.replace("{kafka", "{retention: 2d, kafka")
@@ -176,7 +178,7 @@ class JobUpdateIT {
     gateway.submitJob(settings + totals).requireStatus(201);
     postBatch(gateway, 0, HEADER + formatRow(1, "5")).requireStatus(200);
     gateway
-        .updateJob(job, "", settings.replace("site: VARCHAR", "tax: INT, site: VARCHAR") + totals)
+        .updateJob(job, "", taxSettings.replace("site: VARCHAR", "tax: INT, site: VARCHAR") + totals)
         .requireStatus(200);
 
     gateway
@@ -237,7 +239,7 @@ class JobUpdateIT {
     String file = Files.writeString(directory.resolve("a.csv"), HEADER + rows).toString();
     runCli("ingest", job, file, "--state-dir=" + directory.resolve("first")).requireSuccess();
     String yaml =
-        settings.replace("amount: INT", "amount: INT, tax: INT")
+        taxSettings.replace("amount: INT", "amount: INT, tax: INT")
             + totals
             + formatQuery("seconds", "SUM(tax)", 1, "");
     gateway.updateJob(job, "", yaml).requireStatus(200);
