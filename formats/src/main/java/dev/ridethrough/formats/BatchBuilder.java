@@ -62,9 +62,7 @@ final class BatchBuilder {
                       .allMatch(epoch -> epoch.roundedColumns().contains(column.name()))
                   ? ValueParser.Rounding.ALWAYS
                   : ValueParser.Rounding.BY_ROW,
-              () ->
-                  new TimestampParser(
-                      source.textFormat(), equivalenceTest));
+              () -> new TimestampParser(source.textFormat(), equivalenceTest));
     }
   }
 
@@ -262,7 +260,8 @@ final class BatchBuilder {
         continue;
       }
       String message =
-          "the header lacks the column %s; add it, or list it in source.optional_columns".formatted(name);
+          "the header lacks the column %s; add it, or list it in source.optional_columns"
+              .formatted(name);
       for (int row = 0; row < rowCount; row++) {
         if (!rejectedRows.get(row) && findRules(row).requiresColumn(column, name)) {
           rejectRow(row, message);

@@ -1,31 +1,23 @@
 package dev.ridethrough.formats;
 
-import dev.ridethrough.core.plan.Expression;
-import dev.ridethrough.core.plan.Expression.Operator;
 import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TablePlan;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The parts of a job that decide how its input is parsed.
  *
  * @param requiredColumnCount a header may omit the later columns, which updates have added
  */
-public record InputSchema(
-    SourcePlan source,
-    int requiredColumnCount,
-    List<EpochRules> epochs) {
+public record InputSchema(SourcePlan source, int requiredColumnCount, List<EpochRules> epochs) {
   public static InputSchema fromPlan(JobPlan plan) {
-    return new InputSchema(plan.source(), plan.getSubmittedColumnCount(),
-        EpochRules.listFromPlan(plan));
+    return new InputSchema(
+        plan.source(), plan.getSubmittedColumnCount(), EpochRules.listFromPlan(plan));
   }
 
   /** Returns the schema of a table's rows or, if {@code isKeyOnly}, of their keys. */
@@ -50,8 +42,7 @@ public record InputSchema(
 
   /** {@code updatedSource} has further columns, which are optional. */
   public InputSchema withSource(SourcePlan updatedSource) {
-    return new InputSchema(
-        updatedSource, requiredColumnCount, epochs);
+    return new InputSchema(updatedSource, requiredColumnCount, epochs);
   }
 
   EpochRules findRules(long timeMillis) {

@@ -198,7 +198,7 @@ final class JsonRecordParser {
     }
     absentColumns.andNot(nullColumns);
     RecordKeys keys = new RecordKeys(absentColumns, undeclaredKeysWithValue, misplacedColumns);
-    builder.checkKeys(        rules -> keys.findError(builder.getSource(), rules));
+    builder.checkKeys(rules -> keys.findError(builder.getSource(), rules));
   }
 
   /** Reads the rest of an object. {@code pathPrefix} is empty, or its path and a dot. */

@@ -54,6 +54,6 @@ final class NumericDates {
         .map(CompactFormat::pattern)
         .reduce((first, second) -> first + ", " + second)
         .map("looks like a date; set source.timestamp_format to %s or epoch_millis"::formatted)
-.orElse(null);
+        .orElse(null);
   }
 }

@@ -101,13 +101,11 @@ final class TimestampParser {
             : TimestampPattern.createFormatter(declaredFormat);
     zoneFields = declaredFormat == null ? List.of() : ZoneNames.listFields(declaredFormat);
     String pattern = declaredFormat == null ? "" : declaredFormat;
-    String localPattern =
-        TimestampPattern.disableLiterals(
-            pattern,
-            TimestampPattern::namesOnlyUtc);
+    String localPattern = TimestampPattern.disableLiterals(pattern, TimestampPattern::namesOnlyUtc);
     localFormatter =
         localPattern.equals(pattern) ? null : TimestampPattern.createFormatter(localPattern);
-    ambiguousLiteral = TimestampPattern.findAmbiguousLiteral(pattern, format.timeZone()).orElse(null);
+    ambiguousLiteral =
+        TimestampPattern.findAmbiguousLiteral(pattern, format.timeZone()).orElse(null);
     isYearDayFormat = YEAR_DAY_FORMAT.matcher(pattern).find();
   }
 
@@ -294,9 +292,9 @@ final class TimestampParser {
     }
     if (ambiguousLiteral != null) {
       throw createAmbiguity(
-          ("has the literal text %s, which may name a time zone; read it with the letters XXX, O or z"
-                  + " in source.timestamp_format, or set source.time_zone to the fixed offset that"
-                  + " it means, such as UTC")
+          ("has the literal text %s, which may name a time zone; read it with the letters XXX, O or"
+               + " z in source.timestamp_format, or set source.time_zone to the fixed offset that"
+               + " it means, such as UTC")
               .formatted(ambiguousLiteral.strip()));
     }
     // A literal in an optional section may be absent from the text.

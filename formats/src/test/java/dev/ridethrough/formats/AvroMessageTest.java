@@ -369,8 +369,7 @@ class AvroMessageTest {
             "{'name': 'import_wh', 'type': 'long'}", "{'name': 'export_wh', 'type': 'long'}");
     InputSchema columns =
         createSchema(List.of(), "id BIGINT", "ts TIMESTAMP", "wh BIGINT", "import_wh BIGINT");
-    InputSchema schema =
-        TestSources.createSchema(columns.source(), 2, 10_000, List.of(3));
+    InputSchema schema = TestSources.createSchema(columns.source(), 2, 10_000, List.of(3));
 
     assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L, 6L))))
         .containsExactly(Arrays.asList(7L, TIME_MILLIS, null, 5L));

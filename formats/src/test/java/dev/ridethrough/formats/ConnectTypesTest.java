@@ -1,9 +1,9 @@
 package dev.ridethrough.formats;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.ridethrough.formats.TestSources.TIME_MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;

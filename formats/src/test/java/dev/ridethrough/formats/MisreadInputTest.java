@@ -37,9 +37,11 @@ class MisreadInputTest {
 
     // A submission refuses such a pattern, but the job of an earlier release may have it.
     if (TimestampPattern.findAmbiguousLiteral(pattern, "Europe/Berlin").isPresent()) {
-      assertThatThrownBy(() -> parser.parseTimestamp(text)).hasMessageContaining("source.time_zone");
+      assertThatThrownBy(() -> parser.parseTimestamp(text))
+          .hasMessageContaining("source.time_zone");
     } else {
-      assertThat(Instant.ofEpochMilli(parser.parseTimestamp(text))).isEqualTo("2026-07-01T12:00:00Z");
+      assertThat(Instant.ofEpochMilli(parser.parseTimestamp(text)))
+          .isEqualTo("2026-07-01T12:00:00Z");
     }
   }
 

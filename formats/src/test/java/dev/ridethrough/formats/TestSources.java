@@ -50,8 +50,7 @@ final class TestSources {
             source.textFormat().roundedColumns(),
             PaneLayout.fromQueries(paneMillis, List.of()),
             false);
-    return new InputSchema(
-        source, source.columns().size(), List.of(rules));
+    return new InputSchema(source, source.columns().size(), List.of(rules));
   }
 
   static RowBatch parseBody(InputFormat format, String body) {

@@ -189,10 +189,12 @@ final class KafkaDirectory {
 
   /** Refuses a log without partitions that no other broker can fill. */
   void requireOtherCopy(String bootstrapServers) {
-    if (Files.exists(metaFile) && !isFenced() && Endpoint.parseEndpoints(bootstrapServers).size() == 1) {
+    if (Files.exists(metaFile)
+        && !isFenced()
+        && Endpoint.parseEndpoints(bootstrapServers).size() == 1) {
       throw new ConfigurationException(
-          ("%1$s is the log of the only broker of release 0.1.0, but has no partition; restore them,"
-                  + " or move %1$s elsewhere to start a cluster without jobs")
+          ("%1$s is the log of the only broker of release 0.1.0, but has no partition; restore"
+               + " them, or move %1$s elsewhere to start a cluster without jobs")
               .formatted(directory));
     }
   }

@@ -1,6 +1,5 @@
 package dev.ridethrough.migration;
 
-import java.util.ArrayList;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.log.LogPartition;
@@ -15,6 +14,7 @@ import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import dev.ridethrough.runtime.node.ServerProbe;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,7 +76,10 @@ public final class LogImport {
    * @param stoppedGateways the old gateways that the operator states to be stopped
    */
   public static void importLog(
-      NodeConfig config, KafkaClientSettings kafka, EndpointSettings endpoints, List<Endpoint> stoppedGateways) {
+      NodeConfig config,
+      KafkaClientSettings kafka,
+      EndpointSettings endpoints,
+      List<Endpoint> stoppedGateways) {
     try (KafkaSourceLog source = new KafkaSourceLog(kafka);
         NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.GATEWAY)) {
       runtime.startAgent(() -> 0);
@@ -154,7 +157,7 @@ public final class LogImport {
     if (!unknownAddresses.isEmpty()) {
       throw new ConfigurationException(
           ("this machine cannot tell whether the gateways at %1$s run, and the copy would lack what"
-                  + " they acknowledge; stop them, and repeat the import with --stopped-gateways %1$s")
+               + " they acknowledge; stop them, and repeat the import with --stopped-gateways %1$s")
               .formatted(String.join(",", unknownAddresses)));
     }
   }
@@ -213,7 +216,8 @@ public final class LogImport {
     return switch (ServerProbe.detectProtocol(gateway, config.credentials())) {
       case HTTP -> GatewayState.RUNNING;
       case NONE, KAFKA -> GatewayState.STOPPED;
-      case UNKNOWN -> stoppedGateways.contains(gateway) ? GatewayState.STOPPED : GatewayState.UNKNOWN;
+      case UNKNOWN ->
+          stoppedGateways.contains(gateway) ? GatewayState.STOPPED : GatewayState.UNKNOWN;
     };
   }
 }

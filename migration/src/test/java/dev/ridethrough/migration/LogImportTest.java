@@ -214,10 +214,7 @@ class LogImportTest {
           }
         };
     new LogImport(
-            log,
-            observed,
-            new EndpointSettings("broker.invalid:1", List.of()),
-            _ -> gatewayState)
+            log, observed, new EndpointSettings("broker.invalid:1", List.of()), _ -> gatewayState)
         .runImport();
   }
 

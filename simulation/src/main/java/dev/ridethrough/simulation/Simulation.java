@@ -88,7 +88,9 @@ public final class Simulation {
             : new BrokerFleet(
                 cluster,
                 logKind == LogKind.BROKERS ? Draws.drawElement(random, 1, 3, 3, 3, 3, 3, 4, 5) : 0);
-    fleet = new Fleet(cluster, rackCount, random.nextInt(1, 4), workerCount, backupThresholds, favorsUpdates);
+    fleet =
+        new Fleet(
+            cluster, rackCount, random.nextInt(1, 4), workerCount, backupThresholds, favorsUpdates);
     report.traceEvent(
         () -> "%s in %d racks, brokers=%s".formatted(fleet.listMachines(), rackCount, brokers));
     cluster.getBroker().addAppendListener(this::traceControlRecord);

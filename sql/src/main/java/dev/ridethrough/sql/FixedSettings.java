@@ -1,9 +1,9 @@
 package dev.ridethrough.sql;
 
-import dev.ridethrough.core.plan.SourcePlan;
-import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.SourcePlan;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +50,10 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
         current.history().epochs().getLast().parserVersion() == InputEpoch.CURRENT_PARSER_VERSION;
     List<String> names =
         source.columns().stream()
-            .skip(hasListedEarlierColumns ? current.source().columns().size() : current.getSubmittedColumnCount())
+            .skip(
+                hasListedEarlierColumns
+                    ? current.source().columns().size()
+                    : current.getSubmittedColumnCount())
             .map(Column::name)
             .filter(name -> !source.optionalColumns().contains(name))
             .filter(name -> !current.source().optionalColumns().contains(name))
@@ -118,9 +121,8 @@ record FixedSettings(DefinitionValue currentFile, DefinitionValue file) {
              + " recovery.delay_target and results, add columns, and change these keys of source:"
              + " watermark_delay, allowed_lateness, revision_interval, producer_timeout,"
              + " partitions, log_partitions, max_log_size, optional_columns, rounded_columns,"
-             + " kafka.compacted, .subject and .unknown_schema. It can also add timestamp_format and"
-             + " time_zone. Otherwise, submit the file as a new"
-             + " job under another name")
+             + " kafka.compacted, .subject and .unknown_schema. It can also add timestamp_format"
+             + " and time_zone. Otherwise, submit the file as a new job under another name")
             .formatted(differences));
   }
 

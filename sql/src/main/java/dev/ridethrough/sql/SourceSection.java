@@ -1,6 +1,5 @@
 package dev.ridethrough.sql;
 
-import java.util.Objects;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;

@@ -30,7 +30,8 @@ class StoredPlanFormatTest {
 
     PlanValidator.checkPlan(plan);
     // Every job now requires a time zone, so no plan has that field.
-    byte[] expected = ((char) VERSION + json.replace(",\"requiresTimeZone\":true", "")).getBytes(UTF_8);
+    byte[] expected =
+        ((char) VERSION + json.replace(",\"requiresTimeZone\":true", "")).getBytes(UTF_8);
     checkContainsFields(parseJson(JsonCodec.encodeValue(VERSION, plan)), parseJson(expected), name);
   }
 

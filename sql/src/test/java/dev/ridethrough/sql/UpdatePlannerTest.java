@@ -1,6 +1,5 @@
 package dev.ridethrough.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +9,6 @@ import dev.ridethrough.core.block.EncodedBlock;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.JobChange;
@@ -145,7 +143,8 @@ class UpdatePlannerTest {
     applyUpdate(
         JobFileTemplate.formatJobFile(
                 SUMS, FILTERED, SUMS.replace("amount", "tax * 9000000000000000000"))
-            .replace("tag: VARCHAR", "tax: INT, tag: VARCHAR").replace("event_time: ts", "event_time: ts\n  optional_columns: [tax]"),
+            .replace("tag: VARCHAR", "tax: INT, tag: VARCHAR")
+            .replace("event_time: ts", "event_time: ts\n  optional_columns: [tax]"),
         20_000);
     RowBatch rows =
         RowBatch.fromRows(

@@ -107,7 +107,7 @@ final class LogImportCommand implements Runnable {
         config,
         KafkaClientSettings.fromConnection(Endpoint.joinEndpoints(kafkaServers), kafkaConfigFile),
         new EndpointSettings(config.bootstrapServers(), externalKafka.listFiles()),
- stoppedGateways);
+        stoppedGateways);
     System.out.println("The log is imported. Start the gateways and workers.");
   }
 }

@@ -1,16 +1,16 @@
 package dev.ridethrough.cli.load;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.formats.SchemaUnavailableException;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MessageParser;
+import dev.ridethrough.formats.SchemaUnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +47,8 @@ class AbsentJsonColumnTest {
       throws IOException {
     String yaml = formatJobFile(column, aggregate, "");
     JobPlan earlierPlan = TestPlans.planVersion1Job(yaml);
-    for (JobPlan plan : List.of(TestPlans.planJob(yaml), TestPlans.updateJob(earlierPlan, yaml, yaml, 10_000))) {
+    for (JobPlan plan :
+        List.of(TestPlans.planJob(yaml), TestPlans.updateJob(earlierPlan, yaml, yaml, 10_000))) {
       assertRejected(plan, recordCount, fields, column, expectedMessage);
     }
   }
@@ -167,7 +168,10 @@ class AbsentJsonColumnTest {
     String yaml = formatJobFile("wh", "SUM(wh)", "");
     JobPlan plan =
         TestPlans.updateJob(
-            TestPlans.planJob(yaml), yaml, formatJobFile("wh", "SUM(wh)", "optional_columns: [wh]"), 10_000);
+            TestPlans.planJob(yaml),
+            yaml,
+            formatJobFile("wh", "SUM(wh)", "optional_columns: [wh]"),
+            10_000);
 
     RowBatch batch =
         parseMessages(
@@ -191,7 +195,9 @@ class AbsentJsonColumnTest {
     JobPlan plan = TestPlans.planVersion1Job(yaml);
     String key = "source." + setting.substring(0, setting.indexOf(':'));
 
-    assertThat(BatchParser.parseBatch("application/x-ndjson", record.getBytes(UTF_8), plan).listRejections())
+    assertThat(
+            BatchParser.parseBatch("application/x-ndjson", record.getBytes(UTF_8), plan)
+                .listRejections())
         .singleElement()
         .matches(rejection -> rejection.message().contains(key));
     assertThatThrownBy(() -> parseMessages(List.of(record), plan))
@@ -209,20 +215,27 @@ class AbsentJsonColumnTest {
   @Test
   void requiresAnAddedColumnOnceAnUpdateNoLongerListsItAsOptional() {
     String yaml = formatJobFile("wh", "SUM(wh)", "");
-    String requiredYaml = formatJobFile("wh: BIGINT, volts", "SUM(volts)", "").replace("totals", "sums");
-    String optionalYaml = requiredYaml.replace("event_time: ts", "event_time: ts\n  optional_columns: [volts]");
+    String requiredYaml =
+        formatJobFile("wh: BIGINT, volts", "SUM(volts)", "").replace("totals", "sums");
+    String optionalYaml =
+        requiredYaml.replace("event_time: ts", "event_time: ts\n  optional_columns: [volts]");
     JobPlan submitted = TestPlans.planJob(yaml);
     assertThatThrownBy(() -> TestPlans.updateJob(submitted, yaml, requiredYaml, 10_000))
         .hasMessageContaining("[volts] in source.optional_columns");
 
     JobPlan plan =
         TestPlans.updateJob(
-            TestPlans.updateJob(submitted, yaml, optionalYaml, 10_000), optionalYaml, requiredYaml, 20_000);
+            TestPlans.updateJob(submitted, yaml, optionalYaml, 10_000),
+            optionalYaml,
+            requiredYaml,
+            20_000);
 
     List<String> records =
-        List.of("{\"id\":1,\"ts\":19999,\"wh\":1,\"v\":1}", "{\"id\":1,\"ts\":20000,\"wh\":1,\"v\":1}");
+        List.of(
+            "{\"id\":1,\"ts\":19999,\"wh\":1,\"v\":1}", "{\"id\":1,\"ts\":20000,\"wh\":1,\"v\":1}");
     byte[] csv = "id,ts,wh,v\n1,19999,1,1\n1,20000,1,1\n".getBytes(UTF_8);
-    for (RowBatch batch : List.of(parseMessages(records, plan), BatchParser.parseBatch("text/csv", csv, plan))) {
+    for (RowBatch batch :
+        List.of(parseMessages(records, plan), BatchParser.parseBatch("text/csv", csv, plan))) {
       assertThat(batch.listRejections()).map(Rejection::index).containsExactly(1);
     }
   }

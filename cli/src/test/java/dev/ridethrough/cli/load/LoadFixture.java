@@ -38,7 +38,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Loads input repeatedly into a server that deduplicates batches as a gateway does. */
 abstract class LoadFixture {
-  static final String JOB_FILE = PreparedInputTest.JOB_FILE.replace(", note: VARCHAR", "").replace("event_time: ts", "event_time: ts\n  timestamp_format: epoch_millis");
+  static final String JOB_FILE =
+      PreparedInputTest.JOB_FILE
+          .replace(", note: VARCHAR", "")
+          .replace("event_time: ts", "event_time: ts\n  timestamp_format: epoch_millis");
   static final JobPlan PLAN = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
   static final Path ARROW_FILE =
       Path.of("../formats/src/test/resources/arrow/invalid-values.arrows");

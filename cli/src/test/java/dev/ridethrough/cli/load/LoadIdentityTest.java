@@ -20,7 +20,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** A record with an undeclared key instead of "note" is invalid until that key is a column. */
 class LoadIdentityTest {
   private static final String JOB_FILE =
-      PreparedInputTest.JOB_FILE.replace("COUNT(*)", "COUNT(note)").replace("event_time: ts", "event_time: ts\n  timestamp_format: epoch_millis\n  optional_columns: []");
+      PreparedInputTest.JOB_FILE
+          .replace("COUNT(*)", "COUNT(note)")
+          .replace(
+              "event_time: ts",
+              "event_time: ts\n  timestamp_format: epoch_millis\n  optional_columns: []");
   private static final JobPlan SUBMITTED_PLAN = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
 
   private final List<InputFile> files = new ArrayList<>();
@@ -53,7 +57,10 @@ class LoadIdentityTest {
   }
 
   private void addColumn(String name, long boundaryMillis) {
-    String updatedFile = jobFile.replace("VARCHAR}", "VARCHAR, " + name + ": VARCHAR}").replace("optional_columns: [", "optional_columns: [" + name + ", ");
+    String updatedFile =
+        jobFile
+            .replace("VARCHAR}", "VARCHAR, " + name + ": VARCHAR}")
+            .replace("optional_columns: [", "optional_columns: [" + name + ", ");
     plan =
         UpdatePlanner.planUpdate(jobFile, plan, updatedFile, Set.of())
             .createPlan(plan, new JobUpdate.Position(boundaryMillis, 0, 0, 0));

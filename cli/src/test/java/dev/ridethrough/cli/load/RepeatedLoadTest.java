@@ -316,7 +316,12 @@ class RepeatedLoadTest extends LoadFixture {
   }
 
   private static JobPlan updatePlan(String column, long boundaryMillis) {
-    String text = JOB_FILE.replace("ts: TIMESTAMP", "ts: TIMESTAMP, " + column).replace("event_time: ts", "event_time: ts\n  optional_columns: [%s]".formatted(column.split(":", 2)[0]));
+    String text =
+        JOB_FILE
+            .replace("ts: TIMESTAMP", "ts: TIMESTAMP, " + column)
+            .replace(
+                "event_time: ts",
+                "event_time: ts\n  optional_columns: [%s]".formatted(column.split(":", 2)[0]));
     return UpdatePlanner.planUpdate(JOB_FILE, PLAN, text, Set.of())
         .createPlan(PLAN, new JobUpdate.Position(boundaryMillis, 0, 0, 0));
   }

@@ -2,8 +2,8 @@ package dev.ridethrough.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.sql.ClusterSize;
@@ -22,7 +22,10 @@ final class TestPlans {
     String stored = new String(JsonCodec.encodeValue(1, planJob(yaml)), UTF_8);
     return JsonCodec.decodeValue(
         1,
-        stored.replace("\"parserVersion\":" + InputEpoch.CURRENT_PARSER_VERSION, "\"parserVersion\":1").getBytes(UTF_8),
+        stored
+            .replace(
+                "\"parserVersion\":" + InputEpoch.CURRENT_PARSER_VERSION, "\"parserVersion\":1")
+            .getBytes(UTF_8),
         JobPlan.class);
   }
 

@@ -67,13 +67,15 @@ public record TextFormat(
 
   /** Returns this format without the settings of other columns than {@code columns}. */
   TextFormat selectColumns(List<Column> columns) {
-    return copyFormat(timestampFormat, timeZone,
+    return copyFormat(
+        timestampFormat,
+        timeZone,
         columns.stream().map(Column::name).filter(roundedColumns::contains).toList());
   }
 
   /**
-   * An update may state a time setting that is missing or ambiguous. It may change no other, as that
-   * would give the repeat of a stored record another time.
+   * An update may state a time setting that is missing or ambiguous. It may change no other, as
+   * that would give the repeat of a stored record another time.
    */
   TextFormat withUpdatableSettings(TextFormat updated) {
     boolean isAmbiguous =

@@ -2,11 +2,11 @@ package dev.ridethrough.runtime.node;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.net.ConnectException;
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.security.Credentials;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;

@@ -79,7 +79,8 @@ public final class JobDriver {
   /** Splits the panes of a quarter of the jobs, which the planner does only with longer ones. */
   private JobPlan splitPanes(JobPlan planned) {
     // The text decides, so that the seed keeps its other choices.
-    int choice = Math.floorMod(setup.spec().yaml().hashCode(), setup.spec().favorsUpdates() ? 2 : 8);
+    int choice =
+        Math.floorMod(setup.spec().yaml().hashCode(), setup.spec().favorsUpdates() ? 2 : 8);
     if (choice > 1) {
       return planned;
     }

@@ -39,7 +39,8 @@ public final class Fleet {
     this.cluster = cluster;
     this.backupThresholds = backupThresholds;
     this.rackCount = rackCount;
-    CheckpointPolicy drawnPolicy = drawCheckpointPolicy(favorsCheckpoints, cluster.getScheduler().getRandom());
+    CheckpointPolicy drawnPolicy =
+        drawCheckpointPolicy(favorsCheckpoints, cluster.getScheduler().getRandom());
     checkpointPolicy =
         workerCount <= MAX_DRAWN_POLICY_WORKER_COUNT ? drawnPolicy : CheckpointPolicy.DEFAULT;
     for (int index = 0; index < gatewayCount; index++) {
@@ -91,7 +92,8 @@ public final class Fleet {
   }
 
   /** In half of the seeds, even windows of seconds with a few rows get checkpoints. */
-  private static CheckpointPolicy drawCheckpointPolicy(boolean favorsCheckpoints, RandomGenerator random) {
+  private static CheckpointPolicy drawCheckpointPolicy(
+      boolean favorsCheckpoints, RandomGenerator random) {
     return !favorsCheckpoints && random.nextBoolean()
         ? CheckpointPolicy.DEFAULT
         : new CheckpointPolicy(

@@ -68,7 +68,8 @@ public record JobSpec(
       boolean favorsUpdates,
       RandomGenerator random) {
     boolean bulk = random.nextInt(500) == 0 && workerCount < 10;
-    ZoneId calendarZone = !bulk && !favorsUpdates && random.nextInt(10) == 0 ? WindowShape.drawZone(random) : null;
+    ZoneId calendarZone =
+        !bulk && !favorsUpdates && random.nextInt(10) == 0 ? WindowShape.drawZone(random) : null;
     boolean hasTextItems = random.nextInt(4) == 0;
     int amountScale = random.nextInt(4) == 0 ? 2 : 0;
     int partitionCount = 1 + random.nextInt(2 * workerCount + 2);

@@ -1,7 +1,7 @@
 package dev.ridethrough.simulation.workload;
 
-import java.time.ZoneOffset;
 import java.math.BigDecimal;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,8 +47,10 @@ public record JobVersion(
     boolean replacesQueries = job.favorsUpdates() && random.nextBoolean();
     newQueries.keySet().removeIf(_ -> replacesQueries || random.nextInt(4) == 0);
     Set<String> discarded = new TreeSet<>(queries.keySet());
-    discarded.removeIf(name -> newQueries.containsKey(name) || (!replacesQueries && random.nextInt(3) > 0));
-    while (newQueries.isEmpty() || (!replacesQueries && newQueries.size() < MAX_QUERY_COUNT && random.nextBoolean())) {
+    discarded.removeIf(
+        name -> newQueries.containsKey(name) || (!replacesQueries && random.nextInt(3) > 0));
+    while (newQueries.isEmpty()
+        || (!replacesQueries && newQueries.size() < MAX_QUERY_COUNT && random.nextBoolean())) {
       String name = "query_" + random.nextInt(NAME_COUNT);
       QuerySpec query = drawQuery(drawWindow(replacesQueries, random), hasExtra, random);
       QuerySpec running = queries.get(name);
@@ -70,7 +72,9 @@ public record JobVersion(
     return job.yaml()
             .substring(0, job.yaml().indexOf("queries:\n"))
             .replace("area: INT", "area: INT" + (hasExtra ? EXTRA_COLUMN : ""))
-            .replace("event_time: ts", "event_time: ts" + (hasExtra ? "\n  optional_columns: [extra]" : ""))
+            .replace(
+                "event_time: ts",
+                "event_time: ts" + (hasExtra ? "\n  optional_columns: [extra]" : ""))
             .replaceFirst("error_budget: .*", "error_budget: " + newBudget.formatYaml())
             .replace("retention: 3s", "retention: " + Draws.drawElement(random, "3s", "5s", "1h"))
         + (job.hasTables() && random.nextBoolean() ? TableJoins.SPARE_TABLE : "")

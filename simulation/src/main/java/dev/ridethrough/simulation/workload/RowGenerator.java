@@ -62,7 +62,9 @@ public final class RowGenerator {
             : Draws.drawElement(random, 0.0, 0.0, 0.02, 0.3);
     strayProbability = Draws.drawElement(random, 0.0, 0.01, 0.05);
     lateProbability =
-        job.latenessMillis() == 0 && !job.favorsUpdates() ? 0 : Draws.drawElement(random, 0.003, 0.03, 0.03, 0.4);
+        job.latenessMillis() == 0 && !job.favorsUpdates()
+            ? 0
+            : Draws.drawElement(random, 0.003, 0.03, 0.03, 0.4);
     hasFutureRows = !job.bulk() && random.nextInt(30) == 0;
     maxJitterMillis = unsorted ? 30_000_000 : Draws.drawElement(random, 1, 200, 2_000);
     // Live, a backfill that turns live, a backfill, and a backfill from the epoch.
@@ -133,7 +135,8 @@ public final class RowGenerator {
 
   private long drawTimeMillis() {
     if (lateProbability > 0 && random.nextDouble() < lateProbability) {
-      return getEventTimeMillis() - random.nextLong(job.latenessMillis() * 3 / 2 + (job.favorsUpdates() ? 6_000 : 2_000));
+      return getEventTimeMillis()
+          - random.nextLong(job.latenessMillis() * 3 / 2 + (job.favorsUpdates() ? 6_000 : 2_000));
     }
     if (random.nextDouble() >= strayProbability) {
       return getEventTimeMillis() - random.nextLong(maxJitterMillis);

@@ -178,7 +178,8 @@ class JobUpdateIT {
     gateway.submitJob(settings + totals).requireStatus(201);
     postBatch(gateway, 0, HEADER + formatRow(1, "5")).requireStatus(200);
     gateway
-        .updateJob(job, "", taxSettings.replace("site: VARCHAR", "tax: INT, site: VARCHAR") + totals)
+        .updateJob(
+            job, "", taxSettings.replace("site: VARCHAR", "tax: INT, site: VARCHAR") + totals)
         .requireStatus(200);
 
     gateway

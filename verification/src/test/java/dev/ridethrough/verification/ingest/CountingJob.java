@@ -51,7 +51,8 @@ record CountingJob(ApiClient gateway, String name) implements AutoCloseable {
   /** Updates the job. {@code sourceSettings} are those of its submission. */
   void addColumn(String declaration, String... sourceSettings) {
     String optionalColumns = "optional_columns: [%s]".formatted(declaration.split(":", 2)[0]);
-    String yaml = TEMPLATE.formatted(name, String.join("\n  ", sourceSettings) + "\n  " + optionalColumns);
+    String yaml =
+        TEMPLATE.formatted(name, String.join("\n  ", sourceSettings) + "\n  " + optionalColumns);
     gateway
         .updateJob(name, "", yaml.replace("amount: BIGINT", "amount: BIGINT, " + declaration))
         .requireStatus(200);

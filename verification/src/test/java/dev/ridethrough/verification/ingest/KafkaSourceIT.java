@@ -137,7 +137,8 @@ class KafkaSourceIT {
       String yaml = job.getStatus().get("definition").asString();
       String query = yaml.substring(yaml.indexOf("  totals:")).replace("totals", "taxes");
       String updatedYaml =
-          yaml.replace("ts: TIMESTAMP", "ts: TIMESTAMP, tax: INT").replace("event_time: ts", "event_time: ts\n  optional_columns: [tax]")
+          yaml.replace("ts: TIMESTAMP", "ts: TIMESTAMP, tax: INT")
+                  .replace("event_time: ts", "event_time: ts\n  optional_columns: [tax]")
               + query.replace("SUM(amount)", "SUM(tax * 2)");
       job.gateway().updateJob(job.name(), "", updatedYaml).requireStatus(200);
       long startMillis = HISTORY_MILLIS + CountingJob.WINDOW_MILLIS;
