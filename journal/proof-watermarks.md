@@ -1,8 +1,8 @@
-# Three cases of `late` that no watermark rule can prevent
+# Cases of `late` that no watermark rule can prevent
 
 Each proof gives two runs in which the nodes have received the same bytes at the same times up to a moment. One run requires a close by then, so the other gets it too.
 
-All three assume `allowed_lateness: 0`, the default over HTTP, with which an `exact` result is final. A record for a closed window then cannot be acknowledged, because P1 would require that result to count it.
+All assume `allowed_lateness: 0`, the default over HTTP, with which an `exact` result is final. A record for a closed window then cannot be acknowledged, because P1 would require that result to count it.
 The producer gets 422 with `late`, so no acknowledged record is lost, and no result is wrong. A lateness only moves the limit, since a bounded log must finalize each window at some time.
 
 ## Wrong times in a backfill
@@ -42,8 +42,18 @@ The remaining nodes see a silent producer, and perhaps a silent gateway, in both
 
 This does not cover a gateway that still writes a ledger entry in each `producer_timeout`. That one knows of its waiting requests, and [must keep their holds](bugs/starved-gateway-loses-hold.md).
 
+## A single record between two pauses
+
+A live producer without `Producer-Watermark` pauses, sends one record whose time matches the clock, and pauses again.
+
+- In run A the time is right, and the producer has nothing else to send. Its record closes the windows that it has passed, after some wait `w`.
+- In run B the time is wrong, and older records follow after a pause longer than `w`.
+
+`w` is [up to 1 s after an unusual pause](bugs/single-record-after-stall-ended-hold.md), and 0 for a producer that always pauses that long. A larger `w` delays every result of run A, and only selects another run B.
+A producer prevents run B with `Producer-Watermark`, or by sending the records that it has in one batch.
+
 ## Independent check by a model
 
-All three hold over HTTP, given the documented closing rules. They show that some threshold must exist, and not that it must be two batches or 1 s.
+The first three hold over HTTP, given the documented closing rules. They show that some threshold must exist, and not that it must be two batches or 1 s.
 
 For a Kafka backfill, the first holds only if the older message is not yet in the topic. Otherwise the reader sees an unread backlog, so the runs differ. The reader [scans that backlog](backlog-scan.md) before it closes a window.

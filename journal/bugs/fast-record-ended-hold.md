@@ -9,7 +9,6 @@ It then advanced to the clock, or to the batch's largest time.
 
 **Cost.** A batch of several records now reaches its second-largest time, and no longer its largest. If only its last record is past a window's end, that window closes one batch later.
 
-**Open.** A record that is alone in its batch, and whose wrong time is within 2 s of the clock after a stall, gives the same bytes at the same times as a producer that sends one record every few seconds.
-Without the rule, every window of such a producer would close one record late.
+A record that is alone in its batch, and whose wrong time is within 2 s of the clock, needed [a further fix](single-record-after-stall-ended-hold.md).
 
 **Tests.** `ProducerProgressTest`.

@@ -8,28 +8,50 @@ import org.jspecify.annotations.Nullable;
  * The event time that a stream of batches has reached. A time counts once two records agree on it,
  * within a batch or across consecutive batches, or once the clock agrees with the only record of a
  * real-time stream's batch.
+ *
+ * <p>After a stall, such a record may have a wrong time and precede a backlog. Its time is then
+ * <em>pending</em>: the next batch discards it, or the caller accepts it after a short silence.
  */
 public final class EventTimeTracker {
   /** A stream is real-time while its records arrive within this distance of the clock. */
   private static final long REAL_TIME_LAG_MILLIS = 2_000;
+
+  /** A stall is longer than this, which the default {@code watermark_delay} covers. */
+  private static final long MIN_STALL_MILLIS = 500;
+
+  /** A stall is also this many mean intervals long, which steady random arrivals rarely are. */
+  private static final long MIN_STALL_INTERVAL_COUNT = 10;
+
+  private static final long INTERVAL_SMOOTHING_DIVISOR = 8;
+  private static final long MAX_PENDING_DELAY_MILLIS = 1_000;
 
   private long reachedMillis;
   private long maxInlierTimeMillis;
   private long leadingArrivalMillis;
   private int fingerprint;
 
-  public static EventTimeTracker readFrom(ByteReader reader) {
+  /** The exponential moving average of the time between two batches; 0 before the second batch. */
+  private long meanIntervalMillis;
+
+  private long pendingMillis;
+
+  public static EventTimeTracker readFrom(ByteReader reader, int ledgerVersion) {
     EventTimeTracker tracker = new EventTimeTracker();
     tracker.reachedMillis = reader.readVarLong();
     tracker.maxInlierTimeMillis = reader.readVarLong();
     tracker.leadingArrivalMillis = reader.readVarLong();
     tracker.fingerprint = (int) reader.readSignedVarLong();
+    if (ledgerVersion >= 7) {
+      tracker.meanIntervalMillis = reader.readVarLong();
+      tracker.pendingMillis = reader.readVarLong();
+    }
     return tracker;
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(reachedMillis).writeVarLong(maxInlierTimeMillis);
     writer.writeVarLong(leadingArrivalMillis).writeSignedVarLong(fingerprint);
+    writer.writeVarLong(meanIntervalMillis).writeVarLong(pendingMillis);
   }
 
   /** Adds the next batch; null stands for a batch without rows. */
@@ -42,6 +64,12 @@ public final class EventTimeTracker {
     reachedMillis = Math.max(reachedMillis, summary.computeReachedMillis(maxInlierTimeMillis));
     boolean wasRealTime = arrivedWithin(REAL_TIME_LAG_MILLIS);
     long expectedMillis = clockMillis - Math.max(0, leadingArrivalMillis - maxInlierTimeMillis);
+    long intervalMillis = Math.max(1, clockMillis - leadingArrivalMillis);
+    boolean followsStall = isStall(intervalMillis);
+    if (leadingArrivalMillis > 0) {
+      addInterval(intervalMillis);
+    }
+    pendingMillis = 0;
     maxInlierTimeMillis = summary.maxInlierTimeMillis();
     leadingArrivalMillis = clockMillis;
     fingerprint = summary.fingerprint();
@@ -49,8 +77,38 @@ public final class EventTimeTracker {
     if (summary.secondLargestTimeMillis() == 0
         && wasRealTime
         && arrivedWithin(REAL_TIME_LAG_MILLIS)) {
-      reachedMillis = Math.max(reachedMillis, Math.min(expectedMillis, maxInlierTimeMillis));
+      pendingMillis = Math.min(expectedMillis, maxInlierTimeMillis);
+      if (!followsStall) {
+        acceptPendingTime();
+      }
     }
+  }
+
+  private boolean isStall(long intervalMillis) {
+    return meanIntervalMillis > 0
+        && intervalMillis
+            > Math.max(MIN_STALL_MILLIS, MIN_STALL_INTERVAL_COUNT * meanIntervalMillis);
+  }
+
+  private void addInterval(long intervalMillis) {
+    meanIntervalMillis +=
+        (intervalMillis - meanIntervalMillis)
+            / (meanIntervalMillis == 0 ? 1 : INTERVAL_SMOOTHING_DIVISOR);
+  }
+
+  public boolean hasPendingTime() {
+    return pendingMillis > reachedMillis;
+  }
+
+  /** Returns whether {@code silentMillis} without a batch show that the stream has no backlog. */
+  public boolean isPendingTimeDue(long silentMillis) {
+    return hasPendingTime()
+        && silentMillis >= Math.min(MAX_PENDING_DELAY_MILLIS, (pendingMillis - reachedMillis) / 2);
+  }
+
+  public void acceptPendingTime() {
+    reachedMillis = Math.max(reachedMillis, pendingMillis);
+    pendingMillis = 0;
   }
 
   /** Returns the corroborated time, which is 0 at first and decreases only by a reset. */
@@ -70,6 +128,7 @@ public final class EventTimeTracker {
   /** Discards the reached time after {@code timeMillis}, which came from wrong clocks. */
   public void resetReachedTime(long timeMillis) {
     reachedMillis = timeMillis;
+    pendingMillis = 0;
   }
 
   /** Counts the leading time although no second record agrees with it. */

@@ -144,6 +144,10 @@ final class SourcePartition {
     } else if (isCaughtUp) {
       silentMillis += SourceTopicTime.limitObservedInterval(intervalMillis);
     }
+    // An idle partition has no hold that could cover a backlog.
+    if (idleTime != null || tracker.isPendingTimeDue(silentMillis)) {
+      tracker.acceptPendingTime();
+    }
     backlogLimit.addRead(read, tracker.getReachedMillis(), observation);
     updateReachedTime(observation);
     boolean isIdle =

@@ -65,6 +65,8 @@ final class SourceTopicTime {
         silentMillis = Math.min(silentMillis, report.silentMillis());
       }
     }
+    // The hold of a partition covers its backlog.
+    tracker.acceptPendingTime();
     topicMillis = Math.max(topicMillis, tracker.getReachedMillis());
     backlogReads.removeIf(read -> observedMillis - read.observedMillis >= PARTITION_SKEW_MILLIS);
     // A reader that starts later ignores a backlog that current messages have followed since.

@@ -51,8 +51,8 @@ final class EventTimeProgress {
     this.time = time;
   }
 
-  void readFrom(ByteReader reader) {
-    tracker = EventTimeTracker.readFrom(reader);
+  void readFrom(ByteReader reader, int ledgerVersion) {
+    tracker = EventTimeTracker.readFrom(reader, ledgerVersion);
     confirmedMillis = reader.readVarLong();
     jumpMillis = reader.readVarLong();
     jumpActiveMillis = reader.readVarLong();
@@ -145,6 +145,8 @@ final class EventTimeProgress {
     }
     long previousReachedMillis = tracker.getReachedMillis();
     tracker.addSummary(summary, time.getAppendTimeMillis());
+    // The hold of a producer or a partition covers its backlog.
+    tracker.acceptPendingTime();
     if (tracker.getReachedMillis() > previousReachedMillis) {
       advancingProducer = producer;
     }

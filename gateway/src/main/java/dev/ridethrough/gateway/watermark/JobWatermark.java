@@ -50,8 +50,8 @@ public final class JobWatermark {
     isLive = planSupplier.get().source().mode() == SourceMode.LIVE;
   }
 
-  void readFrom(ByteReader reader) {
-    progress.readFrom(reader);
+  void readFrom(ByteReader reader, int ledgerVersion) {
+    progress.readFrom(reader, ledgerVersion);
     recordActiveMillis = reader.readVarLong();
     forcedMillis = reader.readVarLong();
     isLive = reader.readBoolean();

@@ -89,7 +89,7 @@ public final class ProducerState {
       ByteReader reader, int ledgerVersion, Supplier<SourcePlan> source, LedgerTime time) {
     ProducerState producer =
         new ProducerState(source, time, ProducerKey.readFrom(reader, ledgerVersion), 0);
-    producer.run = SequenceRun.readFrom(reader);
+    producer.run = SequenceRun.readFrom(reader, ledgerVersion);
     producer.origin = WatermarkOrigin.values()[reader.readByte()];
     producer.watermarkMillis = reader.readVarLong();
     producer.renewalActiveMillis = reader.readVarLong();
@@ -169,6 +169,7 @@ public final class ProducerState {
     EventTimeSummary summary = commit.summary();
     boolean hasRows = commit.storedPanes().hasAny();
     boolean hadGap = run.hasGap();
+    boolean hadPendingTime = run.getTracker().hasPendingTime();
     boolean wasTimedOut = isTimedOut();
     long previousReachedMillis = run.getTracker().getReachedMillis();
     boolean isBackfill =
@@ -177,8 +178,14 @@ public final class ProducerState {
             && summary.maxInlierTimeMillis() + source.get().watermarkDelayMillis()
                 < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
     boolean ignoresEventTimes = jobWatermark.requiresDeclaredWatermark();
+    boolean wasHolding = !wasTimedOut && watermarkMillis >= closingMillis;
     updateProgress(headers, commit, ignoresEventTimes ? null : summary, jobWatermark, isBackfill);
-    if (headers.watermarkMillis() == null && hasAdvancedFrom(previousReachedMillis)) {
+    boolean hasPendingTime = run.getTracker().hasPendingTime();
+    if (hasPendingTime && !wasHolding) {
+      acceptPendingTime();
+    }
+    if (headers.watermarkMillis() == null
+        && (hasAdvancedFrom(previousReachedMillis) || (hasPendingTime && !hadPendingTime))) {
       enterState(State.ACTIVE);
     }
     if (ignoresEventTimes && hasRows && !isDeclared()) {
@@ -217,6 +224,11 @@ public final class ProducerState {
    * @param mayDeferRunStart whether no window with rows is due yet
    */
   void checkTimeout(long expiryActiveMillis, boolean mayDeferRunStart) {
+    if (!isTimedOut()
+        && !run.hasGap()
+        && run.getTracker().isPendingTimeDue(time.getActiveMillis() - commitActiveMillis)) {
+      acceptPendingTime();
+    }
     long expiryMillis =
         (isTimedOut() ? time.getActiveMillis() : expiryActiveMillis)
             - getTimeoutMillis(source.get());
@@ -241,6 +253,16 @@ public final class ProducerState {
     }
     if (renewalActiveMillis <= expiryMillis) {
       state = State.TIMED_OUT;
+    }
+  }
+
+  /** The commit that brought the time was the activity, so the timeout does not restart. */
+  private void acceptPendingTime() {
+    run.getTracker().acceptPendingTime();
+    if (!isDeclared()) {
+      long activityMillis = Math.max(renewalActiveMillis, commitActiveMillis);
+      deriveWatermark();
+      renewalActiveMillis = Math.min(renewalActiveMillis, activityMillis);
     }
   }
 

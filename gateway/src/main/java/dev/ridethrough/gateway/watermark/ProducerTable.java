@@ -28,6 +28,7 @@ public final class ProducerTable {
 
   private int activeCount;
   private boolean hasUndecidedRunStart;
+  private boolean hasPendingTime;
 
   /** The active time up to which the current entry ends timeouts; 0 between entries. */
   private long expiryActiveMillis;
@@ -118,11 +119,13 @@ public final class ProducerTable {
     holder = null;
     activeCount = 0;
     hasUndecidedRunStart = false;
+    hasPendingTime = false;
     for (ProducerState producer : producers.values()) {
       addDeclaredWatermark(producer.getDeclaredWatermarkMillis());
       if (!producer.isTimedOut()) {
         activeCount++;
         hasUndecidedRunStart |= producer.getRun().isStartUndecided();
+        hasPendingTime |= producer.getRun().getTracker().hasPendingTime();
         if (producer.getWatermarkMillis() >= closingMillis
             && (holder == null || producer.getWatermarkMillis() < holder.getWatermarkMillis())) {
           holder = producer;
@@ -142,6 +145,10 @@ public final class ProducerTable {
 
   boolean hasUndecidedRunStart() {
     return hasUndecidedRunStart;
+  }
+
+  boolean hasPendingTime() {
+    return hasPendingTime;
   }
 
   /** Returns the number of producers that have not timed out. */

@@ -29,9 +29,9 @@ public final class SequenceRun {
   private long firstSequence = Long.MAX_VALUE;
   private long firstBatchId;
 
-  static SequenceRun readFrom(ByteReader reader) {
+  static SequenceRun readFrom(ByteReader reader, int ledgerVersion) {
     SequenceRun run = new SequenceRun();
-    run.tracker = EventTimeTracker.readFrom(reader);
+    run.tracker = EventTimeTracker.readFrom(reader, ledgerVersion);
     run.nextSequence = reader.readVarLong();
     run.firstSequence = reader.readVarLong();
     run.firstBatchId = reader.readLong();

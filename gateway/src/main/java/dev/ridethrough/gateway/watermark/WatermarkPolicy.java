@@ -63,7 +63,7 @@ public final class WatermarkPolicy {
     decidedMillis = reader.readVarLong();
     closingMillis = reader.readVarLong();
     producers.readFrom(reader, ledgerVersion);
-    watermark.readFrom(reader);
+    watermark.readFrom(reader, ledgerVersion);
     producers.updateHolder(closingMillis);
   }
 
@@ -107,7 +107,9 @@ public final class WatermarkPolicy {
 
   /** Returns whether a timeout of about a second is running, which needs more frequent entries. */
   public boolean hasShortTimeout() {
-    return producers.hasUndecidedRunStart() || watermark.isAwaitingConfirmation();
+    return producers.hasUndecidedRunStart()
+        || producers.hasPendingTime()
+        || watermark.isAwaitingConfirmation();
   }
 
   /** Returns the commands for the end of an entry whose writer's clock is {@code clockMillis}. */

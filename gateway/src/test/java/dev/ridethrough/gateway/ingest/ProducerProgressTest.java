@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What counts as a producer's progress, and how long its hold lasts without any. */
 class ProducerProgressTest {
@@ -190,12 +189,45 @@ class ProducerProgressTest {
     assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1_800, 6_000, 9_500})
+  void keepsHoldOnBacklogThatStartsWithSingleRecordWhoseWrongTimeMatchesClock(long stallMillis) {
+    sendCurrentBatches(1, 0);
+    long backlogMillis = fixture.scheduler.getEpochMillis();
+    fixture.scheduler.runFor(stallMillis);
+    sendCurrentRecord();
+    fixture.scheduler.runFor(700);
+
+    assertThat(fixture.postRows(createNextHeaders(), backlogMillis + 100)).isEmpty();
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "the record is indistinguishable from that of a producer with one record in 6 s",
-      withExceptions = AssertionError.class)
-  void keepsHoldOnBacklogThatStartsWithSingleRecordWhoseWrongTimeMatchesClock() {
-    keepsHoldOnBacklogThatStartsWithRecordOfFastClock(1, 6_000);
+  void closesWindowsShortlyAfterSingleRecordThatEndsStall() {
+    sendCurrentBatches(1, 0);
+    fixture.scheduler.runFor(6_000);
+    long timeMillis = sendCurrentRecord();
+
+    assertThat(fixture.runAndGetSealed(1_400)).isGreaterThan(timeMillis - 1_600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 3_000, 6_000})
+  void closesWindowsAtEachRecordOfSparseProducer(long intervalMillis) {
+    sendCurrentRecord();
+    for (int index = 0; index < 10; index++) {
+      fixture.scheduler.runFor(intervalMillis);
+      long timeMillis = sendCurrentRecord();
+
+      // The job's first jump to the clock takes a second.
+      assertThat(fixture.runAndGetSealed(index == 0 ? 1_400 : 100))
+          .isGreaterThan(timeMillis - 1_600);
+    }
+  }
+
+  private long sendCurrentRecord() {
+    long timeMillis = fixture.scheduler.getEpochMillis();
+    assertThat(fixture.postRows(createNextHeaders(), timeMillis)).isEmpty();
+    return timeMillis;
   }
 
   private void assertHoldOfAdvancingProducer() {

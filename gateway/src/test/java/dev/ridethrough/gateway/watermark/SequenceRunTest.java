@@ -44,7 +44,7 @@ class SequenceRunTest {
       answered.set(sequence);
       ByteWriter snapshot = new ByteWriter();
       run.writeTo(snapshot);
-      run = SequenceRun.readFrom(new ByteReader(snapshot.toByteArray()));
+      run = SequenceRun.readFrom(new ByteReader(snapshot.toByteArray()), 7);
 
       assertThat(run.getNextSequence()).isEqualTo(answered.nextClearBit(0));
       assertThat(run.getTracker().getReachedMillis()).isEqualTo(answered.nextClearBit(0) * 1_000L);

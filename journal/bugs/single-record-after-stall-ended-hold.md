@@ -1,0 +1,26 @@
+# One record after a stall ended a producer's hold
+
+**Found by** the model that fixed [a fast record in a larger batch](fast-record-ended-hold.md), as the rest of that bug.
+A producer stalled for 6 s, and began its backlog with a batch of one record whose wrong time matched the clock. The backlog was `late`.
+
+**Cause.** The clock is the second witness of a single record, so that a sparse producer closes windows without waiting for its next record.
+That producer and the stalled one send the same record at the same time. Their earlier batches differ, but `EventTimeTracker` knew only the last.
+
+| option | verdict |
+| --- | --- |
+| Ignore the clock after any silence of 2 s | A producer with a record every 6 s would close each window 6 s later. |
+| Wait 1 s after any such silence | It would close each window 1 s later. |
+| Ignore the clock after an unusual silence | A bursty producer would wait for its next record, up to `producer_timeout`. |
+| **Wait up to 1 s after an unusual silence** | Chosen. Only it was built. |
+
+**Fix.** The tracker keeps a moving average of the time between batches. After a silence of ten such intervals, and at least 500 ms, a single record's time is pending.
+The next batch decides. Without one, the time counts after half of the advance, and at most 1 s. Kafka partitions follow the same rule.
+
+A producer or partition that held no window gets no wait, so that many of them cannot pass one hold on. The waiting record restarts the producer's timeout.
+
+**Cost.** Two numbers for each producer in the ledger's snapshot (version 7). The windows that a stall has already delayed close up to 1 s later, if one record ends it and no other follows.
+Steady producers, dense or sparse, close windows as before.
+
+**Limit.** A backlog that follows the record by more than that wait is still `late`. [No rule prevents that](../proof-watermarks.md#a-single-record-between-two-pauses).
+
+**Tests.** `ProducerProgressTest`, `StalledPartitionTest`.
