@@ -130,9 +130,8 @@ class OrderedFaultTest {
   /** Returns whether one running voter's disk is known to be bad, and another's may be old. */
   private boolean mustAwaitStoppedVoter() {
     return victim != stoppedMachine
-        && victim.process.getAgent().getDiskState() != DiskState.CURRENT
-        && (!oldDisksByMachine.isEmpty()
-            || victim.process.getAgent().getDiskState() == DiskState.DAMAGED)
+        && List.of(DiskState.EMPTY, DiskState.DAMAGED)
+            .contains(victim.process.getAgent().getDiskState())
         && cluster.machines.stream()
             .anyMatch(
                 machine ->
