@@ -45,14 +45,14 @@ class BacklogPassTest extends WorkerFixture {
             formatJob(
                 "job",
                 2,
-                "  mode: live\n  allowed_lateness: 2h\n  revision_interval: 1s\n"
+                "  mode: live\n  allowed_lateness: 9m\n  revision_interval: 1s\n"
                     + "replay: {max_records_per_second: 50}",
                 formatQuery("", "COUNT(*) AS n", "'2' SECOND")));
     long startMillis = scheduler.getEpochMillis() / 2_000 * 2_000 + 4_000;
     int windowCount = 72;
     for (int window = 0; window < windowCount; window++) {
       long timeMillis = startMillis + window * 2_000L;
-      long key = window / 18;
+      long key = window / 18 % 2;
       scheduler.runFor(timeMillis - scheduler.getEpochMillis());
       ingestRows(job, 500, _ -> List.of(key, 1L, timeMillis));
     }
