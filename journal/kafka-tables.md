@@ -31,6 +31,8 @@ The ledger lists the oldest 32 messages that are not applied, and their count. A
 
 Its batches are the staged parts of [a load](bugs/table-load-order.md), and the first is a marker. A worker deletes at the end the keys that have had no row. Deleting all keys at the marker would give each one a version, about 100 bytes, until its windows are final.
 
+On a shared machine, a reload of 900,000 keys took 6 to 8 s, and joins saw only the old and the new rows. If all of them had changed, the job was suspended on a worker of 512 MiB, and ran on one of 1 GiB.
+
 Applying a reload batch by batch was rejected, because records would join the topic's old rows meanwhile. A table that is not loaded yet does that, as its job has no record.
 
 ## Missed deletions, without a clock

@@ -9,6 +9,8 @@
 
 Letting the highest `valid_from` always win was rejected: it would ignore a correction with an earlier date, which the manual allows.
 
+The first version counted the keys of an abandoned load against the limit of the next, which a run with 1.1M keys showed. Each load is now counted by itself.
+
 **Cost.** Workers hold the encoded rows of a staged load until it ends. Those of an abandoned load stay until the job's tables change again, over 10 minutes later.
 
 **Test.** `TableLoadTest`.

@@ -29,8 +29,8 @@ public final class StagedLoads {
         && countOffsets() + loadsById.size() < MAX_OFFSET_COUNT;
   }
 
-  public boolean hasLoad(int tableIndex) {
-    return loadsById.values().stream().anyMatch(load -> load.tableIndex == tableIndex);
+  public boolean hasLoad(long loadId) {
+    return loadsById.containsKey(loadId);
   }
 
   /** Requires {@link #canAddPart}. Returns the offsets of all parts so far, by shard. */

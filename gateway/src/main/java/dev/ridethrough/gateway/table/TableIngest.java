@@ -80,7 +80,7 @@ public final class TableIngest {
     }
     storeChange(
         change,
-        part != null && part.isAtomic() && !part.isLast(),
+        part != null && part.isAtomic() ? part : null,
         offsets -> new TableCommit(requestId, producer, change.tableIndex(), offsets, null, part),
         () -> reportOutcome(requestId, producer, part, callback),
         callback);
@@ -104,7 +104,7 @@ public final class TableIngest {
     } else {
       storeChange(
           change,
-          false,
+          null,
           commitFactory,
           continuation,
           Callback.of(
@@ -217,10 +217,10 @@ public final class TableIngest {
         : TopicBatch.Outcome.DELAYED;
   }
 
-  /** {@code isStaged} is whether the change applies only with a later part of its load. */
+  /** {@code atomicPart} is null unless the change belongs to an atomic load. */
   private void storeChange(
       TableChange change,
-      boolean isStaged,
+      TableCommit.@Nullable Part atomicPart,
       Function<List<List<Long>>, TableCommit> commitFactory,
       Runnable continuation,
       Callback<?> failureCallback) {
@@ -237,17 +237,18 @@ public final class TableIngest {
             change.tableIndex(), index -> new TableKeyLimit(environment, jobId, ledger, index))
         .admitChange(
             change,
+            atomicPart,
             Callback.of(
                 admitted ->
                     appendChange(
                         change,
                         commitFactory,
                         () -> {
-                          admitted.finishChange(isStaged);
+                          admitted.finishChange();
                           continuation.run();
                         },
                         cause -> {
-                          admitted.finishChange(isStaged);
+                          admitted.finishChange();
                           failureCallback.handleFailure(cause);
                         }),
                 failureCallback::handleFailure));

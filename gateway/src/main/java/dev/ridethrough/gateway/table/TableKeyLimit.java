@@ -19,6 +19,7 @@ import dev.ridethrough.core.table.TableRecord;
 import dev.ridethrough.core.table.TableShards;
 import dev.ridethrough.core.table.TableSink;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
+import dev.ridethrough.gateway.entry.TableCommit;
 import dev.ridethrough.gateway.ledger.LedgerClient;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -29,9 +30,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the changes that would take one table past its limit of keys. While this gateway writes
@@ -60,24 +64,22 @@ final class TableKeyLimit {
   final class Request {
     private final Iterator<byte[]> uncountedRecords;
     private final Callback<Request> callback;
-    private final LongSet addedHashes = new LongOpenHashSet(0);
+    private final LongSet addedHashes;
     private final LongSet removedHashes = new LongOpenHashSet(0);
     private long version;
     private long addedCount;
     private boolean awaitsAdmitted;
 
-    private Request(List<byte[]> records, Callback<Request> callback) {
+    private Request(List<byte[]> records, LongSet addedHashes, Callback<Request> callback) {
+      this.addedHashes = addedHashes;
       this.uncountedRecords = records.iterator();
       this.callback = callback;
       this.version = ledger.getState().getTables().getVersion();
     }
 
     /** Must be called once an admitted change has committed or failed. */
-    void finishChange(boolean isStaged) {
+    void finishChange() {
       version = ledger.getState().getTables().getVersion();
-      if (isStaged) {
-        stagedHashes.addAll(addedHashes);
-      }
     }
   }
 
@@ -113,8 +115,8 @@ final class TableKeyLimit {
   /** The admitted requests that add keys which the reader may lack. */
   private final List<Request> admittedRequests = new ArrayList<>();
 
-  /** The keys of the staged parts that this gateway has admitted. */
-  private final LongSet stagedHashes = new LongOpenHashSet(0);
+  /** By ID of an atomic load, the keys of the parts that this gateway has had. */
+  private final SortedMap<Long, LongSet> hashesByLoad = new TreeMap<>();
 
   private boolean hasCaughtUp;
   private long progressMillis;
@@ -147,11 +149,24 @@ final class TableKeyLimit {
     memory = environment.memory().createReservation("table keys of job=" + plan.name());
   }
 
-  /** Fails with an {@link IngestRefusedException} if the table has no room for {@code change}. */
-  void admitChange(TableChange change, Callback<Request> callback) {
+  /**
+   * Fails with an {@link IngestRefusedException} if the table has no room for {@code change},
+   * together with the earlier parts of its atomic load. An abandoned load takes no room from
+   * another.
+   */
+  void admitChange(
+      TableChange change, TableCommit.@Nullable Part atomicPart, Callback<Request> callback) {
     requestMillis = clock.getMonotonicMillis();
     progressMillis = waitingRequests.isEmpty() ? requestMillis : progressMillis;
-    waitingRequests.add(new Request(change.recordsByShard().get(shard), callback));
+    LongSet addedHashes = new LongOpenHashSet(0);
+    hashesByLoad
+        .keySet()
+        .removeIf(id -> !ledger.getState().getTables().getStagedLoads().hasLoad(id));
+    if (atomicPart != null) {
+      addedHashes = hashesByLoad.getOrDefault(atomicPart.loadId(), addedHashes);
+      hashesByLoad.put(atomicPart.loadId(), addedHashes);
+    }
+    waitingRequests.add(new Request(change.recordsByShard().get(shard), addedHashes, callback));
   }
 
   /** Works for a few milliseconds, and returns 0 if there was no work. */
@@ -161,7 +176,10 @@ final class TableKeyLimit {
     if (workCount > 0) {
       progressMillis = clock.getMonotonicMillis();
       memory.forceResize(
-          (long) KEY_BYTES * (getHashes().size() + stagedHashes.size()) + reader.getPendingBytes());
+          (long) KEY_BYTES
+                  * (getHashes().size()
+                      + hashesByLoad.values().stream().mapToLong(LongSet::size).sum())
+              + reader.getPendingBytes());
     } else if (clock.getMonotonicMillis() - progressMillis >= STALL_TIMEOUT_MILLIS
         && !waitingRequests.isEmpty()) {
       failRequests(
@@ -204,13 +222,8 @@ final class TableKeyLimit {
     if (request.awaitsAdmitted && !admittedRequests.isEmpty()) {
       return false;
     }
-    if (readVersion >= request.version
-        && !ledger.getState().getTables().getStagedLoads().hasLoad(tableIndex)) {
-      stagedHashes.clear();
-    }
     long reservedCount =
         getHashes().size()
-            + stagedHashes.longStream().filter(hash -> !getHashes().contains(hash)).count()
             + admittedRequests.stream().mapToLong(admitted -> admitted.addedCount).sum();
     request.addedCount = request.addedHashes.size();
     // Far below the limit, the changes of other gateways in the last moments do not matter.
@@ -220,11 +233,7 @@ final class TableKeyLimit {
         return false;
       }
       request.addedCount =
-          request
-                  .addedHashes
-                  .longStream()
-                  .filter(hash -> !getHashes().contains(hash) && !stagedHashes.contains(hash))
-                  .count()
+          request.addedHashes.longStream().filter(hash -> !getHashes().contains(hash)).count()
               - request.removedHashes.longStream().filter(getHashes()::contains).count();
       if (request.addedCount > 0 && reservedCount + request.addedCount > maxSampleCount) {
         return refuseUnlessPending(request);

@@ -33,7 +33,7 @@ class TableLoadTest extends GatewayFixture {
       source: {name: events, columns: {id: BIGINT, ts: TIMESTAMP}, partition_key: id, event_time: ts, %s}
       tables:
         items: {columns: {id: BIGINT, since: TIMESTAMP}, primary_key: id, valid_from: since}
-        unused: {columns: {id: BIGINT, since: TIMESTAMP}, primary_key: id}
+        unused: {columns: {code: BIGINT, since: TIMESTAMP}, primary_key: code}
       queries:
         totals:
           sql: >
@@ -87,6 +87,16 @@ class TableLoadTest extends GatewayFixture {
   }
 
   @Test
+  void countsTheKeysOfAllPartsOfALoadButNotThoseOfAnAbandonedOne() {
+    submitTableJob("");
+    commitKeys(0, new TableCommit.Part(1, 0, false, true));
+    assertThatThrownBy(() -> commitKeys(600_000, new TableCommit.Part(1, 1, false, true)))
+        .hasMessageContaining("1,000,000 keys");
+
+    commitKeys(600_000, new TableCommit.Part(2, 0, true, true));
+  }
+
+  @Test
   void holdsAKafkaSourceUntilEachJoinedTableHasHadAWholeLoad() {
     submitTableJob("kafka: {topic: events}");
     assertThat(isSourcePaused()).isTrue();
@@ -134,6 +144,20 @@ class TableLoadTest extends GatewayFixture {
     TableChange change = TableChange.encodeChange(plan, tableIndex, columns, _ -> false);
     this.<Long>callTables(
         process,
+        (tables, callback) ->
+            tables.commitChange(new BatchRequest(null, 0), change, part, callback));
+  }
+
+  /** Writes 600,000 keys to the copied table. */
+  private void commitKeys(long firstKey, TableCommit.Part part) {
+    List<ColumnVector> columns = List.of(createColumn(0, firstKey), createColumn(1, 0));
+    for (long key = firstKey + 1; key < firstKey + 600_000; key++) {
+      columns.getFirst().appendLong(key);
+      columns.getLast().appendLong(0);
+    }
+    TableChange change = TableChange.encodeChange(plan, 1, columns, _ -> false);
+    this.<Long>callTables(
+        first,
         (tables, callback) ->
             tables.commitChange(new BatchRequest(null, 0), change, part, callback));
   }
