@@ -1,5 +1,8 @@
 package dev.ridethrough.simulation.stored;
 
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.gateway.GatewayNode;
+import java.util.function.Consumer;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
@@ -83,6 +86,19 @@ final class RandomUpdateJob {
 
   /** Posts rows after the previous ones, and sometimes rows behind the watermark too. */
   void postRows() {
+    postRows(_ -> {});
+  }
+
+  /** Posts rows beyond the boundary of an update of the budget, which precedes their commit. */
+  void postRowsDuringUpdate() {
+    JobState job = sample.findJob();
+    String text = job.getSourceText().replace("error_budget: 1%", "error_budget: 50%");
+    JobUpdate update = UpdatePlanner.planUpdate(job.getSourceText(), job.getPlan(), text, Set.of());
+    timeMillis += 360 * MINUTE_MILLIS;
+    postRows(node -> node.updateJob(job.getId(), update, Callback.ignoreOutcome()));
+  }
+
+  private void postRows(Consumer<GatewayNode> concurrentCall) {
     timeMillis += random.nextLong(25 * MINUTE_MILLIS);
     long firstMillis = timeMillis - random.nextLong(random.nextBoolean() ? 1 : 100 * MINUTE_MILLIS);
     List<Long> times =
@@ -95,8 +111,10 @@ final class RandomUpdateJob {
     BatchRequest request = new BatchRequest(null, random.nextLong());
     IngestReply reply =
         sample.callGateway(
-            (node, callback) ->
-                node.getIngestService().ingestBatch(job.getId(), request, rows, callback));
+            (node, callback) -> {
+              concurrentCall.accept(node);
+              node.getIngestService().ingestBatch(job.getId(), request, rows, callback);
+            });
     rowTimes.addAll(times.subList(times.size() - reply.acceptedCount(), times.size()));
   }
 

@@ -25,7 +25,7 @@ class UpdateSampleWriterTest {
   private static final Path DIRECTORY = Path.of("src/test/resources/stored-updates");
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("samples.count", 4));
+    return IntStream.iterate(Integer.getInteger("samples.first", 0), seed -> seed + 1).limit(Integer.getInteger("samples.count", 4));
   }
 
   @ParameterizedTest
@@ -55,6 +55,9 @@ class UpdateSampleWriterTest {
         new RandomUpdateJob(sample, random, rowTimes.stream().map(Long::valueOf).toList());
     if (previous == null) {
       job.submitJob();
+      if (seed % 8 == 1) {
+        job.postRowsDuringUpdate();
+      }
       job.updateJob();
     }
     for (int count = random.nextInt(40); count > 0; count--) {
