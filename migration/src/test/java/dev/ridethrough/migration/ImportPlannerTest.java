@@ -26,11 +26,12 @@ class ImportPlannerTest {
 
   ImportPlannerTest() throws IOException {}
 
+  /** Omits the logs that a release of ledger version 6 has continued, as it kept none in Kafka. */
   static List<String> listSamples() throws IOException {
     try (Stream<Path> files = Files.walk(SampleLog.DIRECTORY)) {
       return files
           .map(file -> SampleLog.DIRECTORY.relativize(file).toString())
-          .filter(name -> name.matches("stored-.*/v[1-5](-.*)?/.*\\.txt"))
+          .filter(name -> name.matches("stored-.*/v[1-5](-final|-rejected-v3)?/.*\\.txt"))
           .sorted()
           .toList();
     }

@@ -25,7 +25,8 @@ class UpdateSampleWriterTest {
   private static final Path DIRECTORY = Path.of("src/test/resources/stored-updates");
 
   static IntStream listSeeds() {
-    return IntStream.iterate(Integer.getInteger("samples.first", 0), seed -> seed + 1).limit(Integer.getInteger("samples.count", 4));
+    return IntStream.iterate(Integer.getInteger("samples.first", 0), seed -> seed + 1)
+        .limit(Integer.getInteger("samples.count", 4));
   }
 
   @ParameterizedTest
