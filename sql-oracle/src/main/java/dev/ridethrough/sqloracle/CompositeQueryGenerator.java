@@ -105,7 +105,7 @@ final class CompositeQueryGenerator {
         new SqlText(
             "(SELECT *, %s FROM TABLE(%s) WHERE %s)"
                 .formatted(keys, formatWindow("events", "ts", isInner), filter.subject()),
-            "(SELECT *, %s, %s AS w FROM events WHERE ts >= $START AND ts < $END AND %s)"
+            "(SELECT *, %s, %s AS w FROM events WHERE ts >= $START AND ts < $END AND %s) AS records"
                 .formatted(
                     keys, isInner ? "ts / " + INNER_SECONDS * 1000 : "0 * ts", filter.reference()));
     SqlText number = expressions.generateNumber(0);
@@ -130,7 +130,7 @@ final class CompositeQueryGenerator {
                         ? "TABLE(%s)".formatted(formatWindow(step.name, "window_time", false))
                         : step.name,
                     filter),
-            "(SELECT k0, k1, v0, v1, w AS t, %s AS w FROM %s WHERE %s)"
+            "(SELECT k0, k1, v0, v1, w AS t, %s AS w FROM %s WHERE %s) AS records"
                 .formatted(cascades ? "0 * w" : "w", step.name, filter));
     SqlText value = fromCommon(expressions.selectOption("v0", "v1", "(v0 - v1)"));
     SqlText first =

@@ -12,23 +12,26 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** An in-memory H2 database with a generated job's records. */
+/** A database with a generated job's records, by default H2 in memory. */
 public final class ReferenceEngine implements AutoCloseable {
   private final long seed;
   private final Connection connection;
+  private final UnaryOperator<String> translator;
 
   public ReferenceEngine(GeneratedJob job) throws SQLException {
+    this(job, openH2(), UnaryOperator.identity());
+  }
+
+  /** Uses another database, into whose dialect {@code translator} converts H2's statements. */
+  public ReferenceEngine(GeneratedJob job, Connection connection, UnaryOperator<String> translator)
+      throws SQLException {
     seed = job.seed();
-    connection = DriverManager.getConnection("jdbc:h2:mem:;DATABASE_TO_LOWER=TRUE");
+    this.connection = connection;
+    this.translator = translator;
     try (Statement statement = connection.createStatement()) {
-      statement.execute(
-          "CREATE ALIAS DECIMAL_SQRT FOR '%s.computeSquareRoot'".formatted(getClass().getName()));
-      statement.execute(
-          "CREATE ALIAS EXACT_VALUE FOR '%s.expandDouble'".formatted(getClass().getName()));
-      statement.execute(
-          "CREATE ALIAS NEAREST_DOUBLE FOR '%s.roundToDouble'".formatted(getClass().getName()));
       // Ridethrough computes with INT columns as BIGINT.
       statement.execute(
           "CREATE TABLE events (ts BIGINT, id BIGINT, name VARCHAR, region BIGINT, tag VARCHAR,"
@@ -43,6 +46,18 @@ public final class ReferenceEngine implements AutoCloseable {
         insert.executeUpdate();
       }
     }
+  }
+
+  private static Connection openH2() throws SQLException {
+    Connection connection = DriverManager.getConnection("jdbc:h2:mem:;DATABASE_TO_LOWER=TRUE");
+    String className = ReferenceEngine.class.getName();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE ALIAS DECIMAL_SQRT FOR '%s.computeSquareRoot'".formatted(className));
+      statement.execute("CREATE ALIAS EXACT_VALUE FOR '%s.expandDouble'".formatted(className));
+      statement.execute("CREATE ALIAS NEAREST_DOUBLE FOR '%s.roundToDouble'".formatted(className));
+    }
+    return connection;
   }
 
   /** H2 calls this, because its own SQRT returns a double. */
@@ -61,12 +76,17 @@ public final class ReferenceEngine implements AutoCloseable {
   }
 
   public ExpectedWindow computeWindow(GeneratedQuery query, long startMillis) throws SQLException {
+    return new ExpectedWindow(seed, query, startMillis, listRows(query, startMillis));
+  }
+
+  public List<Map<String, @Nullable Object>> listRows(GeneratedQuery query, long startMillis)
+      throws SQLException {
     List<Map<String, @Nullable Object>> rows = new ArrayList<>();
     try (Statement select = connection.createStatement()) {
       List<String> statements =
           List.of(
-              query
-                  .referenceSql()
+              translator
+                  .apply(query.referenceSql())
                   .replace("$START", Long.toString(startMillis))
                   .replace("$END", Long.toString(startMillis + query.sizeMillis()))
                   .split(";"));
@@ -87,7 +107,7 @@ public final class ReferenceEngine implements AutoCloseable {
         rows.add(row);
       }
     }
-    return new ExpectedWindow(seed, query, startMillis, rows);
+    return rows;
   }
 
   @Override
