@@ -7,11 +7,11 @@
 | option | verdict |
 | --- | --- |
 | Declare nothing | A load that exceeds `max_log_size` would stop. |
-| Stop at a gap in the times | Nights and weekends are gaps too, so it needs a threshold that fits no data. |
+| Stop at a gap of a fixed length | Nights and weekends are gaps too, so no threshold fits all data. |
 | **Leave out the latest records** | Chosen: future ones, and a tenth of the others, up to a million. `watermark_delay` is subtracted too. |
 
 Batches after that limit have no `Producer-Watermark`, so their event times count as progress if the job is live.
 
-**Cost.** The windows of that tenth close with the next load, or with `--close-windows`. More wrong records than that, all in the past, still close windows.
+**Cost.** The windows of that tenth close with the next load, or with `--close-windows`. More wrong records needed [a further fix](ingest-declared-many-wrong-times.md).
 
 **Tests.** `RepeatedLoadTest`.

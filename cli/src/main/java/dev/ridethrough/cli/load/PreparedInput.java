@@ -85,7 +85,7 @@ public final class PreparedInput implements Closeable {
     this.plan = plan;
     validator = new RecordValidator(plan, isDryRun);
     nullColumns = new NullColumns(plan.source());
-    watermark = new LoadWatermark(plan.source().watermarkDelayMillis());
+    watermark = new LoadWatermark(plan.source());
     sorter = new RecordSorter(temporaryDirectory, SORT_MEMORY_BYTES);
     hashes = new RecordHashes(submittedPlan.source(), temporaryDirectory, SORT_MEMORY_BYTES);
   }
@@ -363,7 +363,7 @@ public final class PreparedInput implements Closeable {
         return;
       }
       eventTimes.accept(record.timeMillis());
-      watermark.addRecord(record.timeMillis());
+      watermark.addRecord(record.timeMillis(), record.textLength());
       textByteCount += record.textLength() + 1;
       order.addRecord(record);
       if (keepsRecords) {

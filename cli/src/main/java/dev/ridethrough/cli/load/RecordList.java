@@ -77,6 +77,10 @@ final class RecordList extends AbstractList<FileRecord> implements RandomAccess 
     return textSize - size();
   }
 
+  long getTimeMillis(int index) {
+    return timesMillis.getLong(index);
+  }
+
   @Override
   public boolean add(FileRecord record) {
     timesMillis.add(record.timeMillis());

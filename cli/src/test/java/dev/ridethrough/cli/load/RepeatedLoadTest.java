@@ -258,16 +258,15 @@ class RepeatedLoadTest extends LoadFixture {
     assertThat(watermark).isEqualTo("1970-01-01T00:01:00Z");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "so many records look like later input",
-      withExceptions = AssertionError.class)
-  void declaresNoWatermarkAtWrongTimeOfAFifthOfTheRecords() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {25, 100, 800})
+  void declaresNoWatermarkAtWrongTimeOfManyRecords(int wrongCount) throws IOException {
     plan = TestPlans.planJob(JOB_FILE.replace("source:", "source:\n  mode: backfill"));
 
-    loadFiles(writeCsv("a", "1,2025-07-01T00:00:00Z,\n".repeat(25) + formatRecords(0, 100)));
+    loadFiles(
+        writeCsv("a", "1,2025-07-01T00:00:00Z,\n".repeat(wrongCount) + formatRecords(0, 100)));
 
-    assertThat(String.valueOf(watermark)).doesNotStartWith("2025");
+    assertThat(watermark).startsWith("1970-01-0");
   }
 
   @ParameterizedTest

@@ -1,0 +1,22 @@
+# `ingest` declared the wrong time of many records
+
+**Found by** the model that fixed [a single wrong time](ingest-declared-wrong-time.md), as the rest of that bug. If a fifth of a file's records had a later year, windows closed up to that year, and later loads were `late`.
+
+**Cause.** Only the latest tenth of a load closed nothing.
+
+| option | verdict |
+| --- | --- |
+| Declare a watermark only when the log is nearly full | It is safe for any wrong time, but nearly every load would give no result without `--close-windows`, which needs the admin token. |
+| Stop at a gap longer than the records before it | A load of ten working days would stop at its first night. |
+| **Stop at a gap longer than the whole load would last at its rate so far** | Chosen. Only it was built. |
+
+**Fix.** `LoadWatermark` measures the rate from the record at a twentieth of the load, and looks for the gap from a tenth on, so that a few wrong *earlier* times change nothing.
+A file with 800 wrong and 100 right records now closes no window after the right ones. Four working weeks with nights and weekends close as before.
+
+The records that close nothing stay in the log, so they are now limited to an estimated quarter of `max_log_size`. That also bounds the latest tenth, which could have filled a small log.
+
+**Cost.** After a true gap of that length, windows close with the next load or with `--close-windows`.
+
+**Limit.** Over a tenth of wrong times without such a gap still close windows; see [the proof](../proof-watermarks.md#wrong-times-in-a-loaded-file).
+
+**Tests.** `RepeatedLoadTest`, `LoadWatermarkTest`. Its `stopsBeforeWrongTimesThatDirectlyFollowTheRightOnes` shows the limit.
