@@ -8,6 +8,6 @@
 
 **Fix.** The successor, or the session that first sees the conflict, stores a reservation that no log has. See [the design](../sink-topic-content.md).
 
-**Test.** `SinkTopicTest.marksOnlyTheTopicThatACancelledJobHasWritten`. Still open: the log passes the old position before any session reaches Kafka (`RestoredSinkTest.refusesThePositionOfAnEarlierReleaseThatTheLogHasPassed`).
+**Test.** `SinkTopicTest.marksOnlyTheTopicThatACancelledJobHasWritten`. A log that passes the old position before any session reaches Kafka needed [a further fix](sink-restore-past-old-position.md).
 
 **Cost.** A job's first session in a topic lists the offsets of the cancelled jobs, in one batch.

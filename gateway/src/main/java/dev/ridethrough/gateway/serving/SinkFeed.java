@@ -159,6 +159,12 @@ public final class SinkFeed {
   }
 
   private boolean hasUnknownLegacyPosition(SinkTopicState topicState) {
+    if (topicState.listUntimedPositions(job.getPlan()).stream()
+            .anyMatch(position -> LegacyMessage.isPositionUnknown(job.getIndex(), position))
+        || (topicState.legacyMessage() instanceof LegacyMessage message
+        && message.contradictsIndex(job.getIndex()))) {
+      return true;
+    }
     return topicState.legacyPositions().entrySet().stream()
         .anyMatch(
             entry ->

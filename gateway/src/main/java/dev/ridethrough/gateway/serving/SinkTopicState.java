@@ -1,6 +1,8 @@
 package dev.ridethrough.gateway.serving;
 
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.codec.SinkPosition;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param legacyPositions by query index, the positions that earlier releases stored
  * @param mayLackMessages whether Kafka has neither a position nor, of some partition, the messages
  *     that would show the job's last one
+ * @param legacyMessage the message at the latest of {@code legacyPositions}, if it is needed
  */
 public record SinkTopicState(
     UUID topicId,
@@ -22,4 +25,21 @@ public record SinkTopicState(
     SinkPosition messagePosition,
     SinkPosition reservedPosition,
     Map<Integer, StreamPosition> legacyPositions,
-    boolean mayLackMessages) {}
+    boolean mayLackMessages,
+    @Nullable LegacyMessage legacyMessage) {
+  /** Lists the positions of 0.1.0 and 37541fa, each of which is that of its query's last message. */
+  public List<SinkPosition> listUntimedPositions(JobPlan plan) {
+    return legacyPositions.entrySet().stream()
+        .filter(entry -> !entry.getValue().hasPublicationTime() && !plan.isDiscarded(entry.getKey()))
+        .map(
+            entry ->
+                new SinkPosition(
+                    entry.getValue().version(), entry.getKey(), entry.getValue().windowEndMillis()))
+        .toList();
+  }
+
+  public SinkTopicState withLegacyMessage(@Nullable LegacyMessage message) {
+    return new SinkTopicState(
+        topicId, groupPosition, messagePosition, reservedPosition, legacyPositions, mayLackMessages, message);
+  }
+}

@@ -56,6 +56,10 @@ public record StreamPosition(
         matcher.group(5) == null ? AFTER_ALL_WINDOWS : Long.parseLong(matcher.group(5)));
   }
 
+  boolean hasPublicationTime() {
+    return maxPublishedAtMillis != AFTER_ALL_WINDOWS;
+  }
+
   public String formatEventId() {
     return jobId
         + (replaying ? ".r" : ".c")

@@ -6,10 +6,13 @@ import static dev.ridethrough.gateway.serving.ResultFixture.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.codec.SinkPosition;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -75,7 +78,6 @@ class RestoredSinkTest {
   }
 
   @Test
-  @ExpectedToFail("the position has no time, and the log does not know its length at the upgrade")
   void refusesThePositionOfAnEarlierReleaseThatTheLogHasPassed() {
     SimulatedSinkTopic legacyTopic = new SimulatedSinkTopic("legacy");
     legacyTopic.legacyPositions =
@@ -84,6 +86,74 @@ class RestoredSinkTest {
         .forEach(number -> restored.publishResult(number * WINDOW_MILLIS, EXACT, "later"));
 
     assertThatThrownBy(() -> legacyTopic.copyResults(restored)).hasMessageContaining("restore");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the position alone equals that of a log that was not restored",
+      withExceptions = AssertionError.class)
+  void refusesAReusedPositionOfAnEarlierReleaseWhoseMessageKafkaHasDeleted() {
+    SimulatedSinkTopic legacyTopic = createLegacyTopic(20, 22, EXACT, 1, 0);
+    legacyTopic.legacyMessage = null;
+
+    assertThatThrownBy(() -> legacyTopic.copyResults(restored)).hasMessageContaining("restore");
+  }
+
+  /** The version at index 20 is that of window 22, with a closing time of 0. */
+  @ParameterizedTest
+  @CsvSource({
+    "20, 21, EXACT, 0",
+    "20, 23, EXACT, 0",
+    "20, 22, EXACT, 1",
+    "20, 21, APPROXIMATE, 0",
+    "20, 23, UNAVAILABLE, 0"
+  })
+  void refusesTheLastMessageOfAnEarlierReleaseThatTheLogContradicts(
+      int versionIndex, int windowNumber, ResultStatus status, long closedAtMillis) {
+    long timestampMillis = restored.scheduler.getEpochMillis();
+    restored.scheduler.runFor(120_000);
+    SimulatedSinkTopic legacyTopic =
+        createLegacyTopic(versionIndex, windowNumber, status, closedAtMillis, timestampMillis);
+
+    assertThatThrownBy(() -> legacyTopic.copyResults(restored)).hasMessageContaining("restore");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22, EXACT, 28", "23, APPROXIMATE, 28", "23, UNAVAILABLE, 28"})
+  void continuesAfterTheLastMessageOfAnEarlierReleaseThatTheLogHas(
+      int windowNumber, ResultStatus status, int expectedCount) {
+    SimulatedSinkTopic legacyTopic =
+        createLegacyTopic(20, windowNumber, status, 0, restored.scheduler.getEpochMillis());
+
+    legacyTopic.copyResults(restored);
+
+    assertThat(legacyTopic.listWindowNumbers()).hasSize(expectedCount).endsWith(50);
+  }
+
+  /** Lets the log pass the topic's position, which has the version at {@code versionIndex}. */
+  private SimulatedSinkTopic createLegacyTopic(
+      int versionIndex,
+      int windowNumber,
+      ResultStatus status,
+      long closedAtMillis,
+      long timestampMillis) {
+    IntStream.rangeClosed(3, 50)
+        .forEach(number -> restored.publishResult(number * WINDOW_MILLIS, EXACT, "later"));
+    SimulatedSinkTopic referenceTopic = new SimulatedSinkTopic("reference");
+    referenceTopic.copyResults(restored);
+    long version = referenceTopic.messages.get(versionIndex).version();
+    long endMillis = windowNumber * WINDOW_MILLIS;
+    SimulatedSinkTopic legacyTopic = new SimulatedSinkTopic("legacy");
+    legacyTopic.legacyPositions =
+        Map.of(0, new StreamPosition(restored.query.jobId(), false, version, endMillis));
+    legacyTopic.legacyMessage =
+        new LegacyMessage(
+            new SinkPosition(version, 0, endMillis),
+            status,
+            status == EXACT,
+            closedAtMillis,
+            timestampMillis);
+    return legacyTopic;
   }
 
   private void divergeHistories() {

@@ -17,6 +17,7 @@ final class SimulatedSinkTopic {
   SinkPosition groupPosition;
   SinkPosition reservedPosition = SinkPosition.START;
   Map<Integer, StreamPosition> legacyPositions = Map.of();
+  LegacyMessage legacyMessage;
   boolean mayLackMessages;
   boolean mayBeRestored;
   SinkSubscription.Target target;
@@ -46,7 +47,8 @@ final class SimulatedSinkTopic {
               messagePosition,
               reservedPosition,
               legacyPositions,
-              mayLackMessages);
+              mayLackMessages,
+              legacyMessage);
       target =
           callFeed(
               fixture,

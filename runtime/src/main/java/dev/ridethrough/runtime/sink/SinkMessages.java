@@ -2,14 +2,18 @@ package dev.ridethrough.runtime.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.codec.SinkPosition;
+import dev.ridethrough.gateway.serving.LegacyMessage;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServedResult;
 import dev.ridethrough.runtime.result.ApiJson;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -17,6 +21,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 
 /** The key and the headers of a sink's messages. */
@@ -67,6 +72,38 @@ final class SinkMessages {
         Long.parseLong(fields.getOrDefault(VERSION_FIELD, "")),
         Integer.parseInt(queryId.substring(prefix.length())),
         Instant.parse(fields.getOrDefault(WINDOW_END_FIELD, "")).toEpochMilli());
+  }
+
+  /**
+   * Returns null unless {@code message} is the version at {@code position}, from a release that
+   * wrote no headers. Other writers of the topic may have any key and value.
+   */
+  static @Nullable LegacyMessage parseLegacyMessage(
+      ConsumerRecord<byte[], byte[]> message, String queryName, SinkPosition position) {
+    if (message.key() == null
+        || message.value() == null
+        || !new String(message.key(), UTF_8).startsWith(queryName + "/")) {
+      return null;
+    }
+    try {
+      Map<String, String> fields = readLeadingFields(message.value());
+      if (!Long.toString(position.version()).equals(fields.get(VERSION_FIELD))
+          || Instant.parse(fields.getOrDefault(WINDOW_END_FIELD, "")).toEpochMilli()
+              != position.windowEndMillis()) {
+        return null;
+      }
+      ResultStatus status =
+          ResultStatus.valueOf(fields.getOrDefault("status", "").toUpperCase(Locale.ROOT));
+      return new LegacyMessage(
+          position,
+          status,
+          // 0.1.0 has no such field, and no lateness.
+          status == ResultStatus.EXACT && !"false".equals(fields.get("final")),
+          Instant.parse(fields.getOrDefault("closed_at", "")).toEpochMilli(),
+          message.timestamp());
+    } catch (JacksonException | DateTimeParseException | IllegalArgumentException _) {
+      return null;
+    }
   }
 
   /** Returns null unless {@code message} is a row, and no deletion, of a job of that name. */

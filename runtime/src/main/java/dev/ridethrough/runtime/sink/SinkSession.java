@@ -5,6 +5,7 @@ import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.ErrorCode;
+import dev.ridethrough.gateway.serving.LegacyMessage;
 import dev.ridethrough.gateway.serving.ResultService;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.gateway.serving.SinkFeed;
@@ -13,6 +14,7 @@ import dev.ridethrough.gateway.serving.SinkTopicState;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.result.RecordLoader;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -135,6 +137,11 @@ final class SinkSession {
     SinkTopicState state =
         topic.readState(
             topicName, plan.queries().size(), hasLogReservation, context.initialPlan != null);
+    if (!hasLogReservation) {
+      state =
+          state.withLegacyMessage(
+              findLegacyMessage(topic.createScanner(topicName), state, plan));
+    }
     SinkSubscription.Target target =
         openTarget(topic, topicName, state, context.mayBeRestored(topicName, hasLogReservation));
     TopicContent content = topic.findStoredContent(topicName);
@@ -158,6 +165,17 @@ final class SinkSession {
         target.withQueryPositions(content.selectQueryPositions(topicName, plan)),
         new TopicPositions(target.startPosition(), state.reservedPosition()),
         content);
+  }
+
+  /** If the latest position precedes a backup, all of them do. */
+  private static @Nullable LegacyMessage findLegacyMessage(
+      TopicScanner scanner, SinkTopicState state, JobPlan plan) {
+    return state.listUntimedPositions(plan).stream()
+        .max(Comparator.naturalOrder())
+        .map(
+            position ->
+                scanner.findLegacyMessage(plan.queries().get(position.queryIndex()).name(), position))
+        .orElse(null);
   }
 
   private SinkSubscription.Target openTarget(

@@ -222,7 +222,8 @@ final class SinkTopic implements AutoCloseable {
         hasGroup ? SinkPosition.START : positions.committed(),
         positions.reserved(),
         stored.legacyPositions(),
-        mayLackMessages);
+        mayLackMessages,
+        null);
   }
 
   /** Returns the description that {@link #readState} has found, or null. */

@@ -1,8 +1,10 @@
 package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.core.result.codec.SinkPosition;
+import dev.ridethrough.gateway.serving.LegacyMessage;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a sink's topic, where the stored positions do not show what it holds. It reads the whole
@@ -22,6 +25,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final long FIRST_RANGE_LENGTH = 128;
 
   /**
    * The outcome of a search for the job's messages.
@@ -75,13 +79,49 @@ record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
         mayLackMessages);
   }
 
+  /**
+   * Returns null if Kafka has deleted the message. It is usually among the last of its partition,
+   * so the search reads growing ranges from the end.
+   */
+  @Nullable LegacyMessage findLegacyMessage(String queryName, SinkPosition position) {
+    try (var consumer = createRangeConsumer()) {
+      List<TopicPartition> partitions = listPartitions(consumer);
+      Map<TopicPartition, Long> logStartOffsets = consumer.beginningOffsets(partitions);
+      Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
+      List<LegacyMessage> matches = new ArrayList<>();
+      for (long rangeLength = FIRST_RANGE_LENGTH; matches.isEmpty(); rangeLength *= 4) {
+        Map<TopicPartition, Long> startOffsets = new HashMap<>();
+        for (Map.Entry<TopicPartition, Long> end : endOffsets.entrySet()) {
+          long logStartOffset = logStartOffsets.getOrDefault(end.getKey(), 0L);
+          if (end.getValue() > logStartOffset) {
+            startOffsets.put(end.getKey(), Math.max(logStartOffset, end.getValue() - rangeLength));
+          }
+        }
+        if (startOffsets.isEmpty()) {
+          return null;
+        }
+        endOffsets = new HashMap<>(endOffsets);
+        endOffsets.keySet().retainAll(startOffsets.keySet());
+        readMessages(
+            consumer,
+            startOffsets,
+            endOffsets,
+            message -> {
+              if (SinkMessages.parseLegacyMessage(message, queryName, position)
+                  instanceof LegacyMessage match) {
+                matches.add(match);
+              }
+            });
+        endOffsets = startOffsets;
+      }
+      return matches.getLast();
+    }
+  }
+
   /** Passes on all messages, aborted ones included, and returns each partition's start offset. */
   Map<TopicPartition, Long> scanTopic(Consumer<ConsumerRecord<byte[], byte[]>> handler) {
     try (var consumer = new KafkaConsumer<byte[], byte[]>(createProperties("read_uncommitted"))) {
-      List<TopicPartition> partitions =
-          consumer.partitionsFor(topic).stream()
-              .map(partition -> new TopicPartition(topic, partition.partition()))
-              .toList();
+      List<TopicPartition> partitions = listPartitions(consumer);
       Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(partitions);
       readMessages(consumer, startOffsets, consumer.endOffsets(partitions), handler);
       return startOffsets;
@@ -116,6 +156,12 @@ record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
                 .formatted(STALL_TIMEOUT.toSeconds()));
       }
     }
+  }
+
+  private List<TopicPartition> listPartitions(KafkaConsumer<?, ?> consumer) {
+    return consumer.partitionsFor(topic).stream()
+        .map(partition -> new TopicPartition(topic, partition.partition()))
+        .toList();
   }
 
   private static long countUnreadOffsets(

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.plan.SinkFormat;
+import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.codec.SinkPosition;
+import dev.ridethrough.gateway.serving.LegacyMessage;
 import dev.ridethrough.gateway.serving.SinkTopicState;
 import dev.ridethrough.gateway.serving.StreamPosition;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
@@ -231,6 +233,34 @@ class SinkTopicTest {
       assertThat(topic.readState("replaced", 1, true, true).reservedPosition())
           .isEqualTo(TopicPositions.DIVERGED.reserved());
       assertThat(otherTopic.readState("untouched", 1, false, false).groupPosition()).isNull();
+    }
+  }
+
+  @Test
+  void findsTheLastMessageOfAnEarlierReleaseBehindThoseOfOtherWriters() throws Exception {
+    admin.createTopics(List.of(new NewTopic("legacy", 3, (short) 1))).all().get();
+    String json =
+        """
+        {"part":1,"part_count":2,"query":"totals","window_end":"1970-01-01T00:00:10Z","version":7,\
+        "status":"exact","closed_at":"1970-01-01T00:00:10.500Z","groups":[]}""";
+    long timestampMillis = System.currentTimeMillis();
+    try (SinkTopic topic = openTopic("legacy");
+        KafkaProducer<byte[], byte[]> producer =
+            new KafkaProducer<>(kafka.createSettings().createProducerProperties())) {
+      byte[] key = "totals/1970-01-01T00:00:00Z".getBytes(UTF_8);
+      producer.send(new ProducerRecord<>("legacy", 1, timestampMillis, key, json.getBytes(UTF_8)));
+      for (int index = 0; index < 400; index++) {
+        producer.send(new ProducerRecord<>("legacy", index % 2, key, "no JSON".getBytes(UTF_8)));
+      }
+      producer.flush();
+      TopicScanner scanner = topic.createScanner("legacy");
+      SinkPosition position = new SinkPosition(7, 0, 10_000);
+
+      assertThat(scanner.findLegacyMessage("totals", position))
+          .isEqualTo(
+              new LegacyMessage(position, ResultStatus.EXACT, true, 10_500, timestampMillis));
+      assertThat(scanner.findLegacyMessage("other", position)).isNull();
+      assertThat(scanner.findLegacyMessage("totals", new SinkPosition(8, 0, 10_000))).isNull();
     }
   }
 
