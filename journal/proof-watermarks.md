@@ -52,6 +52,15 @@ A live producer without `Producer-Watermark` pauses, sends one record whose time
 `w` is [up to 1 s after an unusual pause](bugs/single-record-after-stall-ended-hold.md), and 0 for a producer that always pauses that long. A larger `w` delays every result of run A, and only selects another run B.
 A producer prevents run B with `Producer-Watermark`, or by sending the records that it has in one batch.
 
+## Wrong times in a loaded file
+
+`ingest` loads a file whose records span two days without a gap, into a job with `source.mode: backfill`.
+
+- In run A all times are right. [Loading closes windows as it goes](../docs/cli.md#ingest), so most windows of the second day close. They must if the file exceeds `max_log_size`.
+- In run B the second day's times are wrong, and the next load has that day's true records.
+
+`ingest` leaves out [the records that do look different](bugs/ingest-declared-many-wrong-times.md). Only a load that closes no window would be safe for all others. A user prevents run B by giving all files in one command.
+
 ## Independent check by a model
 
 The first three hold over HTTP, given the documented closing rules. They show that some threshold must exist, and not that it must be two batches or 1 s.

@@ -81,6 +81,7 @@ final class LoadWatermark {
   @Nullable Instant findWatermark(long firstMillis, long reachedMillis) {
     return firstMillis > limitMillis
         ? null
-        : Instant.ofEpochMilli(Math.max(0, Math.min(reachedMillis, limitMillis) - source.watermarkDelayMillis()));
+        : Instant.ofEpochMilli(
+            Math.max(0, Math.min(reachedMillis, limitMillis) - source.watermarkDelayMillis()));
   }
 }

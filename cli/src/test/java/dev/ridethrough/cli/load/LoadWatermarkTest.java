@@ -15,9 +15,7 @@ class LoadWatermarkTest {
   @Test
   void passesNightsAndWeekends() {
     LongStream times =
-        LongStream.range(0, 28)
-            .filter(day -> day % 7 < 5)
-            .flatMap(day -> createMinutes(day, 480));
+        LongStream.range(0, 28).filter(day -> day % 7 < 5).flatMap(day -> createMinutes(day, 480));
 
     assertThat(findLastWatermark(10, times)).isGreaterThan(START_MILLIS + 23 * DAY_MILLIS);
   }

@@ -52,7 +52,8 @@ public record LegacyMessage(
         || (isFinal && current.version() != position.version());
   }
 
-  private static @Nullable ResultVersion findCurrentVersion(QueryIndex query, SinkPosition position) {
+  private static @Nullable ResultVersion findCurrentVersion(
+      QueryIndex query, SinkPosition position) {
     long endMillis = position.windowEndMillis();
     return query.selectWindows(endMillis, endMillis + 1).get(endMillis);
   }

@@ -85,11 +85,12 @@ public final class SinkFeed {
             callback.handleFailure(
                 new ServingException(
                     ErrorCode.UNAVAILABLE,
-                    ("Kafka has deleted the sink's position and last messages, so it cannot tell"
-                            + " what it has written; set results.kafka.topic to a new topic, or, if"
-                            + " no backup was restored and consumers accept a repeat, run"
-                            + " `kafka-consumer-groups.sh --reset-offsets --to-latest --execute"
-                            + " --group ridethrough.%s.sink.v3 --topic TOPIC`")
+                    ("Kafka has no position of the sink, and has deleted messages of its topic, so"
+                         + " the sink cannot tell what it has written, if anything; set"
+                         + " results.kafka.topic to a new topic, or, if no backup was restored and"
+                         + " consumers accept a repeat, run `kafka-consumer-groups.sh"
+                         + " --reset-offsets --to-latest --execute --group ridethrough.%s.sink.v3"
+                         + " --topic TOPIC`")
                         .formatted(job.createHandle(0).jobId())));
           } else {
             callback.handleSuccess(
@@ -162,7 +163,7 @@ public final class SinkFeed {
     if (topicState.listUntimedPositions(job.getPlan()).stream()
             .anyMatch(position -> LegacyMessage.isPositionUnknown(job.getIndex(), position))
         || (topicState.legacyMessage() instanceof LegacyMessage message
-        && message.contradictsIndex(job.getIndex()))) {
+            && message.contradictsIndex(job.getIndex()))) {
       return true;
     }
     return topicState.legacyPositions().entrySet().stream()

@@ -27,10 +27,13 @@ public record SinkTopicState(
     Map<Integer, StreamPosition> legacyPositions,
     boolean mayLackMessages,
     @Nullable LegacyMessage legacyMessage) {
-  /** Lists the positions of 0.1.0 and 37541fa, each of which is that of its query's last message. */
+  /**
+   * Lists the positions of 0.1.0 and 37541fa, each of which is that of its query's last message.
+   */
   public List<SinkPosition> listUntimedPositions(JobPlan plan) {
     return legacyPositions.entrySet().stream()
-        .filter(entry -> !entry.getValue().hasPublicationTime() && !plan.isDiscarded(entry.getKey()))
+        .filter(
+            entry -> !entry.getValue().hasPublicationTime() && !plan.isDiscarded(entry.getKey()))
         .map(
             entry ->
                 new SinkPosition(
@@ -40,6 +43,12 @@ public record SinkTopicState(
 
   public SinkTopicState withLegacyMessage(@Nullable LegacyMessage message) {
     return new SinkTopicState(
-        topicId, groupPosition, messagePosition, reservedPosition, legacyPositions, mayLackMessages, message);
+        topicId,
+        groupPosition,
+        messagePosition,
+        reservedPosition,
+        legacyPositions,
+        mayLackMessages,
+        message);
   }
 }

@@ -139,8 +139,7 @@ final class SinkSession {
             topicName, plan.queries().size(), hasLogReservation, context.initialPlan != null);
     if (!hasLogReservation) {
       state =
-          state.withLegacyMessage(
-              findLegacyMessage(topic.createScanner(topicName), state, plan));
+          state.withLegacyMessage(findLegacyMessage(topic.createScanner(topicName), state, plan));
     }
     SinkSubscription.Target target =
         openTarget(topic, topicName, state, context.mayBeRestored(topicName, hasLogReservation));
@@ -174,7 +173,8 @@ final class SinkSession {
         .max(Comparator.naturalOrder())
         .map(
             position ->
-                scanner.findLegacyMessage(plan.queries().get(position.queryIndex()).name(), position))
+                scanner.findLegacyMessage(
+                    plan.queries().get(position.queryIndex()).name(), position))
         .orElse(null);
   }
 

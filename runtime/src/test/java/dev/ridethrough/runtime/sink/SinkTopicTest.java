@@ -242,7 +242,8 @@ class SinkTopicTest {
     String json =
         """
         {"part":1,"part_count":2,"query":"totals","window_end":"1970-01-01T00:00:10Z","version":7,\
-        "status":"exact","closed_at":"1970-01-01T00:00:10.500Z","groups":[]}""";
+        "status":"exact","closed_at":"1970-01-01T00:00:10.500Z","groups":[]}\
+        """;
     long timestampMillis = System.currentTimeMillis();
     try (SinkTopic topic = openTopic("legacy");
         KafkaProducer<byte[], byte[]> producer =

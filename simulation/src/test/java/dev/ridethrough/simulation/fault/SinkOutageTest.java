@@ -186,7 +186,13 @@ class SinkOutageTest {
     long endMillis = scheduler.getEpochMillis() + seconds * 1_000L;
     var state =
         new SinkTopicState(
-            new UUID(1, 1), sinkPosition, SinkPosition.START, SinkPosition.START, Map.of(), false, null);
+            new UUID(1, 1),
+            sinkPosition,
+            SinkPosition.START,
+            SinkPosition.START,
+            Map.of(),
+            false,
+            null);
     SinkSubscription.Target target =
         callFeed((feed, callback) -> feed.openTarget("output", state, false, callback));
     SinkSubscription subscription = SinkSubscription.fromTargets(Map.of("output", target), null);
