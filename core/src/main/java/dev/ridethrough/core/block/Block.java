@@ -111,8 +111,12 @@ public final class Block implements InputRecord {
    * Returns a view in which {@code partition} has the rows of {@code [fromPartition, toPartition)}.
    */
   public Block assignRows(int fromPartition, int toPartition, int partition) {
-    int[] bounds = {getFirstRow(fromPartition), getFirstRow(toPartition)};
-    return new Block(this, schema, columns, columnCount, partition, bounds);
+    return sliceRows(getFirstRow(fromPartition), getFirstRow(toPartition), partition);
+  }
+
+  /** Returns a view in which {@code partition} has the rows {@code [fromRow, toRow)}. */
+  public Block sliceRows(int fromRow, int toRow, int partition) {
+    return new Block(this, schema, columns, columnCount, partition, new int[] {fromRow, toRow});
   }
 
   /**

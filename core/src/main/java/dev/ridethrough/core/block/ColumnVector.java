@@ -312,7 +312,7 @@ public final class ColumnVector {
   }
 
   /** Returns an upper bound on {@link #getTextLength}. */
-  int getMaxTextLength() {
+  public int getMaxTextLength() {
     return maxTextLength;
   }
 

@@ -13,32 +13,34 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one shard of a job's tables to a sink for each of some partitions; see {@link
  * TableRecord}.
  *
- * <p>It holds rows until a publication lists or fences them. After a gap in the offsets, it applies
- * nothing until it has read a snapshot of each partition whose base follows the gap. One exists,
- * because no trim passes the bases of the partitions' latest snapshots. A version never decreases.
+ * <p>Rows wait in a bounded cache until a publication or snapshot lists them, and those that the
+ * cache has evicted are then read again. After a gap in the offsets, it applies nothing until it
+ * has read a snapshot of each partition whose base follows the gap. One exists, because no trim
+ * passes the bases of the partitions' latest snapshots. A version never decreases.
  *
  * @param <S> the state of one partition
  */
 public final class ShardReader<S extends TableSink> {
-  /** A held record's map entry and objects. */
-  private static final int ENTRY_BYTES = 128;
+  /** {@code action} runs once the cache has the record at {@code rowsOffset}, unless it is null. */
+  private record Step(@Nullable Long rowsOffset, Runnable action) {}
 
   private static final class Partition<S> {
     S sink;
@@ -51,17 +53,27 @@ public final class ShardReader<S extends TableSink> {
     }
   }
 
-  private final LogCursor cursor;
+  private final LongFunction<LogCursor> cursorFactory;
   private final Supplier<JobPlan> planSupplier;
   private final IntFunction<S> sinkFactory;
   private final SortedMap<Integer, Partition<S>> partitions = new TreeMap<>();
-  private final NavigableMap<Long, TableRecord.Rows> changeRows = new TreeMap<>();
-  private final Map<Long, TableRecord.Rows> snapshotRows = new HashMap<>();
+  private final RowRecordCache cache = new RowRecordCache();
+
+  /** The offsets of the changes' rows that no publication has listed or fenced. */
+  private final NavigableSet<Long> changeOffsets = new TreeSet<>();
+
   private final Deque<TableRecord.Publication> publications = new ArrayDeque<>();
   private final Map<Integer, TableRecord.Snapshot> latestSnapshots = new TreeMap<>();
 
   /** The remaining steps of the publication or snapshot that is being applied. */
-  private final Deque<Runnable> steps = new ArrayDeque<>();
+  private final Deque<Step> steps = new ArrayDeque<>();
+
+  private LogCursor cursor;
+
+  /** Reads the evicted rows of {@link #steps}, from {@link #nextReloadOffset} on. */
+  private @Nullable LogCursor reloadCursor;
+
+  private long nextReloadOffset;
 
   /** The tables that the plan must have, which the control topic may be about to bring. */
   private int requiredTableCount;
@@ -80,7 +92,8 @@ public final class ShardReader<S extends TableSink> {
       IntFunction<S> sinkFactory) {
     this.planSupplier = planSupplier;
     this.sinkFactory = sinkFactory;
-    cursor = log.openCursor(shard, 0, readClass);
+    cursorFactory = offset -> log.openCursor(shard, offset, readClass);
+    cursor = cursorFactory.apply(0);
     partitionIndexes.forEach(
         index -> partitions.put(index, new Partition<>(sinkFactory.apply(index))));
   }
@@ -115,7 +128,7 @@ public final class ShardReader<S extends TableSink> {
 
   /** Returns the base of a snapshot of the settled state. */
   public long getBaseOffset() {
-    return changeRows.isEmpty() ? nextOffset : changeRows.firstKey();
+    return changeOffsets.isEmpty() ? nextOffset : changeOffsets.first();
   }
 
   /** Returns, by partition of the shard, the snapshot with the highest base that it has read. */
@@ -129,9 +142,7 @@ public final class ShardReader<S extends TableSink> {
 
   /** Returns the size of the rows that it holds. */
   public long getPendingBytes() {
-    return Stream.concat(changeRows.values().stream(), snapshotRows.values().stream())
-        .mapToLong(rows -> rows.block().length + ENTRY_BYTES)
-        .sum();
+    return cache.getByteCount() + (long) RowRecordCache.ENTRY_BYTES * changeOffsets.size();
   }
 
   /** Takes over the partitions of {@code other} and closes it, if both are at the same record. */
@@ -150,7 +161,13 @@ public final class ShardReader<S extends TableSink> {
       return false;
     }
     if (!steps.isEmpty()) {
-      steps.removeFirst().run();
+      if (steps.getFirst().rowsOffset instanceof Long offset && cache.findRows(offset) == null) {
+        return reloadRows(offset);
+      }
+      steps.removeFirst().action.run();
+      if (steps.isEmpty()) {
+        closeReloadCursor();
+      }
     } else if (!publications.isEmpty() && !needsSnapshot()) {
       startPublication(publications.removeFirst());
     } else if (cursor.pollRecord() instanceof LogRecord record) {
@@ -163,24 +180,65 @@ public final class ShardReader<S extends TableSink> {
 
   public void close() {
     cursor.close();
+    closeReloadCursor();
+  }
+
+  /** Reads one record on the way to the evicted rows at {@code offset}, or returns false. */
+  private boolean reloadRows(long offset) {
+    if (reloadCursor == null || offset < nextReloadOffset) {
+      closeReloadCursor();
+      reloadCursor = cursorFactory.apply(offset);
+      nextReloadOffset = offset;
+    }
+    LogRecord record = reloadCursor.pollRecord();
+    if (record == null) {
+      return false;
+    }
+    nextReloadOffset = record.offset() + 1;
+    if (record.offset() > offset) {
+      // The rows are trimmed. The main cursor may have passed the snapshots that replace them.
+      close();
+      nextOffset = record.offset();
+      cursor = cursorFactory.apply(nextOffset);
+      handleGap(nextOffset);
+    } else if (record.offset() == offset) {
+      if (!(TableRecord.decodeRecord(record) instanceof TableRecord.Rows rows)) {
+        throw createMissingRowsException(offset);
+      }
+      cache.addRows(offset, rows);
+    }
+    return true;
+  }
+
+  private void closeReloadCursor() {
+    if (reloadCursor != null) {
+      reloadCursor.close();
+      reloadCursor = null;
+    }
+  }
+
+  private void handleGap(long endOffset) {
+    gapEndOffset = endOffset;
+    steps.clear();
+    cache.removeMatchingRows((_, _) -> true);
+    changeOffsets.clear();
+    publications.clear();
+    partitions.values().forEach(partition -> partition.needsSnapshot = true);
   }
 
   private void addRecord(LogRecord record) {
     if (record.offset() != nextOffset) {
-      gapEndOffset = record.offset();
-      changeRows.clear();
-      snapshotRows.clear();
-      publications.clear();
-      partitions.values().forEach(partition -> partition.needsSnapshot = true);
+      handleGap(record.offset());
     }
     nextOffset = record.offset() + 1;
     switch (TableRecord.decodeRecord(record)) {
       case TableRecord.Rows rows -> {
         requiredTableCount = Math.max(requiredTableCount, rows.tableIndex() + 1);
         if (rows.snapshotPartition() == null) {
-          changeRows.put(record.offset(), rows);
+          changeOffsets.add(record.offset());
+          cache.addRows(record.offset(), rows);
         } else if (needsSnapshot(rows.snapshotPartition())) {
-          snapshotRows.put(record.offset(), rows);
+          cache.addRows(record.offset(), rows);
         }
       }
       case TableRecord.Publication publication -> publications.addLast(publication);
@@ -201,22 +259,22 @@ public final class ShardReader<S extends TableSink> {
     if (snapshot.version() > partition.version) {
       S sink = sinkFactory.apply(snapshot.partition());
       for (long offset : snapshot.offsets()) {
-        steps.add(() -> applyRows(snapshotRows, offset, 0, List.of(sink)));
+        addRowsStep(offset, 0, List.of(sink));
       }
-      steps.add(
+      addStep(
           () -> {
             partition.sink = sink;
             partition.version = snapshot.version();
           });
     }
-    steps.add(
+    addStep(
         () -> {
           partition.needsSnapshot = false;
           partition.completeUntilMillis =
               Math.max(partition.completeUntilMillis, snapshot.completeUntilMillis());
-          snapshotRows
-              .values()
-              .removeIf(rows -> !needsSnapshot(Objects.requireNonNull(rows.snapshotPartition())));
+          cache.removeMatchingRows(
+              (_, rows) ->
+                  rows.snapshotPartition() instanceof Integer index && !needsSnapshot(index));
         });
   }
 
@@ -235,19 +293,24 @@ public final class ShardReader<S extends TableSink> {
               .map(partition -> partition.sink)
               .toList();
       for (long offset : change.offsets()) {
-        steps.add(() -> applyRows(changeRows, offset, change.effectiveMillis(), sinks));
+        if (!changeOffsets.remove(offset) && !sinks.isEmpty()) {
+          throw createMissingRowsException(offset);
+        }
+        addRowsStep(offset, change.effectiveMillis(), sinks);
       }
-      if (changeRows.get(change.offsets().getFirst()) instanceof TableRecord.Rows first
+      if (cache.findRows(change.offsets().getFirst()) instanceof TableRecord.Rows first
           && first.isReplacementMarker()) {
         sinks.forEach(
             sink ->
-                steps.add(
+                addStep(
                     () -> sink.finishReplacement(first.tableIndex(), change.effectiveMillis())));
       }
     }
-    steps.add(
+    addStep(
         () -> {
-          changeRows.headMap(publication.fenceOffset()).clear();
+          Set<Long> fencedOffsets = changeOffsets.headSet(publication.fenceOffset());
+          fencedOffsets.forEach(cache::removeRows);
+          fencedOffsets.clear();
           for (Partition<S> partition : partitions.values()) {
             partition.version = Math.max(partition.version, publication.lastVersion());
             partition.completeUntilMillis =
@@ -256,18 +319,27 @@ public final class ShardReader<S extends TableSink> {
         });
   }
 
-  private void applyRows(
-      Map<Long, TableRecord.Rows> heldRows, long offset, long effectiveMillis, List<S> sinks) {
-    TableRecord.Rows rows = heldRows.remove(offset);
+  private void addStep(Runnable action) {
+    steps.add(new Step(null, action));
+  }
+
+  private void addRowsStep(long offset, long effectiveMillis, List<S> sinks) {
+    steps.add(
+        new Step(sinks.isEmpty() ? null : offset, () -> applyRows(offset, effectiveMillis, sinks)));
+  }
+
+  private FormatException createMissingRowsException(long offset) {
+    return new FormatException(
+        "a table shard has no rows at offset=%d, which a record before nextOffset=%d lists"
+            .formatted(offset, nextOffset));
+  }
+
+  private void applyRows(long offset, long effectiveMillis, List<S> sinks) {
+    TableRecord.Rows rows = cache.removeRows(offset);
     if (sinks.isEmpty()) {
       return;
     }
-    if (rows == null) {
-      throw new FormatException(
-          "a table shard has no rows at offset=%d, which a record before nextOffset=%d lists"
-              .formatted(offset, nextOffset));
-    }
-    if (rows.isReplacementMarker()) {
+    if (Objects.requireNonNull(rows).isReplacementMarker()) {
       sinks.forEach(sink -> sink.startReplacement(rows.tableIndex(), effectiveMillis));
       return;
     }

@@ -4,6 +4,7 @@ import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.PlainBlocks;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.TablePlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -60,11 +61,12 @@ public record TableChange(int tableIndex, int rowCount, List<List<byte[]>> recor
   /** Encodes the deletion of {@code keys}, none of which is NULL. */
   public static TableChange encodeDeletion(JobPlan plan, int tableIndex, ColumnVector keys) {
     TablePlan table = plan.tables().get(tableIndex);
+    // All columns share two vectors, so the memory does not grow with the table's width.
+    ColumnVector nullTexts = createNulls(ColumnType.Kind.VARCHAR, keys.getRowCount());
+    ColumnVector nullLongs = createNulls(ColumnType.Kind.BIGINT, keys.getRowCount());
     List<ColumnVector> columns = new ArrayList<>();
     for (Column column : table.columns()) {
-      ColumnVector nulls = new ColumnVector(column.type(), keys.getRowCount());
-      IntStream.range(0, keys.getRowCount()).forEach(_ -> nulls.appendNull());
-      columns.add(nulls);
+      columns.add(column.type().kind() == ColumnType.Kind.VARCHAR ? nullTexts : nullLongs);
     }
     columns.set(table.primaryKeyIndex(), keys);
     return encodeChange(plan, tableIndex, columns, _ -> true);
@@ -107,6 +109,12 @@ public record TableChange(int tableIndex, int rowCount, List<List<byte[]>> recor
               .toList());
     }
     return new TableChange(tableIndex, partitions.length, records);
+  }
+
+  private static ColumnVector createNulls(ColumnType.Kind kind, int rowCount) {
+    ColumnVector nulls = new ColumnVector(ColumnType.of(kind), rowCount);
+    IntStream.range(0, rowCount).forEach(_ -> nulls.appendNull());
+    return nulls;
   }
 
   private static List<ColumnVector> appendStoredColumns(

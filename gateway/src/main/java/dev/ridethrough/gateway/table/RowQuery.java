@@ -7,12 +7,14 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.TablePlan;
 import dev.ridethrough.core.table.ShardReader;
 import dev.ridethrough.core.table.TableShards;
 import dev.ridethrough.core.table.TableSink;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.ledger.LedgerClient;
 import java.util.List;
 import java.util.Objects;
@@ -82,6 +84,7 @@ final class RowQuery {
   private final long timeMillis;
   private final Callback<Optional<List<@Nullable Object>>> callback;
   private final ShardReader<Match> reader;
+  private final MemoryPool.Reservation memory;
   private long deadlineMillis;
 
   /** Reads every change that {@code ledger} has now. {@code keys} has one row. */
@@ -111,6 +114,7 @@ final class RowQuery {
             () -> ledger.getState().getPlan(),
             List.of(partition),
             _ -> new Match());
+    memory = environment.memory().createReservation("table reads of job=" + plan.name());
     deadlineMillis = clock.getMonotonicMillis() + STALL_TIMEOUT_MILLIS;
   }
 
@@ -124,8 +128,15 @@ final class RowQuery {
   /** Returns whether it has reported its outcome. */
   boolean reportIfDone() {
     if (reader.getVersion(partition) >= version) {
-      reader.close();
+      close();
       callback.handleSuccess(Optional.ofNullable(reader.getSink(partition).values));
+    } else if (!memory.tryResize(reader.getPendingBytes())) {
+      failQuery(
+          new IngestRefusedException(
+              IngestRefusedException.Reason.OVERLOADED,
+              ("the read of table=%s needs %d bytes, which this gateway lacks; retry, or restart"
+                      + " it with a larger -Xmx")
+                  .formatted(table.name(), reader.getPendingBytes())));
     } else if (clock.getMonotonicMillis() >= deadlineMillis) {
       failQuery(
           new TimeoutException(
@@ -138,7 +149,12 @@ final class RowQuery {
   }
 
   void failQuery(Exception cause) {
-    reader.close();
+    close();
     callback.handleFailure(cause);
+  }
+
+  private void close() {
+    reader.close();
+    memory.close();
   }
 }

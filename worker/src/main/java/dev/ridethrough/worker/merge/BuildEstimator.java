@@ -3,6 +3,7 @@ package dev.ridethrough.worker.merge;
 import dev.ridethrough.core.plan.ColumnLineage;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
+import dev.ridethrough.core.plan.Lookup;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.result.WindowResult;
@@ -11,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the peak memory of building and encoding one window's result. */
@@ -39,29 +41,47 @@ final class BuildEstimator {
   /** The payload's buffer has up to twice its length, and is then copied. */
   private static final long PAYLOAD_FACTOR = 3;
 
+  /** The memory for each UTF-8 byte of a joined text that is served. */
+  static final long JOINED_TEXT_FACTOR = STRING_FACTOR + PAYLOAD_FACTOR;
+
   private final QueryPlan query;
+  private final ToLongFunction<Lookup> lookupBytes;
   private final TextBytes textBytes = new TextBytes();
   private final long rowCount;
   private final long[] textBytesByKey;
 
-  private BuildEstimator(QueryPlan query, PartialMerger merger) {
+  private BuildEstimator(
+      QueryPlan query, PartialMerger merger, ToLongFunction<Lookup> lookupBytes) {
+    this.lookupBytes = lookupBytes;
     this.query = query;
     rowCount = merger.countTableRows();
     textBytesByKey = merger.countTextBytesByKey();
   }
 
-  /** {@code allMergers} has one element for each exchange, which is null if it has no rows. */
+  /** Omits the texts that a join after the aggregation reads. */
   static long estimateBytes(
       QueryPlan query, List<@Nullable PartialMerger> allMergers, boolean isExact) {
+    return estimateBytes(query, allMergers, isExact, _ -> 0);
+  }
+
+  /**
+   * @param allMergers has one element for each exchange, which is null if it has no rows
+   * @param lookupBytes returns the longest text of a lookup, which every row is assumed to join
+   */
+  static long estimateBytes(
+      QueryPlan query,
+      List<@Nullable PartialMerger> allMergers,
+      boolean isExact,
+      ToLongFunction<Lookup> lookupBytes) {
     if (TreeEstimator.isNeeded(query)) {
-      TreeEstimator tree = new TreeEstimator(query, allMergers, isExact);
+      TreeEstimator tree = new TreeEstimator(query, allMergers, isExact, lookupBytes);
       return tree.getWorkBytes() + estimateOutputBytes(query, tree);
     }
     List<PartialMerger> mergers = listPresentMergers(allMergers);
     if (mergers.isEmpty()) {
       return 0;
     }
-    BuildEstimator estimator = new BuildEstimator(query, mergers.getFirst());
+    BuildEstimator estimator = new BuildEstimator(query, mergers.getFirst(), lookupBytes);
     return estimator.rowCount * estimator.estimateRowBytes(mergers, isExact)
         + estimator.estimateTextBytes();
   }
@@ -69,7 +89,7 @@ final class BuildEstimator {
   /** Returns the part of {@link #estimateBytes} that is saved if the query drops all rows. */
   static long estimateDroppableBytes(QueryPlan query, List<@Nullable PartialMerger> allMergers) {
     if (TreeEstimator.isNeeded(query)) {
-      return estimateOutputBytes(query, new TreeEstimator(query, allMergers, true));
+      return estimateOutputBytes(query, new TreeEstimator(query, allMergers, true, _ -> 0));
     }
     List<PartialMerger> mergers = listPresentMergers(allMergers);
     if (mergers.isEmpty()
@@ -77,7 +97,7 @@ final class BuildEstimator {
             && query.findRanking().isEmpty())) {
       return 0;
     }
-    BuildEstimator estimator = new BuildEstimator(query, mergers.getFirst());
+    BuildEstimator estimator = new BuildEstimator(query, mergers.getFirst(), _ -> 0);
     return estimator.estimateMaxPayloadBytes() + estimator.rowCount * getDroppableRowBytes(query);
   }
 
@@ -190,6 +210,8 @@ final class BuildEstimator {
             literal.text() == null
                 ? 0
                 : rowCount * literal.text().getBytes(StandardCharsets.UTF_8).length;
+        case Expression.Call call when Lookup.fromExpression(call) instanceof Lookup lookup ->
+            rowCount * lookupBytes.applyAsLong(lookup);
         case Expression.Call call ->
             call.operands().stream()
                 .mapToLong(operand -> describeExpression(operand, inputColumns))

@@ -98,7 +98,9 @@ final class QueryAssembler {
   /**
    * The mergers of a window's reductions; null stands for one without rows.
    *
-   * @param uncertainBytes needed beyond {@code buildBytes} if HAVING and the ranking drop no row
+   * @param uncertainBytes needed beyond {@code buildBytes} if HAVING and the ranking drop no row,
+   *     and each row joins a table's longest text
+   * @param hasUncertainTexts whether joined texts are a part of {@code uncertainBytes}
    */
   private record WindowInput(
       QueryPlan query,
@@ -107,7 +109,8 @@ final class QueryAssembler {
       long closedAtMillis,
       List<@Nullable PartialMerger> mergers,
       long buildBytes,
-      long uncertainBytes) {
+      long uncertainBytes,
+      boolean hasUncertainTexts) {
     boolean isInline() {
       return QueryAssembler.isInline(query, mergers, buildBytes + uncertainBytes);
     }
@@ -262,7 +265,7 @@ final class QueryAssembler {
     return new Candidate(
         window.isInline(),
         window.buildBytes + outputBytes,
-        () -> ResultTables.buildWithTables(reader, () -> buildResult(window, status, outputBytes)),
+        () -> buildJoinedResult(window, status, outputBytes, reader),
         finishedEnds);
   }
 
@@ -304,11 +307,15 @@ final class QueryAssembler {
       builder = new ResultBuilder(query.withErrorBudget(budget), queryIndex);
     }
 
-    long buildBytes = BuildEstimator.estimateBytes(query, mergers, isExact);
+    long buildBytes =
+        BuildEstimator.estimateBytes(query, mergers, isExact, tables::getMaxTextBytes);
     WindowInput window =
-        new WindowInput(query, builder, endMillis, closedAtMillis, mergers, buildBytes, 0);
-    long uncertainBytes =
-        fitsHeap(window) ? 0 : BuildEstimator.estimateDroppableBytes(query, mergers);
+        new WindowInput(query, builder, endMillis, closedAtMillis, mergers, buildBytes, 0, false);
+    if (fitsHeap(window)) {
+      return window;
+    }
+    long joinedBytes = buildBytes - BuildEstimator.estimateBytes(query, mergers, isExact);
+    long uncertainBytes = joinedBytes + BuildEstimator.estimateDroppableBytes(query, mergers);
     WindowInput reduced =
         new WindowInput(
             query,
@@ -317,11 +324,23 @@ final class QueryAssembler {
             closedAtMillis,
             mergers,
             buildBytes - uncertainBytes,
-            uncertainBytes);
+            uncertainBytes,
+            joinedBytes > 0);
     // An attempt that may fail must not suspend any job, so it takes only memory that is free.
     return memory.hasRoom(computeUnreservedBytes(reduced)) || memory.isBuildingResult()
         ? reduced
         : window;
+  }
+
+  private @Nullable WindowResult buildJoinedResult(
+      WindowInput window, ResultStatus expectedStatus, long outputBytes, TableReader reader) {
+    try {
+      return ResultTables.buildWithTables(
+          window.hasUncertainTexts ? new LimitedTableReader(reader, outputBytes) : reader,
+          () -> buildResult(window, expectedStatus, outputBytes));
+    } catch (LimitedTableReader.LimitExceededException _) {
+      return expectedStatus == ResultStatus.EXACT ? createOversizedResult(window) : null;
+    }
   }
 
   /** Returns null if an approximation is unavailable. */

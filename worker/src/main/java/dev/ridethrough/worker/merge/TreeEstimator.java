@@ -3,6 +3,7 @@ package dev.ridethrough.worker.merge;
 import dev.ridethrough.core.plan.ColumnLineage;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
+import dev.ridethrough.core.plan.Lookup;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +35,19 @@ final class TreeEstimator {
   private static final long TEXT_FACTOR = 5;
 
   private final Iterator<@Nullable PartialMerger> mergers;
+  private final ToLongFunction<Lookup> lookupBytes;
   private final boolean isExact;
   private final long outputRowCount;
   private long workBytes;
   private long textBytesPerRow;
 
   /** {@code mergers} has one element for each exchange, which is null if it has no rows. */
-  TreeEstimator(QueryPlan query, List<@Nullable PartialMerger> mergers, boolean isExact) {
+  TreeEstimator(
+      QueryPlan query,
+      List<@Nullable PartialMerger> mergers,
+      boolean isExact,
+      ToLongFunction<Lookup> lookupBytes) {
+    this.lookupBytes = lookupBytes;
     this.mergers = mergers.iterator();
     this.isExact = isExact;
     outputRowCount = visitNode(query.root());
@@ -174,6 +182,8 @@ final class TreeEstimator {
       return switch (expression) {
         case Expression.Literal literal ->
             (long) String.valueOf(literal.text()).getBytes(StandardCharsets.UTF_8).length;
+        case Expression.Call call when Lookup.fromExpression(call) instanceof Lookup lookup ->
+            lookupBytes.applyAsLong(lookup);
         case Expression.Call call ->
             call.operands().stream()
                 .mapToLong(

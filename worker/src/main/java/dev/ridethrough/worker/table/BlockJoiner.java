@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * operation that fails or overflows is NULL.
  */
 final class BlockJoiner {
+  /** A table's text is copied for each row that joins it, so larger blocks are joined in slices. */
+  private static final long MAX_SLICE_TEXT_BYTES = 1 << 20;
+
   /** Finds the state of a table for the rows of a partition. */
   interface TableFinder {
     VersionedTable findTable(int tableIndex, int partition);
@@ -54,7 +58,16 @@ final class BlockJoiner {
   @SuppressWarnings("ArrayRecordComponent")
   private record Matches(VersionedTable table, int[] references) {}
 
-  private record Output(int column, TimeRanges activeTimes, Node<ColumnVector> node) {}
+  private record TextLookup(Node<Matches> matches, int column) {}
+
+  /** In {@code textLookups}, a lookup follows those that its key reads. */
+  private record Output(
+      int column, TimeRanges activeTimes, Node<ColumnVector> node, List<TextLookup> textLookups) {
+    boolean appliesTo(Block block) {
+      return column < block.getColumnCount()
+          && activeTimes.containsTime(block.getPaneStartMillis());
+    }
+  }
 
   private final JobPlan plan;
   private final TableFinder tables;
@@ -83,28 +96,82 @@ final class BlockJoiner {
                     new Output(
                         plan.getSubmittedColumnCount() + index,
                         activeTimes[index],
-                        compileColumn(plan.derivedColumns().get(index).expression()))));
+                        compileColumn(plan.derivedColumns().get(index).expression()),
+                        compileTextLookups(plan.derivedColumns().get(index).expression()))));
     overlay = new BlockOverlay(schema);
   }
 
   /**
-   * Returns a view of a block of one pane, which is valid for the rows of {@code blockPartition}
-   * until the next call.
+   * Passes the rows that a block of one pane has in {@code blockPartition} to {@code consumer}, in
+   * one or more views, each valid only during its call.
    */
-  Block joinRows(Block block, int blockPartition) {
-    if (outputs.isEmpty() || block.getRowCount(blockPartition) == 0) {
-      return block;
+  void joinRows(Block block, int blockPartition, Consumer<Block> consumer) {
+    int rowCount = block.getRowCount(blockPartition);
+    if (outputs.isEmpty() || rowCount == 0) {
+      consumer.accept(block);
+      return;
     }
     partition = blockPartition;
     view = overlay.createView(block, partition);
+    long textBytes = countTextBytes(block);
+    if (textBytes > MAX_SLICE_TEXT_BYTES && rowCount > 1) {
+      clearValues();
+      int sliceRowCount = (int) Math.max(1, rowCount * MAX_SLICE_TEXT_BYTES / textBytes);
+      int endRow = block.getFirstRow(partition + 1);
+      for (int row = block.getFirstRow(partition); row < endRow; row += sliceRowCount) {
+        joinRows(
+            block.sliceRows(row, Math.min(endRow, row + sliceRowCount), partition),
+            partition,
+            consumer);
+      }
+      return;
+    }
     for (Output output : outputs) {
-      if (output.column < block.getColumnCount()
-          && output.activeTimes.containsTime(block.getPaneStartMillis())) {
+      if (output.appliesTo(block)) {
         overlay.setColumn(output.column, output.node.getValue());
       }
     }
+    clearValues();
+    consumer.accept(view);
+  }
+
+  private void clearValues() {
     nodes.forEach(node -> node.value = null);
-    return view;
+  }
+
+  /** Stops above the limit, before a further lookup could copy that text as its key. */
+  private long countTextBytes(Block block) {
+    long byteCount = 0;
+    for (Output output : outputs) {
+      for (TextLookup lookup : output.textLookups) {
+        if (byteCount <= MAX_SLICE_TEXT_BYTES && output.appliesTo(block)) {
+          Matches matches = lookup.matches.getValue();
+          byteCount += matches.table.countTextBytes(matches.references, lookup.column);
+        }
+      }
+    }
+    return byteCount;
+  }
+
+  private List<TextLookup> compileTextLookups(Expression expression) {
+    return Lookup.streamLookups(expression)
+        .filter(
+            lookup ->
+                lookup.columnIndex() != Lookup.ROW_EXISTS
+                    && plan.tables()
+                            .get(lookup.tableIndex())
+                            .columns()
+                            .get(lookup.columnIndex())
+                            .type()
+                            .kind()
+                        == ColumnType.Kind.VARCHAR)
+        .map(
+            lookup ->
+                new TextLookup(
+                    compileMatches(new JoinKey(lookup.tableIndex(), lookup.key())),
+                    lookup.columnIndex()))
+        .toList()
+        .reversed();
   }
 
   private Node<ColumnVector> compileColumn(Expression expression) {

@@ -1,6 +1,7 @@
 package dev.ridethrough.worker.table;
 
 import dev.ridethrough.core.expression.TableReader;
+import dev.ridethrough.core.plan.Lookup;
 
 /** The copied tables, as a join after an aggregation reads them. */
 public interface CopiedTables {
@@ -16,6 +17,11 @@ public interface CopiedTables {
         public TableReader openReader() {
           return TableReader.EMPTY;
         }
+
+        @Override
+        public long getMaxTextBytes(Lookup lookup) {
+          return 0;
+        }
       };
 
   /** Returns an event time before which no further change applies. */
@@ -23,4 +29,7 @@ public interface CopiedTables {
 
   /** Returns a reader for the times before that, which one thread of any kind may use. */
   TableReader openReader();
+
+  /** Returns a limit on the UTF-8 length of the values of a VARCHAR lookup. */
+  long getMaxTextBytes(Lookup lookup);
 }

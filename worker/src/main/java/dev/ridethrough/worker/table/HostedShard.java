@@ -92,6 +92,10 @@ final class HostedShard {
     return findReader(partition) instanceof Reader reader && reader.isLoaded;
   }
 
+  boolean isLoading() {
+    return readers.stream().anyMatch(reader -> !reader.isLoaded);
+  }
+
   TablePartition getTables(int partition) {
     return Objects.requireNonNull(findReader(partition), "the partition's tables")
         .shard

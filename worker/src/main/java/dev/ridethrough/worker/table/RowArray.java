@@ -8,6 +8,9 @@ import dev.ridethrough.worker.state.array.Capacity;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of one table without their keys, each in adjacent words, so that a lookup has one cache
@@ -20,11 +23,16 @@ final class RowArray {
   /** Flag 0 marks a deletion, and flag {@code column + 1} a NULL. */
   private static final int DELETION_FLAG = 0;
 
+  private static final int NO_TEXT = -1;
+
   private final TablePlan table;
   private final TextArena texts;
 
   /** For each column, the index of its first word in a row. */
   private final int[] wordIndexes;
+
+  /** The VARCHAR columns other than the key. */
+  private final int[] textColumns;
 
   private final int stride;
   private int[] words = IntArrays.EMPTY_ARRAY;
@@ -41,6 +49,11 @@ final class RowArray {
           wordIndexes[column] + (column == table.primaryKeyIndex() ? 0 : isNarrow ? 1 : 2);
     }
     stride = wordIndexes[table.columns().size()];
+    textColumns =
+        IntStream.range(0, table.columns().size())
+            .filter(column -> column != table.primaryKeyIndex())
+            .filter(column -> table.columns().get(column).type().kind() == ColumnType.Kind.VARCHAR)
+            .toArray();
   }
 
   long getStartMillis(int row) {
@@ -59,6 +72,11 @@ final class RowArray {
         : readLong(row * stride + wordIndexes[column]);
   }
 
+  /** Returns the length of a VARCHAR value other than the key, or 0 for NULL. */
+  int getTextBytes(int row, int column) {
+    return words[row * stride + wordIndexes[column] + 1];
+  }
+
   /** Appends a value of any column except the key to {@code target}. */
   void copyValue(int row, int column, ColumnVector target) {
     int index = row * stride + wordIndexes[column];
@@ -72,8 +90,17 @@ final class RowArray {
     }
   }
 
-  /** Overwrites {@code row} with row {@code sourceRow} of the stored {@code columns}. */
-  void setRow(int row, List<ColumnVector> columns, int sourceRow, long startMillis) {
+  /**
+   * Overwrites {@code row} with row {@code sourceRow} of the stored {@code columns}. It shares each
+   * text that equals that of row {@code previousRow} in {@code previous}, unless that is null.
+   */
+  void setRow(
+      int row,
+      List<ColumnVector> columns,
+      int sourceRow,
+      long startMillis,
+      @Nullable RowArray previous,
+      int previousRow) {
     int start = reserveRow(row);
     Arrays.fill(words, start, start + stride, 0);
     writeLong(start, startMillis);
@@ -89,13 +116,37 @@ final class RowArray {
       if (values.isNull(sourceRow)) {
         setFlag(row, column + 1);
       } else if (values.isText()) {
-        words[index] = texts.addText(values, sourceRow);
+        int offset =
+            previous == null
+                ? NO_TEXT
+                : previous.findEqualText(previousRow, column, values, sourceRow);
+        words[index] = offset == NO_TEXT ? texts.addText(values, sourceRow) : offset;
         words[index + 1] = values.getTextLength(sourceRow);
       } else if (wordIndexes[column + 1] - wordIndexes[column] == 1) {
         words[index] = (int) values.getLong(sourceRow);
       } else {
         writeLong(index, values.getLong(sourceRow));
       }
+    }
+  }
+
+  /** Returns how many bytes {@link #setRow} adds to the arena for a successor of a row. */
+  long countAddedTextBytes(List<ColumnVector> columns, int sourceRow, int previousRow) {
+    long byteCount = 0;
+    for (int column : textColumns) {
+      ColumnVector values = columns.get(column);
+      if (findEqualText(previousRow, column, values, sourceRow) == NO_TEXT) {
+        byteCount += values.getTextLength(sourceRow);
+      }
+    }
+    return byteCount;
+  }
+
+  /** Replaces the offset of each text of {@code row} by a function of its offset and length. */
+  void mapTextOffsets(int row, IntBinaryOperator mapper) {
+    for (int column : textColumns) {
+      int index = row * stride + wordIndexes[column];
+      words[index] = words[index + 1] == 0 ? 0 : mapper.applyAsInt(words[index], words[index + 1]);
     }
   }
 
@@ -129,6 +180,12 @@ final class RowArray {
 
   long getRetainedBytes() {
     return ArrayFootprint.computeBytes(words);
+  }
+
+  /** Returns the offset of a text of {@code row} if it equals the given one, or else NO_TEXT. */
+  private int findEqualText(int row, int column, ColumnVector values, int sourceRow) {
+    int offset = words[row * stride + wordIndexes[column]];
+    return texts.hasText(offset, getTextBytes(row, column), values, sourceRow) ? offset : NO_TEXT;
   }
 
   private int reserveRow(int row) {

@@ -10,12 +10,15 @@ import dev.ridethrough.core.table.TableShards;
 import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.vector.KeyTable;
 import dev.ridethrough.worker.state.vector.RowSet;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -50,6 +53,9 @@ final class VersionedTable {
 
   private final IntArrayList freeRows = new IntArrayList();
 
+  /** By column, the length of the longest text that it has applied. */
+  private final int[] maxTextBytes;
+
   /** The IDs of the keys for which the current replacement has had no row yet. */
   private BitSet unreplacedKeys = new BitSet();
 
@@ -63,6 +69,7 @@ final class VersionedTable {
     this.partition = partition;
     storedColumns = TableShards.listStoredColumns(table);
     keys = new KeyTable(new RowSet(List.of(table.getKeyColumn().type()), false));
+    maxTextBytes = new int[table.columns().size()];
     latestRows = new RowArray(table, texts);
     earlierRows = new RowArray(table, texts);
     newRow = new RowArray(table, texts);
@@ -70,9 +77,15 @@ final class VersionedTable {
 
   /** As {@link TableSink#applyRows}. */
   synchronized void applyRows(Block block, long effectiveMillis) {
-    int[] keyIds =
-        keys.resolveKeys(
-            new KeyProbes(storedColumns, table.primaryKeyIndex()).loadKeys(block, partition));
+    int firstRow = block.getFirstRow(partition);
+    RowSet probes =
+        new KeyProbes(storedColumns, table.primaryKeyIndex()).loadKeys(block, partition);
+    // Without valid_from, no later row starts before a deletion, so an absent key needs no row.
+    boolean addsNoKey =
+        table.validFromIndex() == null
+            && IntStream.range(firstRow, block.getFirstRow(partition + 1))
+                .allMatch(row -> TableShards.isDeletion(table, block, row));
+    int[] keyIds = addsNoKey ? keys.findKeys(probes) : keys.resolveKeys(probes);
     List<ColumnVector> columns =
         IntStream.range(0, storedColumns.size())
             .mapToObj(
@@ -80,9 +93,14 @@ final class VersionedTable {
                     PlainBlocks.copyColumn(
                         block, column, storedColumns.get(column).type(), partition))
             .toList();
-    int firstRow = block.getFirstRow(partition);
+    Arrays.setAll(
+        maxTextBytes,
+        column -> Math.max(maxTextBytes[column], columns.get(column).getMaxTextLength()));
     for (int row = 0; row < keyIds.length; row++) {
       int keyId = keyIds[row];
+      if (keyId == NO_ROW) {
+        continue;
+      }
       long startMillis = TableShards.getStartMillis(table, block, firstRow + row, effectiveMillis);
       if (unreplacedKeys.get(keyId)) {
         unreplacedKeys.set(keyId, false);
@@ -92,11 +110,16 @@ final class VersionedTable {
         }
       }
       if (keyId == keyCount) {
-        latestRows.setRow(keyCount++, columns, row, startMillis);
+        latestRows.setRow(keyCount++, columns, row, startMillis, null, 0);
       } else {
         deletedKeyCount -= latestRows.isDeletion(keyId) ? 1 : 0;
-        newRow.setRow(0, columns, row, startMillis);
-        insertNewRow(keyId, startMillis);
+        reserveTextBytes(latestRows.countAddedTextBytes(columns, row, keyId));
+        newRow.setRow(0, columns, row, startMillis, latestRows, keyId);
+        if (repeatsLatestRows(keyId, effectiveMillis)) {
+          latestRows.copyRow(keyId, newRow, 0);
+        } else {
+          insertNewRow(keyId, startMillis);
+        }
       }
       deletedKeyCount += latestRows.isDeletion(keyId) ? 1 : 0;
     }
@@ -144,6 +167,23 @@ final class VersionedTable {
       }
     }
     return values;
+  }
+
+  /** Returns the length of all texts that {@link #gatherColumn} would copy. */
+  long countTextBytes(int[] references, int column) {
+    long byteCount = 0;
+    for (int reference : references) {
+      if (reference >= 0) {
+        byteCount += latestRows.getTextBytes(reference, column);
+      } else if (reference != NO_ROW) {
+        byteCount += earlierRows.getTextBytes(-2 - reference, column);
+      }
+    }
+    return byteCount;
+  }
+
+  int getMaxTextBytes(int column) {
+    return maxTextBytes[column];
   }
 
   /** Removes the earlier rows that apply only before {@code floorMillis}. */
@@ -223,6 +263,52 @@ final class VersionedTable {
         + ArrayFootprint.computeBytes(texts.getBytes())
         + (long) HISTORY_BYTES * histories.size()
         + 2L * Integer.BYTES * earlierRowCapacity;
+  }
+
+  /**
+   * Returns whether the new row equals the key's last two. The last one then only decides ties at
+   * its start, which no row can reach once the effective time has passed it.
+   */
+  private boolean repeatsLatestRows(int keyId, long effectiveMillis) {
+    return latestRows.getStartMillis(keyId) < effectiveMillis
+        && !newRow.isDeletion(0)
+        && latestRows.hasEqualValues(keyId, newRow, 0)
+        && histories.get(keyId) instanceof IntArrayList history
+        && earlierRows.hasEqualValues(history.getInt(history.size() - 1), newRow, 0);
+  }
+
+  /** Where the arena would grow, copies only the texts that some row still has. */
+  private void reserveTextBytes(long addedBytes) {
+    if (texts.hasRoom(addedBytes)) {
+      return;
+    }
+    long[] byteCount = {addedBytes};
+    mapTextOffsets(
+        (offset, length) -> {
+          byteCount[0] += length;
+          return offset;
+        });
+    // The free space makes the cost of the next copy proportional to the bytes that were added.
+    long freeBytes = Math.max(byteCount[0] / 4, keyCount);
+    byte[] previous = texts.replaceBytes(Math.toIntExact(byteCount[0] + freeBytes));
+    mapTextOffsets((offset, length) -> texts.addText(previous, offset, length));
+  }
+
+  /** Calls {@code mapper} once for each text, which only the rows of one key may share. */
+  private void mapTextOffsets(IntBinaryOperator mapper) {
+    for (int keyId = 0; keyId < keyCount; keyId++) {
+      IntArrayList history = histories.get(keyId);
+      if (history == null) {
+        latestRows.mapTextOffsets(keyId, mapper);
+      } else {
+        Int2IntMap newOffsets = new Int2IntOpenHashMap(2);
+        IntBinaryOperator sharingMapper =
+            (offset, length) ->
+                newOffsets.computeIfAbsent(offset, _ -> mapper.applyAsInt(offset, length));
+        latestRows.mapTextOffsets(keyId, sharingMapper);
+        history.forEach(row -> earlierRows.mapTextOffsets(row, sharingMapper));
+      }
+    }
   }
 
   private int findRow(int keyId, long timeMillis) {

@@ -7,6 +7,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.DerivedColumns;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Lookup;
 import dev.ridethrough.core.table.TableShards;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.LongSummaryStatistics;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -86,6 +88,16 @@ public final class WorkerTables implements CopiedTables {
         job.getPlan(), getCopiedShard().getTables(TableShards.COPIED_PARTITION).copyTables());
   }
 
+  @Override
+  public long getMaxTextBytes(Lookup lookup) {
+    VersionedTable table =
+        getCopiedShard()
+            .getTables(TableShards.COPIED_PARTITION)
+            .copyTables()
+            .get(lookup.tableIndex());
+    return table == null ? 0 : table.getMaxTextBytes(lookup.columnIndex());
+  }
+
   private long getCopiedVersion() {
     HostedShard shard = hostedShards.get(shards.getCopiedShard());
     return shard == null ? 0 : shard.getVersion(TableShards.COPIED_PARTITION);
@@ -100,16 +112,17 @@ public final class WorkerTables implements CopiedTables {
   }
 
   /** See {@link BlockJoiner#joinRows}. */
-  public Block joinRows(Block block, int partition) {
+  public void joinRows(Block block, int partition, Consumer<Block> output) {
     JobPlan plan = job.getPlan();
     if (plan.tables().isEmpty()) {
-      return block;
+      output.accept(block);
+      return;
     }
     if (joiner == null || joinerPlanVersion != plan.getVersion()) {
       joiner = new BlockJoiner(plan, this::findTable);
       joinerPlanVersion = plan.getVersion();
     }
-    return joiner.joinRows(block, partition);
+    joiner.joinRows(block, partition, output);
   }
 
   /** Reads and compacts for a few milliseconds, and returns 0 if there was no work. */
@@ -131,7 +144,10 @@ public final class WorkerTables implements CopiedTables {
   /** Frees what no window needs. {@code hasRoom} tells whether that many bytes may be allocated. */
   public void compactIfDue(LongPredicate hasRoom) {
     long floorMillis = job.findNonFinalStartMillis();
-    if (floorMillis > removedBeforeMillis || removalPlanVersion != job.getPlan().getVersion()) {
+    // A first read applies the whole history of a shard, most of which is before the floor.
+    if (floorMillis > removedBeforeMillis
+        || hostedShards.values().stream().anyMatch(HostedShard::isLoading)
+        || removalPlanVersion != job.getPlan().getVersion()) {
       removedBeforeMillis = floorMillis;
       removalPlanVersion = job.getPlan().getVersion();
       streamPartitions().forEach(tables -> tables.removeDeadRows(floorMillis));

@@ -14,7 +14,6 @@ import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -55,8 +54,8 @@ public final class PartitionState {
   private long inputBytes;
   private SealedInput sealedInput = new SealedInput(0, 0);
   private int dictionaryVersion;
-  private BiFunction<Block, Integer, Block> joiner = (block, _) -> block;
   private Supplier<OpenPaneLimit> openPaneLimit = () -> OpenPaneLimit.MAX;
+  private RowJoiner joiner = (block, _, output) -> output.accept(block);
 
   /** Creates an empty partition whose live assembler starts at {@code liveStartMillis}. */
   public PartitionState(
@@ -314,7 +313,7 @@ public final class PartitionState {
   }
 
   /** Sets the function that adds the joined columns to the rows of a block in a partition. */
-  public void setJoiner(BiFunction<Block, Integer, Block> newJoiner) {
+  public void setJoiner(RowJoiner newJoiner) {
     joiner = newJoiner;
   }
 
@@ -327,11 +326,14 @@ public final class PartitionState {
    * {@code storedMillis}. {@code segments} takes an aggregation's index.
    */
   void addRows(Block block, long storedMillis, IntFunction<Segment> segments) {
+    joiner.joinRows(block, partition, joined -> addJoinedRows(joined, storedMillis, segments));
+  }
+
+  private void addJoinedRows(Block joined, long storedMillis, IntFunction<Segment> segments) {
     List<TimeRanges> aggregatedTimes = compactor.listAggregatedTimes();
-    Block joined = joiner.apply(block, partition);
     int writerCount = plan.findInputLayout(storedMillis).partitionCount();
     for (int index = 0; index < aggregatedTimes.size(); index++) {
-      if (aggregatedTimes.get(index).containsTime(block.getPaneStartMillis())
+      if (aggregatedTimes.get(index).containsTime(joined.getPaneStartMillis())
           && router.selectRows(joined, index, writerCount) instanceof Block rows) {
         segments.apply(index).addRows(rows);
       }
