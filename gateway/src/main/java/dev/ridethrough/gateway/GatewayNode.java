@@ -51,6 +51,7 @@ public final class GatewayNode implements Agent {
   private final IngestService ingestService;
   private final ResultService resultService;
   private final JobStatusClient statusClient;
+  private final JobSizeLimit sizeLimit;
   private final TopicCleaner topicCleaner;
   private final OrphanSweeper orphanSweeper;
   private final List<JobSubmission> submissions = new ArrayList<>();
@@ -70,6 +71,7 @@ public final class GatewayNode implements Agent {
             member.getPeerMonitor(),
             job -> input -> resultService.findIndexRefusal(job.getId(), job.isLive(), input));
     statusClient = new JobStatusClient(environment, controlClient);
+    sizeLimit = new JobSizeLimit(environment, controlClient, statusClient);
     topicCleaner = new TopicCleaner(environment);
     orphanSweeper = new OrphanSweeper(environment, controlClient);
     // A gateway has no merger, and only relays for workers.
@@ -152,7 +154,14 @@ public final class GatewayNode implements Agent {
           "the job file and its plan take %d bytes, and the limit is %d; split the job"
               .formatted(byteCount, Log.MAX_RECORD_BYTES);
       callback.handleFailure(new ServingException(ErrorCode.INVALID_JOB_DEFINITION, message));
-    } else if (submissions.size() >= MAX_PENDING_SUBMISSIONS) {
+    } else {
+      sizeLimit.admitVersion(
+          null, sourceText, plan, callback, admitted -> startSubmission(record, admitted));
+    }
+  }
+
+  private void startSubmission(ControlRecord.JobSubmitted record, Callback<UUID> callback) {
+    if (submissions.size() >= MAX_PENDING_SUBMISSIONS) {
       String message = "%d job submissions are pending".formatted(submissions.size());
       callback.handleFailure(new ServingException(ErrorCode.UNAVAILABLE, message));
     } else {
@@ -183,6 +192,16 @@ public final class GatewayNode implements Agent {
       callback.handleFailure(new ServingException(ErrorCode.INVALID_JOB_DEFINITION, message));
       return;
     }
+    sizeLimit.admitVersion(
+        controlClient.getState().findJob(jobId),
+        update.sourceText(),
+        update.plan(),
+        callback,
+        admitted -> startUpdate(jobId, update, acceptedBoundaryMillis, admitted));
+  }
+
+  private void startUpdate(
+      UUID jobId, JobUpdate update, long acceptedBoundaryMillis, Callback<JobState> callback) {
     JobState job = controlClient.getState().findJob(jobId);
     boolean changesLayout =
         job != null && update.plan().layout().version() > job.getPlan().layout().version();

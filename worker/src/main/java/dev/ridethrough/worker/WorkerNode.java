@@ -3,6 +3,7 @@ package dev.ridethrough.worker;
 import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.JobSizes;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.merge.MergeRelay;
@@ -50,6 +51,8 @@ public final class WorkerNode implements Agent {
   private final WorkerContext context;
   private final LoadReporter loadReporter;
   private final MemoryReclaimer reclaimer;
+  private final JobSizes jobSizes = new JobSizes();
+  private final MemoryPool.Reservation planMemory;
 
   /** By {@link JobState#getLayoutId}. */
   private final Map<UUID, JobHost> jobs = new LinkedHashMap<>();
@@ -92,6 +95,7 @@ public final class WorkerNode implements Agent {
     statusRelay = new StatusRelay(environment);
     speed = createSpeed(environment);
     reclaimer = new MemoryReclaimer(environment.memory(), heap);
+    planMemory = environment.memory().createReservation("job plans", 1);
     nextApplyNanos = environment.clock().getNanos();
     log = new WakingLog(environment.log(), this::wakeJob);
     NodeEnvironment jobEnvironment =
@@ -235,6 +239,7 @@ public final class WorkerNode implements Agent {
             .flatMap(job -> job.listLayouts().stream())
             .toList();
     appliedVersion = state.getVersion();
+    planMemory.forceResize(JobSizes.computeReservedBytes(jobSizes.computeTotalBytes(state)));
     nextApplyNanos =
         environment.clock().getNanos()
             + APPLY_PAUSE_NANOS_PER_WORKER * state.getWorkerCount()

@@ -71,6 +71,24 @@ public final class JobStatusClient implements Agent {
     }
   }
 
+  /** Fails after one second if the worker does not answer. */
+  public void fetchHeapBytes(NodeIdentity worker, Callback<Long> callback) {
+    long requestId =
+        addRequest(
+            Callback.of(
+                response -> callback.handleSuccess(response.decodeStatuses(Long.class).getFirst()),
+                callback::handleFailure));
+    sendMessage(
+        worker,
+        new StatusMessage(
+            StatusMessage.Kind.HEAP_REQUEST,
+            new UUID(0, 0),
+            requestId,
+            new MergerId(0, 0),
+            Map.of(),
+            null));
+  }
+
   @Override
   public int doWork() {
     int expiredCount = 0;
@@ -93,12 +111,15 @@ public final class JobStatusClient implements Agent {
   private void sendRequest(StatusMessage.Kind kind, JobState job, long requestId, MergerId merger) {
     NodeIdentity worker = job.getMergerAssignment(merger).primary();
     if (worker != null) {
-      StatusMessage request =
-          new StatusMessage(kind, job.getLayoutId(), requestId, merger, Map.of(), null);
-      environment
-          .transport()
-          .sendMessage(worker.address(), Transport.Channel.STATUS, request.encodeMessage());
+      sendMessage(
+          worker, new StatusMessage(kind, job.getLayoutId(), requestId, merger, Map.of(), null));
     }
+  }
+
+  private void sendMessage(NodeIdentity worker, StatusMessage request) {
+    environment
+        .transport()
+        .sendMessage(worker.address(), Transport.Channel.STATUS, request.encodeMessage());
   }
 
   private void complete(byte[] bytes) {

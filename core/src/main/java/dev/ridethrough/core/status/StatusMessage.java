@@ -33,7 +33,9 @@ record StatusMessage(
     REPORT,
     PARTITIONS_REQUEST,
     RESPONSE,
-    SUMMARY_REQUEST
+    SUMMARY_REQUEST,
+    /** Concerns no job. The response has the size of the worker's heap. */
+    HEAP_REQUEST
   }
 
   /** During an upgrade, nodes of other releases send other versions, which are ignored. */

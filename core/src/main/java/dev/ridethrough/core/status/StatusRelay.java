@@ -99,6 +99,12 @@ public final class StatusRelay {
       sendResponse(senderAddress, message, listStatuses(origin));
     } else if (message.kind() == StatusMessage.Kind.SUMMARY_REQUEST) {
       sendResponse(senderAddress, message, Map.of(origin.merger().index(), encodeSummary(origin)));
+    } else if (message.kind() == StatusMessage.Kind.HEAP_REQUEST) {
+      long heapBytes = environment.tasks().getHeapBytes();
+      sendResponse(
+          senderAddress,
+          message,
+          Map.of(0, JsonCodec.encodeValue(StatusMessage.VERSION, heapBytes)));
     } else if (message.kind() == StatusMessage.Kind.REPORT) {
       long nowMillis = environment.clock().getMonotonicMillis();
       Map<Integer, Entry<byte[]>> collected = entries.computeIfAbsent(origin, _ -> new TreeMap<>());
