@@ -18,4 +18,4 @@ The control topic does not have the heaps, and adding them would change a stored
 
 **Cost.** Workers of 96 MB take about 22 of the largest jobs, where they ended at 220, or about 900 small ones.
 
-**Still open.** A worker that joins later with a smaller heap is not refused, and no other gateway's heap is known.
+**Still open.** A worker that joins later with a smaller heap is not refused, and no other gateway's heap is known. Concurrent submissions to several gateways can exceed the limit.

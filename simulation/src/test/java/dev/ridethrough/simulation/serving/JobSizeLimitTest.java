@@ -7,6 +7,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The smallest worker's heap holds six jobs of 500 KB. */
 class JobSizeLimitTest extends GatewayFixture {
@@ -53,13 +55,15 @@ class JobSizeLimitTest extends GatewayFixture {
 
   @Test
   void countsConcurrentSubmissions() {
-    List<CompletableFuture<UUID>> outcomes =
-        IntStream.range(0, 10).mapToObj(this::submitLargeJob).toList();
+    assertConcurrentSubmissionsAreLimited(first);
+  }
 
-    cluster.getScheduler().runFor(10_000);
-
-    assertThat(outcomes.stream().filter(CompletableFuture::isCompletedExceptionally))
-        .hasSize(10 - MAX_JOB_COUNT);
+  @Test
+  @ExpectedToFail(
+      value = "a gateway does not know the submissions that another has admitted",
+      withExceptions = AssertionError.class)
+  void countsConcurrentSubmissionsToSeveralGateways() {
+    assertConcurrentSubmissionsAreLimited(second);
   }
 
   @Test
@@ -86,14 +90,31 @@ class JobSizeLimitTest extends GatewayFixture {
         .hasMessageContaining("node=small has 38 MiB");
   }
 
+  private void assertConcurrentSubmissionsAreLimited(SimulatedProcess<GatewayNode> other) {
+    List<CompletableFuture<UUID>> outcomes =
+        IntStream.range(0, MAX_JOB_COUNT + 2)
+            .mapToObj(index -> submitLargeJob(index % 2 == 0 ? first : other, index))
+            .toList();
+
+    cluster
+        .getScheduler()
+        .runUntil(() -> outcomes.stream().allMatch(CompletableFuture::isDone), 10_000);
+
+    assertThat(outcomes.stream().filter(CompletableFuture::isCompletedExceptionally)).hasSize(2);
+  }
+
   private SimulatedProcess<WorkerNode> startWorker(String id) {
     return cluster.startProcess(id, Role.WORKER, "rack-" + id, WorkerNode::new);
   }
 
   private CompletableFuture<UUID> submitLargeJob(int index) {
+    return submitLargeJob(first, index);
+  }
+
+  private CompletableFuture<UUID> submitLargeJob(SimulatedProcess<GatewayNode> process, int index) {
     String text = SOURCE_TEXT.replace("clicks", "job-" + index);
     JobPlan plan = JobPlanner.planJob(text, new ClusterSize(1, 1));
     return startCall(
-        first, (gateway, callback) -> gateway.submitJob(text + PADDING, plan, callback));
+        process, (gateway, callback) -> gateway.submitJob(text + PADDING, plan, callback));
   }
 }
