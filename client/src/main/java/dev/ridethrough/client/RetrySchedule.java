@@ -104,6 +104,11 @@ final class RetrySchedule {
     pool.suspectGateway(gatewayIndex);
     timeoutCount += failure instanceof HttpTimeoutException ? 1 : 0;
     String problem = failure instanceof ConnectException ? "cannot connect" : failure.getMessage();
+    // A TLS server closes a plain connection without a response.
+    if (!(failure instanceof ConnectException || failure instanceof HttpTimeoutException)
+        && pool.getUrl(gatewayIndex).getScheme().equals("http")) {
+      problem += "; if the gateway has credentials, its URL starts with https://";
+    }
     return countFailure(gatewayIndex, String.valueOf(problem), failure);
   }
 

@@ -2,6 +2,7 @@ package dev.ridethrough.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -176,6 +177,19 @@ class GatewayCallTest {
           .contains(new BatchReply(1, List.of(), false));
       assertThat(client.sendAnonymousBatch("job", CONTENT_TYPE, BODY)).isEmpty();
       assertThat(second.requests).hasSize(1);
+    }
+  }
+
+  @Test
+  void suggestsHttpsIfAPlainConnectionIsClosedWithoutAResponse() throws Exception {
+    try (FakeGateway gateway = new FakeGateway((request, exchange) -> exchange.close())) {
+      RidethroughClient client =
+          new RidethroughClient(
+                  new ClientOptions(List.of(gateway.getUrl()))
+                      .setRetryTimeout(Duration.ofMillis(1)))
+              .withJobId(gateway.jobId);
+
+      assertThatThrownBy(() -> client.sendBatch("job", BATCH)).hasMessageContaining("https://");
     }
   }
 

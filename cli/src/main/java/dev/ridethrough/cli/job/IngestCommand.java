@@ -219,7 +219,7 @@ public final class IngestCommand implements Callable<Integer> {
     }
     output.printf("Every window up to %s is closed and exact.%n", end);
     LatenessPlan lateness = plan.source().lateness();
-    if (lateness != null) {
+    if (lateness != null && lateness.allowedMillis() > 0) {
       output.printf(
           "Late records are added by revisions, and all of those windows are final once the"
               + " watermark has reached %s.%n",

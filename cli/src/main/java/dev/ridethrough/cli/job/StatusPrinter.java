@@ -27,7 +27,9 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
     printField("Held by", describeHolder());
     printField("Closed until", formatText(status, "closed_until"));
     printField("Exact until", formatText(status, "exact_until"));
-    if (status.at("/source/allowed_lateness_millis").asLong(0) > 0) {
+    // Windows from before an update may still have a lateness.
+    if (status.at("/source/allowed_lateness_millis").asLong(0) > 0
+        || !status.path("final_until").equals(status.path("exact_until"))) {
       printField("Final until", formatText(status, "final_until"));
       printField(
           "To revise",

@@ -37,6 +37,18 @@ class StatusPrinterTest {
   }
 
   @Test
+  void showsWindowsThatAreNotFinalAfterTheLatenessIsRemoved() {
+    String status =
+        """
+        {"source": {"allowed_lateness_millis": 0},
+         "exact_until": "2027-01-06T18:02:00Z", "final_until": "2027-01-06T18:0%d:00Z"}
+        """;
+
+    assertThat(printStatus(status.formatted(0))).containsPattern("Final until +2027-01-06T18:00");
+    assertThat(printStatus(status.formatted(2))).doesNotContain("Final until");
+  }
+
+  @Test
   void escapesControlCharactersInErrors() {
     assertThat(
             printStatus("{\"problems\": [{\"code\": \"sink_error\", \"cause\": \"\\u001b[2J\"}]}"))

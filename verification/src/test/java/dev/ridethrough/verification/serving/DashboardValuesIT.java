@@ -119,7 +119,7 @@ class DashboardValuesIT {
 
   @Test
   void savesOnlyTheSelectedGroupIfItsKeyIsNullEmptyOrLong() {
-    String longKey = "x".repeat(3_000);
+    String longKey = "\\x41" + "x".repeat(3_000);
     job.postLines(",1,%1$d,11\n%2$s,1,%1$d,33\n".formatted(SalesJob.HISTORY_MILLIS, longKey));
     gateway
         .postRecords(
@@ -138,7 +138,8 @@ class DashboardValuesIT {
           HTMLAnchorElement.prototype.click = () => {};
           """);
       for (var entry :
-          Map.of("null.shop=", 11, "key.shop=", 22, "key.shop=" + longKey, 33).entrySet()) {
+          Map.of("null.shop=", 11, "key.shop=", 22, "key.shop=" + longKey.replace("\\", "%5C"), 33)
+              .entrySet()) {
         browser.runScript(
             "location.hash = 'job=%s&key.item_id=1&%s'".formatted(job.name(), entry.getKey()));
         browser.waitForText("#chart-readout", entry.getValue() + " (exact)");

@@ -2,8 +2,10 @@ package dev.ridethrough.worker.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.sql.ClusterSize;
@@ -86,6 +88,22 @@ class QueryAssemblerTest {
     } else {
       assertThat(resultBuilder.get()).isNotSameAs(resultBuilder.get());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void buildsASpeculativeResultOnlyIfItFitsTheMemory(boolean hasMemory) {
+    JobPlan plan = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
+    QueryPlan query = plan.queries().getFirst();
+    List<PartialMerger> mergers =
+        query.listReductions().stream().map(each -> new PartialMerger(plan, each)).toList();
+    MemoryPool pool = new MemoryPool(1 << 20);
+    pool.createReservation("other job", 1).forceResize(hasMemory ? 0 : 2 << 20);
+
+    var result =
+        SpeculativeBuild.tryBuildResult(query, 0, 1_000, mergers, true, new JobMemory(pool, "job"));
+
+    assertThat(result != null).isEqualTo(hasMemory);
   }
 
   private static MergedBatch createMerge(JobPlan plan, OperatorPlan operator) {
