@@ -227,10 +227,18 @@ public final class GatewayNode implements Agent {
                 acceptedBoundaryMillis,
                 resultService.findLastEndMillis(jobId, update.removedQueryIndexes()),
                 continueWith(callback, outcome -> confirmUpdate(jobId, update, outcome, callback)));
+    // A removed query must keep every window that has been published, on any gateway.
+    Runnable currentProposal =
+        update.removedQueryIndexes().isEmpty()
+            ? proposal
+            : () -> {
+              openJobs();
+              resultService.awaitBarrier(jobId, continueWith(callback, _ -> proposal.run()));
+            };
     if (topics.isEmpty()) {
-      proposal.run();
+      currentProposal.run();
     } else {
-      environment.log().createTopics(topics, continueWith(callback, _ -> proposal.run()));
+      environment.log().createTopics(topics, continueWith(callback, _ -> currentProposal.run()));
     }
   }
 

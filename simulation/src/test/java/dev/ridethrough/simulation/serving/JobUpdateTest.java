@@ -38,7 +38,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobUpdateTest extends UpdateFixture {
   @Test
@@ -47,9 +46,6 @@ class JobUpdateTest extends UpdateFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an update reads the published windows from its gateway's index, without a barrier",
-      withExceptions = AssertionError.class)
   void keepsWindowOfRemovedQueryThatItsGatewayHasNotRead() {
     UUID jobId = awaitOutcome(submitJob(first));
     first.getLog().setBlockedReadPartitions(Set.of(Topics.getResults(jobId)));
