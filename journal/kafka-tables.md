@@ -33,10 +33,10 @@ Its batches are the staged parts of [a load](bugs/table-load-order.md), and the 
 
 On a shared machine, a reload of 900,000 keys took 6 to 8 s, and joins saw only the old and the new rows. If all of them had changed, the job was suspended on a worker of 512 MiB, and ran on one of 1 GiB.
 
-Applying a reload batch by batch was rejected, because records would join the topic's old rows meanwhile. A table that is not loaded yet does that, as its job has no record.
+Applying a reload batch by batch was rejected, because records would join the topic's old rows meanwhile. A table that is not loaded yet does that, as its job has no record. [One with `valid_from` that an update adds](bugs/added-table-prefers-older-version.md) is staged too.
 
 ## Missed deletions, without a clock
 
 The earlier check compared the gateway's clock with `delete.retention.ms`. Now a table that follows its topic reloads at any gap. A load must pass gaps. It can miss a tombstone only if a row that it has read is removed afterwards, so a second pass that counts the same messages proves it complete.
 
-That pass alone could fail forever on a topic that is always being cleaned. So it is skipped if the load took under half of the retention, by the monotonic clock, with the lower of the settings at its start and its end, and without a change of leader. A retention that is lowered and raised again within one load is not seen.
+That pass alone could fail forever on a topic that is always being cleaned. So it is skipped if the load took under half of the retention, by the monotonic clock, with the lower of the settings at its start and its end, and without a change of leader. A retention that is lowered and raised again within one load [is not seen](bugs/table-misses-lowered-retention.md).

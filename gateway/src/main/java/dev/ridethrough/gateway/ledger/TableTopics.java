@@ -39,6 +39,13 @@ public final class TableTopics {
     return errorsByTable.get(tableIndex);
   }
 
+  /**
+   * Returns whether an update has added the table, so that the job takes records while it loads.
+   */
+  public boolean isAddedByUpdate(int tableIndex) {
+    return tableIndex >= submittedTableCount;
+  }
+
   /** Returns why the job takes no record yet, or null. A table that an update adds holds none. */
   public @Nullable String findRefusal(JobPlan plan) {
     for (int index = 0; index < submittedTableCount; index++) {

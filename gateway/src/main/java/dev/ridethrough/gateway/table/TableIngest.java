@@ -124,6 +124,10 @@ public final class TableIngest {
     return ledger.getState().getTableTopics().getTopic(tableIndex);
   }
 
+  public boolean isAddedByUpdate(int tableIndex) {
+    return ledger.getState().getTableTopics().isAddedByUpdate(tableIndex);
+  }
+
   /** Shows why a table's topic cannot be read in the job's status; null clears it. Best effort. */
   public void setError(int tableIndex, @Nullable String message) {
     if (!Objects.equals(message, ledger.getState().getTableTopics().findError(tableIndex))) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 record TableResources(
     JobPlan plan,
     int tableIndex,
+    boolean isAddedByUpdate,
     TopicConnection connection,
     @Nullable SchemaResolver valueRegistry,
     @Nullable SchemaResolver keyRegistry,

@@ -37,7 +37,13 @@ final class TableSession implements AutoCloseable {
   private final SourceClient.Topic topic;
   private final TableMessageFilter filter;
 
-  /** Not null if the session replaces the rows of a loaded table, as one change. */
+  /**
+   * Whether the first load applies as one change too. In a job with records, a later change starts
+   * later, so its older versions would outrank the newer ones of an earlier change.
+   */
+  private final boolean stagesFirstLoad;
+
+  /** Not null if the session replaces the table's rows, as one change. */
   private final @Nullable String reloadCause;
 
   /** Not null if the session loads from the topic's start, so that it may pass gaps. */
@@ -48,7 +54,7 @@ final class TableSession implements AutoCloseable {
   /** The ledger's state after the last batch. */
   private TableTopic stored;
 
-  /** Differs from {@link #stored} only in a reload. */
+  /** Differs from {@link #stored} only in a staged load. */
   private TableTopic current;
 
   private TableBatchReader reader;
@@ -67,7 +73,8 @@ final class TableSession implements AutoCloseable {
     this.stored = stored;
     this.topic = topic;
     String cause = findReloadCause(stored, topic);
-    reloadCause = stored.isLoaded() ? cause : null;
+    stagesFirstLoad = resources.isAddedByUpdate() && resources.getTable().validFromIndex() != null;
+    reloadCause = stored.isLoaded() || stagesFirstLoad ? cause : null;
     current = stored;
     if (stored.commitCount() == 0 || cause != null) {
       current = resources.fetchStart(topic, stored.keyLayout().needsIndex());
@@ -233,11 +240,11 @@ final class TableSession implements AutoCloseable {
 
   private @Nullable TopicBatch applyMessages(List<TableMessage> messages) {
     loadedMessageCount += messages.size();
-    if (reloadCause != null
+    if (isStaging()
         && phase == Phase.LOAD
         && !filter.hasIndex()
         && loadedMessageCount > resources.getTable().getMaxKeyCount()) {
-      // The gateway's own count of the keys sees a reload only once it applies.
+      // The gateway's own count of the keys sees a staged load only once it applies.
       throw new TableMessageFilter.IndexRequiredException();
     }
     rowCountBeforeBatch = filter.getRowCount();
@@ -319,8 +326,10 @@ final class TableSession implements AutoCloseable {
             null);
   }
 
+  /** The table's first commit has no rows, and stores the offsets from which a load restarts. */
   private boolean isStaging() {
-    return reloadCause != null && phase != Phase.FOLLOW;
+    return phase != Phase.FOLLOW
+        && (reloadCause != null || (stagesFirstLoad && stored.commitCount() > 0));
   }
 
   private TopicBatch createBatch(TableChange change, boolean endsLoad) {

@@ -162,7 +162,7 @@ final class TableTopicReader implements AutoCloseable {
       case TABLE_FULL -> handleFullTable(committed);
       case LOAD_DROPPED ->
           throw new KafkaException(
-              "its reload has stalled for %d minutes, or is too large for one change"
+              "its load has stalled for %d minutes, or is too large for one change"
                   .formatted(StagedLoads.TIMEOUT_MILLIS / 60_000));
     }
     return true;

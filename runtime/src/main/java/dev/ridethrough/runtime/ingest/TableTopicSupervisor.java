@@ -116,6 +116,10 @@ final class TableTopicSupervisor {
   private TableTopicReader createReader(JobState job, TableId id) {
     JobPlan plan = client.readService(_ -> job.getPlan());
     TablePlan table = plan.tables().get(id.tableIndex);
+    boolean isAddedByUpdate =
+        callTables(
+            id,
+            (tables, callback) -> callback.handleSuccess(tables.isAddedByUpdate(id.tableIndex)));
     KafkaClientSettings endpointSettings =
         settings.chooseSettings(id.endpoint).raiseTimeouts(SourceFetchLimits.INITIAL_TIMEOUT);
     KafkaClientSettings clientSettings = endpointSettings.selectVerifiedServer();
@@ -130,7 +134,13 @@ final class TableTopicSupervisor {
             new SourceClient<>(clientSettings, id.endpoint.topic(), reservations.get()));
     return new TableTopicReader(
         new TableResources(
-            plan, id.tableIndex, connection, valueRegistry, keyRegistry, reservations),
+            plan,
+            id.tableIndex,
+            isAddedByUpdate,
+            connection,
+            valueRegistry,
+            keyRegistry,
+            reservations),
         endpointSettings,
         batch -> callTables(id, (tables, callback) -> tables.commitMessages(batch, callback)));
   }

@@ -38,7 +38,7 @@ final class TableReaderFixture implements AutoCloseable {
       name: job
       source: {name: events, columns: {id: BIGINT, ts: TIMESTAMP}, partition_key: id, event_time: ts}
       tables:
-        meters: {columns: {meter_id: BIGINT, feeder_id: BIGINT}, primary_key: meter_id, kafka: {topic: %s, %s}}
+        meters: {columns: {meter_id: BIGINT, feeder_id: BIGINT%s}, primary_key: meter_id, %skafka: {topic: %s, %s}}
       queries:
         counts:
           sql: >
@@ -53,11 +53,17 @@ final class TableReaderFixture implements AutoCloseable {
   TableTopic topic = TableTopic.UNREAD;
   int maxKeyCount = Integer.MAX_VALUE;
   boolean refusesCommits;
+  boolean hasValidFrom;
+  boolean isAddedByUpdate;
   TableTopicReader reader;
 
   private final KafkaClientSettings settings;
   private final String topicName;
   private final MemoryPool pool = new MemoryPool(1 << 30);
+
+  /** The highest valid_from of each meter in the current change. A later change outranks them. */
+  private final Map<Long, Long> validFromByMeter = new HashMap<>();
+
   private JobPlan plan;
   private Map<Long, Long> stagedRows = Map.of();
 
@@ -69,7 +75,13 @@ final class TableReaderFixture implements AutoCloseable {
 
   /** Also replaces the reader. */
   void updateSettings(String kafkaSettings) {
-    plan = JobPlanner.planJob(JOB_FILE.formatted(topicName, kafkaSettings), new ClusterSize(1, 1));
+    String text =
+        JOB_FILE.formatted(
+            hasValidFrom ? ", since: TIMESTAMP" : "",
+            hasValidFrom ? "valid_from: since, " : "",
+            topicName,
+            kafkaSettings);
+    plan = JobPlanner.planJob(text, new ClusterSize(1, 1));
     restartReader();
   }
 
@@ -81,13 +93,24 @@ final class TableReaderFixture implements AutoCloseable {
     reader =
         new TableTopicReader(
             new TableResources(
-                plan, 0, connection, null, null, () -> pool.createReservation("table")),
+                plan,
+                0,
+                isAddedByUpdate,
+                connection,
+                null,
+                null,
+                () -> pool.createReservation("table")),
             settings,
             this::commitBatch);
   }
 
   Map<Long, Long> getRows() {
     return versions.getLast();
+  }
+
+  /** Returns the rows after the last commit, even if that is a staged part of a load. */
+  Map<Long, Long> getStagedRows() {
+    return stagedRows;
   }
 
   List<Long> listFailedOffsets() {
@@ -129,8 +152,11 @@ final class TableReaderFixture implements AutoCloseable {
     }
     assertThat(batch.topic().commitCount()).isEqualTo(topic.commitCount() + 1);
     TableCommit.Part part = batch.part();
-    Map<Long, Long> rows =
-        new HashMap<>(part == null || part.index() == 0 ? getRows() : stagedRows);
+    boolean startsChange = part == null || part.index() == 0;
+    if (startsChange) {
+      validFromByMeter.clear();
+    }
+    Map<Long, Long> rows = new HashMap<>(startsChange ? getRows() : stagedRows);
     batch.change().recordsByShard().stream()
         .flatMap(List::stream)
         .forEach(record -> applyRecord(record, rows));
@@ -156,10 +182,13 @@ final class TableReaderFixture implements AutoCloseable {
     TablePlan table = plan.tables().getFirst();
     Block block = PlainBlocks.decodeBlock(TableShards.listStoredColumns(table), stored.block());
     for (int row = 0; row < block.getRowCount(TableShards.COPIED_PARTITION); row++) {
+      long meterId = block.getLong(0, row);
+      long validFromMillis = TableShards.getValidFromMillis(table, block, row);
       if (TableShards.isDeletion(table, block, row)) {
-        rows.remove(block.getLong(0, row));
-      } else {
-        rows.put(block.getLong(0, row), block.getLong(1, row));
+        rows.remove(meterId);
+        validFromByMeter.remove(meterId);
+      } else if (validFromByMeter.merge(meterId, validFromMillis, Math::max) == validFromMillis) {
+        rows.put(meterId, block.getLong(1, row));
       }
     }
   }

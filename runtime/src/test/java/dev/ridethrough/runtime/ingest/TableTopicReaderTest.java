@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -24,6 +26,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +35,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class TableTopicReaderTest {
@@ -255,12 +261,7 @@ class TableTopicReaderTest {
     createTopic(1, EAGER_COMPACTION);
     table.updateSettings("compacted: true");
     sendRow(0, 1, 1);
-    try (var open =
-        new KafkaProducer<byte[], byte[]>(
-            kafka.createSettings().createProducerProperties(Map.of("transactional.id", name)))) {
-      open.initTransactions();
-      open.beginTransaction();
-      open.send(new ProducerRecord<>(name, 0, timestamp, "2".getBytes(UTF_8), (byte[]) null)).get();
+    try (var open = openTransaction(2, null)) {
       table.readUntil(() -> table.getRows().containsKey(1L));
       open.commitTransaction();
     }
@@ -270,6 +271,70 @@ class TableTopicReaderTest {
     table.readUntil(() -> table.topic.isLoaded());
 
     assertThat(table.getRows()).isEqualTo(Map.of(2L, 1L));
+  }
+
+  /** An open transaction holds the load after its first row. */
+  @Test
+  @ExpectedToFail(
+      value = "delete.retention.ms is read only at the start and the end of a load",
+      withExceptions = AssertionError.class)
+  void repeatsALoadDuringWhichTheDeleteRetentionIsLoweredAndRaisedAgain() throws Exception {
+    createTopic(1, EAGER_COMPACTION);
+    table.updateSettings("compacted: true");
+    sendRow(0, 1, 1);
+    setDeleteRetention(Duration.ofDays(1));
+    try (var open = openTransaction(2, null)) {
+      table.readUntil(() -> table.getRows().containsKey(1L));
+      setDeleteRetention(Duration.ofMillis(1));
+      open.commitTransaction();
+    }
+
+    deleteAndCompactFirstMeter();
+    setDeleteRetention(Duration.ofDays(1));
+    table.readUntil(() -> table.topic.isLoaded());
+
+    assertThat(table.getRows()).isEqualTo(Map.of(2L, 1L));
+  }
+
+  /** An open transaction puts the older version in a later batch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadsTheVersionsOfAnAddedTableAsOneChange(boolean restartsReader) throws Exception {
+    createTopic(1, Map.of());
+    table.hasValidFrom = true;
+    table.isAddedByUpdate = true;
+    table.updateSettings("");
+    sendValue(0, 1, formatVersion("2", "2024-02-01"));
+    try (var open = openTransaction(1, formatVersion("1", "2024-01-01"))) {
+      table.readUntil(() -> table.getStagedRows().containsKey(1L));
+      if (restartsReader) {
+        table.restartReader();
+      }
+      open.commitTransaction();
+    }
+
+    table.readUntil(() -> table.topic.isLoaded());
+
+    assertThat(table.versions).containsExactly(Map.of(), Map.of(1L, 2L));
+    sendValue(0, 1, formatVersion("3", "2024-03-01"));
+    table.readUntilRows(Map.of(1L, 3L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a failure is identified by its key, without its valid_from",
+      withExceptions = AssertionError.class)
+  void keepsNamingAnInvalidVersionAfterAnotherVersionOfItsKey() throws Exception {
+    createTopic(1, Map.of());
+    table.hasValidFrom = true;
+    table.updateSettings("");
+    sendValue(0, 1, formatVersion("\"invalid\"", "2024-01-01"));
+    table.readUntil(() -> table.listFailedOffsets().equals(List.of(0L)));
+
+    sendValue(0, 1, formatVersion("2", "2024-02-01"));
+    table.readUntil(() -> table.getRows().containsKey(1L));
+
+    assertThat(table.listFailedOffsets()).containsExactly(0L);
   }
 
   /** No checksum covers a batch's offset. */
@@ -321,8 +386,50 @@ class TableTopicReaderTest {
         sendRow(0, 2, 1);
         Thread.sleep(50);
         consumer.seekToBeginning(consumer.assignment());
-      } while (consumer.poll(Duration.ofMinutes(1)).iterator().next().offset() <= tombstoneOffset);
+      } while (pollNextOffset(consumer) <= tombstoneOffset);
     }
+  }
+
+  /** A poll returns no message if its segment has only a transaction marker. */
+  private static long pollNextOffset(KafkaConsumer<String, String> consumer) {
+    while (true) {
+      var messages = consumer.poll(Duration.ofMinutes(1));
+      if (!messages.isEmpty()) {
+        return messages.iterator().next().offset();
+      }
+    }
+  }
+
+  /** Returns a producer whose open transaction has one message. */
+  private KafkaProducer<byte[], byte[]> openTransaction(long meterId, String value)
+      throws Exception {
+    var open =
+        new KafkaProducer<byte[], byte[]>(
+            kafka.createSettings().createProducerProperties(Map.of("transactional.id", name)));
+    open.initTransactions();
+    open.beginTransaction();
+    open.send(createMessage(0, meterId, value)).get();
+    return open;
+  }
+
+  /** Returns once the broker reports {@code retention}. */
+  private void setDeleteRetention(Duration retention) throws Exception {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    var entry = new ConfigEntry("delete.retention.ms", Long.toString(retention.toMillis()));
+    var operation = new AlterConfigOp(entry, AlterConfigOp.OpType.SET);
+    admin.incrementalAlterConfigs(Map.of(topic, List.of(operation))).all().get();
+    String reportedValue;
+    do {
+      Thread.sleep(50);
+      var configs = admin.describeConfigs(List.of(topic)).all().get();
+      reportedValue = configs.get(topic).get(entry.name()).value();
+    } while (!reportedValue.equals(entry.value()));
+  }
+
+  /** Returns a row of meter 1 that is valid from {@code date}. */
+  private static String formatVersion(String feederJson, String date) {
+    return "{\"meter_id\": 1, \"feeder_id\": %s, \"since\": \"%sT00:00:00Z\"}"
+        .formatted(feederJson, date);
   }
 
   private void createTopic(int partitionCount, Map<String, String> configs) throws Exception {
@@ -341,16 +448,13 @@ class TableTopicReaderTest {
 
   /** Returns the message's offset. */
   private long sendValue(Integer partitionIndex, long meterId, String value) throws Exception {
+    return producer.send(createMessage(partitionIndex, meterId, value)).get().offset();
+  }
+
+  private ProducerRecord<byte[], byte[]> createMessage(
+      Integer partitionIndex, long meterId, String value) {
     byte[] key = Long.toString(meterId).getBytes(UTF_8);
-    return producer
-        .send(
-            new ProducerRecord<>(
-                name,
-                partitionIndex,
-                timestamp++,
-                key,
-                value == null ? null : value.getBytes(UTF_8)))
-        .get()
-        .offset();
+    return new ProducerRecord<>(
+        name, partitionIndex, timestamp++, key, value == null ? null : value.getBytes(UTF_8));
   }
 }

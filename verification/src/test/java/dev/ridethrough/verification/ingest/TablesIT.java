@@ -268,6 +268,37 @@ class TablesIT {
     assertThat(closeWindow("load", 0)).containsExactly("null=12", "100=1", "200=2");
   }
 
+  @Test
+  void loadsAKafkaTableWithVersionsThatAnUpdateAdds() throws Exception {
+    Map<String, Object> properties = Map.of("bootstrap.servers", cluster.getKafkaServers());
+    try (Admin admin = Admin.create(properties);
+        var producer =
+            new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      admin.createTopics(List.of(new NewTopic(job, 1, (short) 1))).all().get();
+      for (int feederId : List.of(2, 1)) {
+        String row =
+            "{\"transformer_id\": 1, \"feeder_id\": %d, \"since\": \"2020-01-0%1$dT00:00:00Z\"}";
+        producer.send(new ProducerRecord<>(job, "1", row.formatted(feederId))).get();
+      }
+    }
+    String query =
+        "  totals:\n    sql: SELECT window_end, COUNT(*) AS total FROM %s GROUP BY window_end\n"
+            .formatted(WINDOW);
+    gateway.submitJob(formatJob("", query)).requireStatus(201);
+    sendReadings("a,0,1");
+    String tables =
+        "tables:\n"
+            + TRANSFORMERS
+                .formatted(", valid_from: since, kafka: {topic: %s}".formatted(job))
+                .replace("feeder_id: INT", "feeder_id: INT, since: TIMESTAMP");
+
+    gateway.updateJob(job, "", formatJob(tables, query)).requireStatus(200);
+
+    waitForRow(1, 200);
+    assertThat(gateway.sendGet(getRowsPath("transformers") + "?key=1").body())
+        .contains("\"feeder_id\":2");
+  }
+
   /** A partition that has grown past the table's offset again differs only in its leader epoch. */
   @Test
   void loadsATopicAgainThatHasLostMessages() throws Exception {
