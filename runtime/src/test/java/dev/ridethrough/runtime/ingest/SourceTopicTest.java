@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.plan.KafkaEnd;
@@ -8,6 +9,9 @@ import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -79,6 +83,34 @@ class SourceTopicTest {
             .as("submissionMillis after the earliest retained message")
             .containsExactly(8L);
       }
+    }
+  }
+
+  @Test
+  void waitsForAnOpenTransactionInALookupByTime(@TempDir Path directory) throws Exception {
+    try (EmbeddedKafka kafka = new EmbeddedKafka(directory);
+        var producer =
+            new KafkaProducer<byte[], byte[]>(kafka.createSettings().createProducerProperties());
+        var transactionalProducer =
+            new KafkaProducer<byte[], byte[]>(
+                kafka.createSettings().createProducerProperties(Map.of("transactional.id", "a")));
+        SourceTopic topic = new SourceTopic(kafka.createSettings(), "input");
+        var executor = Executors.newSingleThreadExecutor()) {
+      kafka.createTopic("input", 0);
+      long timestamp = System.currentTimeMillis();
+      var message = new ProducerRecord<byte[], byte[]>("input", 0, timestamp, null, new byte[1]);
+      transactionalProducer.initTransactions();
+      transactionalProducer.beginTransaction();
+      transactionalProducer.send(message).get();
+      producer.send(message).get();
+
+      var lookup =
+          executor.submit(() -> topic.fetchStartOffsets(1, new KafkaStart(timestamp), false));
+      assertThatThrownBy(() -> lookup.get(2, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      transactionalProducer.abortTransaction();
+
+      assertThat(lookup.get()).as("the offset after the aborted message").containsExactly(1L);
     }
   }
 
