@@ -50,21 +50,9 @@ class UtilityExampleIT {
 
   @Test
   void answersEveryQuestion() throws IOException {
-    String file =
-        readExample("utility.yaml")
-            .replace("\nname: utility", "\nname: " + job)
-            .replace("  event_time: ts", "  event_time: ts\n  allowed_lateness: 30m");
+    String file = submitExample();
     List<String> lines = new ArrayList<>(readExample("utility-readings.csv").lines().toList());
     String header = lines.removeFirst();
-    gateway.submitJob(file).requireStatus(201);
-    for (String table : List.of("meters", "feeders")) {
-      gateway
-          .sendPost(
-              "/v1/jobs/%s/tables/%s/rows".formatted(job, table),
-              "text/csv",
-              readExample("utility-" + table + ".csv"))
-          .requireStatus(200);
-    }
 
     postLines(header, lines.subList(0, lines.size() / 2));
     gateway
@@ -83,22 +71,21 @@ class UtilityExampleIT {
 
   @Test
   void reportsRegisterEnergyOfMeterWithOneReadingInEachQuarterHour() throws IOException {
-    gateway
-        .submitJob(readExample("utility.yaml").replace("\nname: utility", "\nname: " + job))
-        .requireStatus(201);
-    gateway
-        .sendPost(
-            "/v1/jobs/%s/tables/meters/rows".formatted(job),
-            "text/csv",
-            readExample("utility-meters.csv"))
-        .requireStatus(200);
+    String file = submitExample();
+    String header = "meter_id,ts,energy_wh,register_wh,voltage";
 
     postLines(
-        "meter_id,ts,energy_wh,register_wh,voltage",
+        header,
         List.of(
             "M-7,%d,,1000,230".formatted(START_MILLIS),
             "M-8,%d,,50,230".formatted(START_MILLIS + 1_000),
-            "M-8,%d,,70,230".formatted(START_MILLIS + 60_000),
+            "M-8,%d,,70,230".formatted(START_MILLIS + 60_000)));
+    gateway
+        .updateJob(job, "", file.replace("error_budget: 0.5%", "error_budget: 1%"))
+        .requireStatus(200);
+    postLines(
+        header,
+        List.of(
             "M-7,%d,,1250,230".formatted(END_MILLIS),
             "M-8,%d,,90,230".formatted(END_MILLIS + 1_000),
             "M-7,%d,,1750,230".formatted(END_MILLIS + 900_000)));
@@ -107,7 +94,28 @@ class UtilityExampleIT {
     assertThat(readValue("register_energy", END_MILLIS + 900_000, 0, "energy_wh")).isEqualTo(290);
     assertThat(readValue("register_energy", END_MILLIS + 1_800_000, 0, "energy_wh")).isEqualTo(500);
     assertThat(readValue("register_energy", END_MILLIS + 1_800_000, 0, "meter_count")).isEqualTo(1);
+    postLines(header, List.of("M-8,%d,,190,230".formatted(END_MILLIS + 901_000)));
+    gateway.postWatermark(job, END_MILLIS + 1_860_000);
+    assertThat(readValue("register_energy", END_MILLIS + 1_800_000, 1, "energy_wh")).isEqualTo(600);
     gateway.deleteJob(job);
+  }
+
+  /** Loads the tables too, and returns the job file. */
+  private String submitExample() throws IOException {
+    String file =
+        readExample("utility.yaml")
+            .replace("\nname: utility", "\nname: " + job)
+            .replace("  event_time: ts", "  event_time: ts\n  allowed_lateness: 30m");
+    gateway.submitJob(file).requireStatus(201);
+    for (String table : List.of("meters", "feeders")) {
+      gateway
+          .sendPost(
+              "/v1/jobs/%s/tables/%s/rows".formatted(job, table),
+              "text/csv",
+              readExample("utility-" + table + ".csv"))
+          .requireStatus(200);
+    }
+    return file;
   }
 
   private void checkResults(List<Reading> all, int revision) {
