@@ -22,6 +22,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A backup that needs no key dictionary](self-contained-backups.md)
 - [What backups cost](backup-cost.md)
 - [Multiplying a running job's partitions](multiplying-partitions.md)
+- [A backlog is read in passes that fit](backlog-passes.md)
 - [Split panes](split-panes.md)
 - [Finishing a takeover before the close](takeover-before-the-close.md)
 - [Slow losses with string IDs, and a second pass over the backups' cost](backups-after-a-return.md)
@@ -46,6 +47,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [The PostgreSQL protocol](postgres-protocol.md)
 - [New SQL with other windows under one name](changed-windows.md)
 - [A sink that writes rows](row-sink.md)
+- [Kafka records what a sink's topic holds](sink-topic-content.md)
+- [A compiler for PostgreSQL's queries](postgres-compiler.md)
 
 ## Cluster
 
@@ -86,6 +89,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Kafka no longer holds the log, and an import replaces it](log-import.md)
 - [Surviving two racks](two-racks.md)
 - [Acknowledgements across distant racks](distant-racks.md)
+- [When a block store counts as a copy](store-integrity.md)
+- [Releasing the log never needs more of it](log-capacity.md)
 
 ## A user's Kafka as the log
 
@@ -133,6 +138,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A Kafka source scans a backlog before it closes windows over it](backlog-scan.md)
 - [An update changes `allowed_lateness`](lateness-update.md)
 - [Tables and the lookup join](tables.md)
+- [Kafka tables that never diverge unseen](kafka-tables.md)
 
 ## SQL
 
@@ -158,6 +164,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Generating the results page](results-page.md)
 - [The release candidate against 9f0999b9 and the baseline](final-comparison.md)
 - [The final fault check](final-fault-check.md)
+- [The fixes after commit 00fc8218](fixes-after-00fc8218.md)
+- [Changed tests, compared with 00fc8218](changed-tests-since-00fc8218.md)
 
 ## Speed
 

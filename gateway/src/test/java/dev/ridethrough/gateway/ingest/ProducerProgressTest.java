@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What counts as a producer's progress, and how long its hold lasts without any. */
 class ProducerProgressTest {
@@ -197,6 +198,20 @@ class ProducerProgressTest {
     fixture.scheduler.runFor(stallMillis);
     sendCurrentRecord();
     fixture.scheduler.runFor(700);
+
+    assertThat(fixture.postRows(createNextHeaders(), backlogMillis + 100)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a producer that has resumed without a backlog sends the same requests",
+      withExceptions = AssertionError.class)
+  void keepsHoldOnBacklogThatFollowsSingleRecordAndSecondPause() {
+    sendCurrentBatches(1, 0);
+    long backlogMillis = fixture.scheduler.getEpochMillis();
+    fixture.scheduler.runFor(6_000);
+    sendCurrentRecord();
+    fixture.scheduler.runFor(2_000);
 
     assertThat(fixture.postRows(createNextHeaders(), backlogMillis + 100)).isEmpty();
   }
