@@ -194,7 +194,7 @@ final class KafkaDirectory {
         && Endpoint.parseEndpoints(bootstrapServers).size() == 1) {
       throw new ConfigurationException(
           ("%1$s is the log of the only broker of release 0.1.0, but has no partition; restore"
-               + " them, or move %1$s elsewhere to start a cluster without jobs")
+                  + " them, or move %1$s elsewhere to start a cluster without jobs")
               .formatted(directory));
     }
   }
