@@ -1,10 +1,10 @@
 package dev.ridethrough.gateway.ingest;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.control.SuspectWindows;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.status.JobProblem;
+import dev.ridethrough.core.status.SuspectWindows;
 import dev.ridethrough.gateway.entry.BoundaryLimit;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.ledger.LedgerClient;

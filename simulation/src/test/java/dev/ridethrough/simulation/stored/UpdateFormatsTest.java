@@ -3,13 +3,13 @@ package dev.ridethrough.simulation.stored;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.control.SuspectWindows;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.status.JobProblem;
+import dev.ridethrough.core.status.SuspectWindows;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultPage;

@@ -1,12 +1,12 @@
-package dev.ridethrough.core.control;
+package dev.ridethrough.core.status;
 
 import dev.ridethrough.core.checkpoint.Checkpoint;
 import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
-import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.time.Instant;
