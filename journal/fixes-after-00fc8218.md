@@ -15,7 +15,7 @@ Seven models tested on real processes, and wrote none of the fixes.
 | the fixes of ingest, tokens, PostgreSQL, SQL and Python | 4, of which 2 were regressions |
 | the fixes of brokers, upgrades and checkpoints | none, in 65 broker operations and 14 chains of upgrades with 14,353 windows |
 | the fixes of Kafka sources, tables, sinks and the dashboard | 5, of which 2 were wrong answers, and 2 regressions |
-| the fixes of replay and of a close's memory | @B4@ |
+| the fixes of replay and of a close's memory | 1 needless suspension, which is open; 2,499 exact results matched, and no approximate one occurred |
 
 No tester has read the fixes of the tables' memory, or the second fixes that these finds caused.
 
@@ -30,6 +30,7 @@ Three more exit with 2, because their input is now refused, their sink writes on
 - Registering a producer at its creation let short-lived producers hold a live job's windows for ever, since each hold began at the one before it.
 - Moving an expression that a table's condition guards to the workers made its overflow NULL, and so an exact sum too low. One seed of the simulation showed it. [The gateway evaluates it again](bugs/table-condition-protects-nothing.md).
 - A Kafka table with `valid_from` dropped an older version that came from another partition.
+- The dashboard showed "Edit job" before it had read the job, and a click then opened a new job. That made a new browser test fail in one of three runs.
 - Two losses that remained after a fix were first written down as exclusions of the fault model. That narrowed a promise, so they are known issues.
 - A restored broker's new check broke the restore of manifests, which only an older script showed.
 
