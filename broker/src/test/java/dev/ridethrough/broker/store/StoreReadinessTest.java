@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store is caught up only while it has verified and synced all that its peers hold. */
 final class StoreReadinessTest {
@@ -118,6 +119,32 @@ final class StoreReadinessTest {
     scheduler.scheduleMillis(5_000, () -> cluster.stores.get(2).disk.setExtraLatencyMillis(0));
     cluster.stores.forEach(StoreNode::restartProcess);
     assertCompleteWhenCaughtUp(firstStore, recordIds);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two stores compare their disks only over a direct link",
+      withExceptions = AssertionError.class)
+  void storesAreCaughtUpAfterRebootsWithOneCutLink() {
+    Set<Long> recordIds = appendRecords(500);
+    Set<String> linkEnds = Set.of("s1", "s2");
+    cluster
+        .simulation
+        .getNetwork()
+        .addPartition((from, to) -> linkEnds.equals(Set.copyOf(List.of(from.id(), to.id()))));
+    cluster.stores.forEach(StoreNode::cutPower);
+    cluster.stores.forEach(StoreNode::restartProcess);
+    scheduler.runUntil(() -> listLaggingStoreIds().isEmpty(), 30_000);
+    assertThat(listLaggingStoreIds()).as("stores that are not caught up").isEmpty();
+    assertCompleteWhenCaughtUp(cluster.stores.get(1), recordIds);
+    assertCompleteWhenCaughtUp(cluster.stores.get(2), recordIds);
+  }
+
+  private List<String> listLaggingStoreIds() {
+    return cluster.stores.stream()
+        .filter(store -> !store.getStatus().isCaughtUp())
+        .map(store -> store.id)
+        .toList();
   }
 
   @Test
