@@ -25,12 +25,14 @@ Of the 20 scripts of losses, 19 exit with 0. The other expects the average `777`
 Three scripts about Flink still exit with 1, for the [differences](../docs/flink.md#what-differs) that a submission now reports.
 Three more exit with 2, because their input is now refused, their sink writes only final rows, or their input no longer fills the disk.
 
+The scripts of losses and interfaces were rerun together near the end; the others ran only after their own fix. 400 seeds of the simulation with the model log then had no violation.
+
 ## Fixes that were wrong at first
 
 - Registering a producer at its creation let short-lived producers hold a live job's windows for ever, since each hold began at the one before it.
 - Moving an expression that a table's condition guards to the workers made its overflow NULL, and so an exact sum too low. One seed of the simulation showed it. [The gateway evaluates it again](bugs/table-condition-protects-nothing.md).
 - A Kafka table with `valid_from` dropped an older version that came from another partition.
-- The dashboard showed "Edit job" before it had read the job, and a click then opened a new job. That made a new browser test fail in one of three runs.
+- The dashboard showed "Edit job" before it had read the job, and a click then opened a new job. That is the likely cause of a new browser test's failure in one of three runs.
 - Two losses that remained after a fix were first written down as exclusions of the fault model. That narrowed a promise, so they are known issues.
 - A restored broker's new check broke the restore of manifests, which only an older script showed.
 

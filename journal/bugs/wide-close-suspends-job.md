@@ -7,3 +7,5 @@ The workers ask for 85 to 94 MiB and suspend the job, and the first retry waits 
 
 The cause is not verified. The seal probably expands all open panes into slices in one step.
 The long wait means that `JobRunner.hasOverdueWindow` was false at the suspension, probably because the worker had read the manifest before the control topic's close.
+
+`WideCloseTest` is expected to fail. It shows the suspension, but not the long wait.
