@@ -25,7 +25,8 @@ Of the 20 scripts of losses, 19 exit with 0. The other expects the average `777`
 Three scripts about Flink still exit with 1, for the [differences](../docs/flink.md#what-differs) that a submission now reports.
 Three more exit with 2, because their input is now refused, their sink writes only final rows, or their input no longer fills the disk.
 
-The scripts of losses and interfaces were rerun together near the end; the others ran only after their own fix. 400 seeds of the simulation with the model log then had no violation.
+One that sends late records to a job with many stored windows passed after its fix, but later exited with 2: its ingest got 429 at a `max_log_size` of 256 MiB. Stored windows now count towards that limit, which is the probable cause.
+All 115 were rerun near the end, the earlier rounds' scripts were not. 400 seeds of the simulation with the model log then had no violation.
 
 ## Fixes that were wrong at first
 
@@ -54,7 +55,15 @@ Not done:
 
 ## Costs
 
-These ran on a shared machine with a load of 70 to 150 on 32 cores, so only large differences count.
+`benchmarks/run gridwell --long-window 60s` ran three times on each commit, alternately, on a 32-core VM. Five runs waited for the host's CPUs, so the figures are noisy. None had a violation.
+
+| median and range | 00fc8218 | feb8d2ce |
+| --- | --- | --- |
+| readings per CPU-second | 1.53M (1.47 to 1.66M) | 1.51M (1.27 to 1.83M) |
+| normal p99 | 684 ms (577 to 774) | 662 ms (594 to 686) |
+| worst delay of the rack's loss | 583 ms (578 to 589) | 621 ms (569 to 763) |
+
+The following ran on a shared machine with a load of 70 to 150 on 32 cores, so only large differences count.
 
 | request | 00fc8218 | now |
 | --- | --- | --- |
