@@ -5,7 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The workers of one partition or merger. A merger has only a primary.
+ * The workers of one partition or merger. A merger has only a primary and a standby.
  *
  * @param primary null while no worker is available
  * @param standby holds the backups, and becomes primary if the primary fails

@@ -124,6 +124,16 @@ public final class ClusterState {
     return member == null ? 0 : Objects.requireNonNullElse(member.partitionLoadPpm(), 0);
   }
 
+  /** Returns the last {@link ControlRecord.NodeStalled} of {@code worker}, or 0. */
+  public int getStallPpm(NodeIdentity worker) {
+    return membership.findMember(worker) instanceof NodeState member ? member.readStallPpm() : 0;
+  }
+
+  /** Returns whether {@code worker} stalls for more than twice as long as the median worker. */
+  public boolean isSlow(NodeIdentity worker) {
+    return getStallPpm(worker) >= membership.getStallThresholds().minSlowPpm();
+  }
+
   public int getWorkerCount() {
     return membership.getWorkerCount();
   }
@@ -219,6 +229,11 @@ public final class ClusterState {
       case NodeDraining drain -> drainMember(drain.node());
       case ControlRecord.NodeLoad load -> {
         if (membership.applyLoad(load)) {
+          schedule.requestRebalance();
+        }
+      }
+      case ControlRecord.NodeStalled report -> {
+        if (membership.applyStall(report)) {
           schedule.requestRebalance();
         }
       }

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlRecord.NodeJoined.class, name = "node_joined"),
   @JsonSubTypes.Type(value = ControlRecord.NodeDraining.class, name = "node_draining"),
   @JsonSubTypes.Type(value = ControlRecord.NodeLoad.class, name = "node_load"),
+  @JsonSubTypes.Type(value = ControlRecord.NodeStalled.class, name = "node_stalled"),
   @JsonSubTypes.Type(value = ControlRecord.NodeLeft.class, name = "node_left"),
   @JsonSubTypes.Type(value = ControlRecord.NodeSuspected.class, name = "node_suspected"),
   @JsonSubTypes.Type(value = ControlRecord.SuspicionRefuted.class, name = "suspicion_refuted"),
@@ -169,6 +170,9 @@ public sealed interface ControlRecord {
    * or 0 if the worker is lightly loaded.
    */
   record NodeLoad(NodeIdentity node, int partitionLoadPpm) implements ControlRecord {}
+
+  /** States the share of the time, in millionths, for which a worker's wake-ups were overdue. */
+  record NodeStalled(NodeIdentity node, int stallPpm) implements ControlRecord {}
 
   /** Removes a member at its own request. */
   record NodeLeft(NodeIdentity node) implements NodeRecord {}

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import java.util.stream.Stream;
 import dev.ridethrough.core.control.ClusterSnapshot.AssignmentSnapshot;
 import dev.ridethrough.core.control.ClusterSnapshot.JobSnapshot;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -56,8 +57,7 @@ public final class JobPlacement {
 
   /** Returns whether {@code worker} is the primary of any partition or merger. */
   boolean hasPrimary(NodeIdentity worker) {
-    return hasMerger(worker)
-        || Arrays.stream(assignments).anyMatch(assignment -> worker.equals(assignment.primary()));
+    return Stream.concat(Arrays.stream(mergerAssignments), Arrays.stream(assignments)).anyMatch(assignment -> worker.equals(assignment.primary()));
   }
 
   /** Returns whether the worker has any role in a partition. */

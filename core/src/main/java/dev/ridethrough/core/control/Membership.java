@@ -22,6 +22,9 @@ final class Membership {
   private final WatchRing ring = new WatchRing();
   private int workerCount;
 
+  /** Null if a node has changed since the last {@link #getStallThresholds}. */
+  private @Nullable StallThresholds stallThresholds;
+
   Membership(List<NodeState> initialNodes) {
     initialNodes.forEach(this::putNode);
   }
@@ -60,7 +63,7 @@ final class Membership {
 
   /** Records a join or a departure. */
   void changeMembership(NodeIdentity identity, Status status, long offset, long timeMillis) {
-    putNode(new NodeState(identity, status, offset, timeMillis, List.of(), offset, null));
+    putNode(new NodeState(identity, status, offset, timeMillis, List.of(), offset, null, null));
     if (nodes.size() - ring.listMembers().size() > MAX_DEPARTED_COUNT) {
       nodes.values().stream()
           .filter(node -> !node.hasMembership())
@@ -76,6 +79,22 @@ final class Membership {
       putNode(member.withPartitionLoad(load.partitionLoadPpm()));
     }
     return member != null;
+  }
+
+  /** Returns false if the sender is not a member. */
+  boolean applyStall(ControlRecord.NodeStalled report) {
+    NodeState member = findMember(report.node());
+    if (member != null) {
+      putNode(member.withStall(report.stallPpm()));
+    }
+    return member != null;
+  }
+
+  StallThresholds getStallThresholds() {
+    if (stallThresholds == null) {
+      stallThresholds = StallThresholds.fromWorkers(listWorkers());
+    }
+    return stallThresholds;
   }
 
   void markDraining(NodeState member) {
@@ -125,6 +144,7 @@ final class Membership {
   }
 
   private void putNode(NodeState node) {
+    stallThresholds = null;
     NodeState previous = nodes.put(node.identity().id(), node);
     if (previous != null && previous.hasMembership()) {
       ring.removeMember(previous.identity());

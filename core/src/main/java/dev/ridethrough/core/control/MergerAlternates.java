@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The workers that duplicate a merger while its primary is silent or late. They are the primary's
+ * The workers that duplicate a merger. The first is its standby, and the others are the primary's
  * nearest successors on the {@link WatchRing}, so all inputs derive the same ones without a record.
  */
 public final class MergerAlternates {
@@ -19,6 +19,23 @@ public final class MergerAlternates {
 
   public MergerAlternates(ClusterState state) {
     this.state = state;
+  }
+
+  /** Returns the merger's standby first, and no worker if the merger has no primary. */
+  public List<NodeIdentity> listAlternates(JobState job, MergerId merger) {
+    Assignment assignment = job.getMergerAssignment(merger);
+    NodeIdentity standby = assignment.standby();
+    List<NodeIdentity> successors =
+        assignment.primary() == null ? List.of() : listAlternates(assignment.primary());
+    if (standby == null) {
+      return successors;
+    }
+    for (NodeIdentity successor : successors) {
+      if (!successor.rack().equals(standby.rack())) {
+        return List.of(standby, successor);
+      }
+    }
+    return List.of(standby);
   }
 
   /** Returns workers of distinct other racks by preference, or any one worker if none exists. */

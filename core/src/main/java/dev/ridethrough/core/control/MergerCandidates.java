@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,12 +14,14 @@ import java.util.TreeSet;
 final class MergerCandidates {
   private static final Comparator<WorkerLoad> LOAD_ORDER =
       Comparator.<WorkerLoad, Boolean>comparing(worker -> worker.atRisk)
+          .thenComparing(WorkerLoad::isSlow)
           .thenComparingInt(worker -> worker.mergerCount)
+          .thenComparing(worker -> worker.speed)
           .thenComparingInt(WorkerLoad::getTotalPartitionCount);
 
   /**
-   * Spreads consecutive choices around the ring. A merger's alternates are its neighbors there, and
-   * must not be busy with mergers of their own.
+   * Spreads consecutive choices around the ring. A merger's last alternate is its neighbor there,
+   * and must not be busy with a merger of its own.
    */
   private static final Comparator<WorkerLoad> RING_ORDER =
       Comparator.comparingInt(worker -> Integer.reverse(worker.ringIndex) >>> 1);
@@ -37,8 +40,8 @@ final class MergerCandidates {
         .forEach(worker -> mergerCountsByRack[worker.rackIndex] += worker.mergerCount);
   }
 
-  /** Requires at least one eligible worker. */
-  WorkerLoad getBestWorker() {
+  /** Returns null if no eligible worker exists outside the rack of {@code excluded}. */
+  @Nullable WorkerLoad findBestWorker(@Nullable WorkerLoad excluded) {
     if (workersByRack.isEmpty()) {
       for (int rackIndex = 0; rackIndex < mergerCountsByRack.length; rackIndex++) {
         workersByRack.add(new TreeSet<>(LOAD_ORDER.thenComparing(RING_ORDER)));
@@ -50,21 +53,21 @@ final class MergerCandidates {
     return workersByRack.stream()
         .filter(workers -> !workers.isEmpty())
         .map(NavigableSet::first)
+        .filter(worker -> excluded == null || worker.rackIndex != excluded.rackIndex)
         .min(
             LOAD_ORDER
                 .thenComparingInt(worker -> mergerCountsByRack[worker.rackIndex])
                 .thenComparing(RING_ORDER))
-        .orElseThrow();
+        .orElse(null);
   }
 
-  /** Requires an earlier call of {@link #getBestWorker}. */
   void addMergerCount(WorkerLoad worker, int change) {
-    NavigableSet<WorkerLoad> workers = workersByRack.get(worker.rackIndex);
-    boolean isCandidate = workers.remove(worker);
+    boolean isCandidate =
+        !workersByRack.isEmpty() && workersByRack.get(worker.rackIndex).remove(worker);
     worker.mergerCount += change;
     mergerCountsByRack[worker.rackIndex] += change;
     if (isCandidate) {
-      workers.add(worker);
+      workersByRack.get(worker.rackIndex).add(worker);
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.ridethrough.core.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
 import dev.ridethrough.core.node.NodeIdentity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param reporters the watchers whose failure reports stand
  * @param refutedOffset the control offset of the last refutation or join
  * @param partitionLoadPpm the worker's last {@link ControlRecord.NodeLoad}, or null
+ * @param stallPpm the worker's last {@link ControlRecord.NodeStalled}, or null
  */
 public record NodeState(
     NodeIdentity identity,
@@ -20,7 +23,8 @@ public record NodeState(
     long sinceMillis,
     List<NodeIdentity> reporters,
     long refutedOffset,
-    @Nullable Integer partitionLoadPpm) {
+    @Nullable Integer partitionLoadPpm,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer stallPpm) {
   /** ACTIVE and DRAINING nodes are members. A FAILED node may join again. */
   public enum Status {
     ACTIVE,
@@ -35,7 +39,7 @@ public record NodeState(
 
   NodeState withStatus(Status newStatus) {
     return new NodeState(
-        identity, newStatus, sinceOffset, sinceMillis, reporters, refutedOffset, partitionLoadPpm);
+        identity, newStatus, sinceOffset, sinceMillis, reporters, refutedOffset, partitionLoadPpm, stallPpm);
   }
 
   NodeState withReporters(List<NodeIdentity> newReporters, long newRefutedOffset) {
@@ -46,11 +50,20 @@ public record NodeState(
         sinceMillis,
         newReporters,
         newRefutedOffset,
-        partitionLoadPpm);
+        partitionLoadPpm, stallPpm);
   }
 
   NodeState withPartitionLoad(int loadPpm) {
     return new NodeState(
-        identity, status, sinceOffset, sinceMillis, reporters, refutedOffset, loadPpm);
+        identity, status, sinceOffset, sinceMillis, reporters, refutedOffset, loadPpm, stallPpm);
+  }
+
+  NodeState withStall(int newStallPpm) {
+    return new NodeState(
+        identity, status, sinceOffset, sinceMillis, reporters, refutedOffset, partitionLoadPpm, newStallPpm);
+  }
+
+  int readStallPpm() {
+    return Objects.requireNonNullElse(stallPpm, 0);
   }
 }

@@ -91,6 +91,6 @@ final class ReserveSelector {
   private int computeCost(WorkerLoad worker) {
     return reserveCounts.get(worker.ringIndex)
         + worker.standbyPartitions.size()
-        + (worker.atRisk ? job.getPartitionCount() : 0);
+        + (worker.atRisk || worker.isSlow() ? job.getPartitionCount() : 0);
   }
 }

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses standbys so that the partitions of any one rack spread over the other racks, each worker
- * up to its {@link TakeoverQuota}. A standby is replaced only if it is invalid or overloaded,
- * because a new one needs the whole key dictionary. An overloaded one stays until that has arrived.
+ * up to its {@link TakeoverQuota}. Within the quotas it avoids slow workers, and in a large fleet those with a merger.
+ * A standby is replaced only if it is invalid, overloaded or to be avoided,
+ * because a new one needs the whole key dictionary. A valid one stays until that has arrived.
  */
 final class StandbySelector {
   private static final int COUNT_BITS = 20;
@@ -18,11 +19,18 @@ final class StandbySelector {
   /** The search ends after this many workers if one is suitable, however large the fleet is. */
   private static final int MIN_CANDIDATE_COUNT = 32;
 
+  /** Standbys avoid the workers with a merger if at most one in this many has one. */
+  private static final int MIN_WORKERS_PER_MERGER = 4;
+
+  /** In a smaller cluster, a worker's share of a takeover matters more than its merger. */
+  private static final int MIN_MERGER_AVOIDING_WORKER_COUNT = 48;
+
   private final WorkerLoadTable table;
   private final JobState job;
   private final int[] rackWorkerCounts;
   private final int[] rackPartitionCounts;
   private final List<WorkerLoad> loadedWorkers;
+  private final boolean avoidsMergers;
   private final Map<Integer, TakeoverQuota> quotasByRack = new HashMap<>();
 
   StandbySelector(WorkerLoadTable table) {
@@ -34,6 +42,10 @@ final class StandbySelector {
         table.listEligibleWorkers().stream()
             .filter(worker -> worker.partitionLoadPpm != 0)
             .toList();
+    avoidsMergers =
+ table.listEligibleWorkers().size() >= MIN_MERGER_AVOIDING_WORKER_COUNT &&        MIN_WORKERS_PER_MERGER
+                * table.listEligibleWorkers().stream().filter(each -> each.mergerCount > 0).count()
+            <= table.listEligibleWorkers().size();
     table.listEligibleWorkers().forEach(worker -> rackWorkerCounts[worker.rackIndex]++);
     for (WorkerLoad worker : table.listWorkers()) {
       rackPartitionCounts[worker.rackIndex] += worker.partitions.size();
@@ -76,7 +88,7 @@ final class StandbySelector {
   }
 
   /**
-   * Replaces a few overloaded standbys of each primary, unless primaries are moving, and returns
+   * Replaces a few overloaded or avoided standbys of each primary, unless primaries are moving, and returns
    * whether it replaced any.
    */
   boolean balanceStandbys() {
@@ -90,14 +102,14 @@ final class StandbySelector {
       WorkerLoad standby = table.findWorker(job.getAssignment(partition).standby());
       if (standby == null
           || job.getAssignment(partition).nextStandby() != null
-          || !isOverloaded(standby, getPrimary(partition))) {
+          || !(isAvoided(standby) || isOverloaded(standby, getPrimary(partition)))) {
         continue;
       }
       WorkerLoad primary = getPrimary(partition);
       WorkerLoad best = findBestStandby(partition);
       if (best != null
           && best != standby
-          && exceedsMoveThreshold(standby, best, primary)
+          && isImprovement(standby, best, primary)
           && best.takeoverCounts.get(primary.rackIndex) < getTakeoverQuota(primary).getQuota(best)
           && changeCounts.merge(primary.identity.id(), 1, Integer::sum)
               <= Math.ceilDiv(primary.partitions.size(), 8)) {
@@ -117,6 +129,16 @@ final class StandbySelector {
         && standby != primary
         && !standby.draining
         && (standby.rackIndex != primary.rackIndex || countWorkersOutsideRack(primary) == 0);
+  }
+
+  /** A takeover's catch-up decides the result's delay, and would also delay a merge. */
+  private boolean isAvoided(WorkerLoad worker) {
+    return worker.isSlow() || (avoidsMergers && worker.mergerCount > 0);
+  }
+
+  private boolean isImprovement(WorkerLoad standby, WorkerLoad target, WorkerLoad primary) {
+    return (isOverloaded(standby, primary) && exceedsMoveThreshold(standby, target, primary))
+        || (isAvoided(standby) && isSuitable(target, primary, getTakeoverQuota(primary).getQuota(target)));
   }
 
   private boolean isOverloaded(WorkerLoad standby, WorkerLoad primary) {
@@ -179,6 +201,7 @@ final class StandbySelector {
   private boolean isSuitable(WorkerLoad candidate, WorkerLoad primary, int quota) {
     return (candidate.rackIndex != primary.rackIndex || countWorkersOutsideRack(primary) == 0)
         && !candidate.atRisk
+        && !isAvoided(candidate)
         && candidate.takeoverCounts.get(primary.rackIndex) < quota;
   }
 
@@ -197,6 +220,7 @@ final class StandbySelector {
     long cost = candidate.rackIndex == primary.rackIndex ? 1 : 0;
     cost = cost << 1 | (candidate.atRisk ? 1 : 0);
     cost = cost << 1 | (belowQuota ? 0 : 1);
+    cost = cost << 1 | (isAvoided(candidate) ? 1 : 0);
     cost = cost << 1 | (sharesFetch ? 0 : 1);
     cost = cost << COUNT_BITS | takeoverCount;
     return cost << COUNT_BITS | candidate.standbyPartitions.size();

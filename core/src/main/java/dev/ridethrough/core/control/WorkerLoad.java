@@ -13,6 +13,7 @@ final class WorkerLoad {
   final int rackIndex;
   final boolean draining;
   final int partitionLoadPpm;
+  final StallThresholds.Speed speed;
 
   /** Whether the worker is suspected, or another worker of its rack has just failed. */
   final boolean atRisk;
@@ -26,16 +27,21 @@ final class WorkerLoad {
   /** By rack index, the number of partitions that the worker takes over if that rack fails. */
   final Int2IntOpenHashMap takeoverCounts = new Int2IntOpenHashMap(1);
 
-  /** The mergers of all jobs. */
+  /** The mergers of all jobs, of which it is the primary or the standby. */
   int mergerCount;
 
-  WorkerLoad(NodeState node, int ringIndex, int rackIndex, boolean rackFailing) {
+  WorkerLoad(NodeState node, int ringIndex, int rackIndex, boolean rackFailing, StallThresholds.Speed speed) {
+    this.speed = speed;
     this.ringIndex = ringIndex;
     this.identity = node.identity();
     this.rackIndex = rackIndex;
     this.partitionLoadPpm = Objects.requireNonNullElse(node.partitionLoadPpm(), 0);
     this.draining = node.status() == NodeState.Status.DRAINING;
     this.atRisk = rackFailing || !node.reporters().isEmpty();
+  }
+
+  boolean isSlow() {
+    return speed == StallThresholds.Speed.SLOW;
   }
 
   int getTotalPartitionCount() {

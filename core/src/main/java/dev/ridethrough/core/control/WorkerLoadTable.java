@@ -27,7 +27,7 @@ final class WorkerLoadTable {
       String rack = node.identity().rack();
       int rackIndex = rackIndexes.computeIfAbsent(rack, _ -> rackIndexes.size());
       WorkerLoad worker =
-          new WorkerLoad(node, workers.size(), rackIndex, schedule.isRackFailing(rack));
+          new WorkerLoad(node, workers.size(), rackIndex, schedule.isRackFailing(rack), nodes.getStallThresholds().classifyWorker(node));
       workers.put(node.identity().id(), worker);
       if (!worker.draining) {
         eligibleWorkers.add(worker);
@@ -104,9 +104,12 @@ final class WorkerLoadTable {
 
   private void countSharedLoad(JobState otherJob) {
     for (MergerId merger : otherJob.getMergeTree().listMergers()) {
-      WorkerLoad worker = findWorker(otherJob.getMergerAssignment(merger).primary());
-      if (worker != null) {
-        worker.mergerCount++;
+      Assignment assignment = otherJob.getMergerAssignment(merger);
+      if (findWorker(assignment.primary()) instanceof WorkerLoad primary) {
+        primary.mergerCount++;
+      }
+      if (findWorker(assignment.standby()) instanceof WorkerLoad standby) {
+        standby.mergerCount++;
       }
     }
     if (otherJob == job) {

@@ -86,8 +86,8 @@ class PlacementTest {
     List<NodeIdentity> workers =
         mergers.stream().map(merger -> job.getMergerAssignment(merger).primary()).toList();
     MergerAlternates alternates = new MergerAlternates(topic.state);
-    assertThat(workers)
-        .noneMatch(worker -> workers.contains(alternates.listAlternates(worker).getFirst()));
+    assertThat(mergers)
+        .noneMatch(merger -> workers.contains(alternates.listAlternates(job, merger).getFirst()));
   }
 
   @ParameterizedTest

@@ -1,0 +1,33 @@
+package dev.ridethrough.core.control;
+
+import java.util.List;
+
+/**
+ * Classifies workers by their {@link ControlRecord.NodeStalled} reports. The thresholds follow the
+ * median worker, so a load that delays all workers makes none slow. Roles leave only slow workers
+ * and prefer fast ones, so a worker near one threshold causes no repeated moves.
+ */
+record StallThresholds(long maxFastPpm, long minSlowPpm) {
+  /** In the order of preference. */
+  enum Speed {
+    FAST,
+    NORMAL,
+    SLOW
+  }
+
+  /** A difference of 40 ms in 10 s, below which no close is noticeably later. */
+  private static final long MARGIN_PPM = 4_000;
+
+  static StallThresholds fromWorkers(List<NodeState> workers) {
+    int[] stallPpms = workers.stream().mapToInt(NodeState::readStallPpm).sorted().toArray();
+    long medianPpm = stallPpms.length == 0 ? 0 : stallPpms[stallPpms.length / 2];
+    return new StallThresholds(medianPpm + MARGIN_PPM, 2 * (medianPpm + MARGIN_PPM));
+  }
+
+  Speed classifyWorker(NodeState worker) {
+    if (worker.readStallPpm() >= minSlowPpm) {
+      return Speed.SLOW;
+    }
+    return worker.readStallPpm() <= maxFastPpm ? Speed.FAST : Speed.NORMAL;
+  }
+}
