@@ -1,12 +1,12 @@
 package dev.ridethrough.core.control;
 
-import java.util.stream.Stream;
 import dev.ridethrough.core.control.ClusterSnapshot.AssignmentSnapshot;
 import dev.ridethrough.core.control.ClusterSnapshot.JobSnapshot;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.PartitionLayout;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The workers that run the partitions and mergers of one layout of a job. */
 public final class JobPlacement {
@@ -57,7 +57,8 @@ public final class JobPlacement {
 
   /** Returns whether {@code worker} is the primary of any partition or merger. */
   boolean hasPrimary(NodeIdentity worker) {
-    return Stream.concat(Arrays.stream(mergerAssignments), Arrays.stream(assignments)).anyMatch(assignment -> worker.equals(assignment.primary()));
+    return Stream.concat(Arrays.stream(mergerAssignments), Arrays.stream(assignments))
+        .anyMatch(assignment -> worker.equals(assignment.primary()));
   }
 
   /** Returns whether the worker has any role in a partition. */

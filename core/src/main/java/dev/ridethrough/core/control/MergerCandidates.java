@@ -1,11 +1,11 @@
 package dev.ridethrough.core.control;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The eligible workers, ordered by their preference for the next merger. Among equal workers it

@@ -56,7 +56,8 @@ final class MergerPlacer {
     if (primary == null) {
       return;
     }
-    boolean isValid = current != null && !current.draining && current.rackIndex != primary.rackIndex;
+    boolean isValid =
+        current != null && !current.draining && current.rackIndex != primary.rackIndex;
     if (current != null && isValid && !mayMove(current)) {
       return;
     }

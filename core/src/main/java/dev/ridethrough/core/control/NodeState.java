@@ -1,9 +1,9 @@
 package dev.ridethrough.core.control;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Objects;
 import dev.ridethrough.core.node.NodeIdentity;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ public record NodeState(
     List<NodeIdentity> reporters,
     long refutedOffset,
     @Nullable Integer partitionLoadPpm,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer stallPpm) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer stallPpm) {
   /** ACTIVE and DRAINING nodes are members. A FAILED node may join again. */
   public enum Status {
     ACTIVE,
@@ -39,7 +39,14 @@ public record NodeState(
 
   NodeState withStatus(Status newStatus) {
     return new NodeState(
-        identity, newStatus, sinceOffset, sinceMillis, reporters, refutedOffset, partitionLoadPpm, stallPpm);
+        identity,
+        newStatus,
+        sinceOffset,
+        sinceMillis,
+        reporters,
+        refutedOffset,
+        partitionLoadPpm,
+        stallPpm);
   }
 
   NodeState withReporters(List<NodeIdentity> newReporters, long newRefutedOffset) {
@@ -50,7 +57,8 @@ public record NodeState(
         sinceMillis,
         newReporters,
         newRefutedOffset,
-        partitionLoadPpm, stallPpm);
+        partitionLoadPpm,
+        stallPpm);
   }
 
   NodeState withPartitionLoad(int loadPpm) {
@@ -60,7 +68,14 @@ public record NodeState(
 
   NodeState withStall(int newStallPpm) {
     return new NodeState(
-        identity, status, sinceOffset, sinceMillis, reporters, refutedOffset, partitionLoadPpm, newStallPpm);
+        identity,
+        status,
+        sinceOffset,
+        sinceMillis,
+        reporters,
+        refutedOffset,
+        partitionLoadPpm,
+        newStallPpm);
   }
 
   int readStallPpm() {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses standbys so that the partitions of any one rack spread over the other racks, each worker
- * up to its {@link TakeoverQuota}. Within the quotas it avoids slow workers, and in a large fleet those with a merger.
- * A standby is replaced only if it is invalid, overloaded or to be avoided,
+ * up to its {@link TakeoverQuota}. Within the quotas it avoids slow workers, and in a large fleet
+ * those with a merger. A standby is replaced only if it is invalid, overloaded or to be avoided,
  * because a new one needs the whole key dictionary. A valid one stays until that has arrived.
  */
 final class StandbySelector {
@@ -43,9 +43,12 @@ final class StandbySelector {
             .filter(worker -> worker.partitionLoadPpm != 0)
             .toList();
     avoidsMergers =
- table.listEligibleWorkers().size() >= MIN_MERGER_AVOIDING_WORKER_COUNT &&        MIN_WORKERS_PER_MERGER
-                * table.listEligibleWorkers().stream().filter(each -> each.mergerCount > 0).count()
-            <= table.listEligibleWorkers().size();
+        table.listEligibleWorkers().size() >= MIN_MERGER_AVOIDING_WORKER_COUNT
+            && MIN_WORKERS_PER_MERGER
+                    * table.listEligibleWorkers().stream()
+                        .filter(each -> each.mergerCount > 0)
+                        .count()
+                <= table.listEligibleWorkers().size();
     table.listEligibleWorkers().forEach(worker -> rackWorkerCounts[worker.rackIndex]++);
     for (WorkerLoad worker : table.listWorkers()) {
       rackPartitionCounts[worker.rackIndex] += worker.partitions.size();
@@ -88,8 +91,8 @@ final class StandbySelector {
   }
 
   /**
-   * Replaces a few overloaded or avoided standbys of each primary, unless primaries are moving, and returns
-   * whether it replaced any.
+   * Replaces a few overloaded or avoided standbys of each primary, unless primaries are moving, and
+   * returns whether it replaced any.
    */
   boolean balanceStandbys() {
     for (int partition = 0; partition < job.getPartitionCount(); partition++) {
@@ -138,7 +141,8 @@ final class StandbySelector {
 
   private boolean isImprovement(WorkerLoad standby, WorkerLoad target, WorkerLoad primary) {
     return (isOverloaded(standby, primary) && exceedsMoveThreshold(standby, target, primary))
-        || (isAvoided(standby) && isSuitable(target, primary, getTakeoverQuota(primary).getQuota(target)));
+        || (isAvoided(standby)
+            && isSuitable(target, primary, getTakeoverQuota(primary).getQuota(target)));
   }
 
   private boolean isOverloaded(WorkerLoad standby, WorkerLoad primary) {

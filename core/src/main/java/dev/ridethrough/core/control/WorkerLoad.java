@@ -30,7 +30,12 @@ final class WorkerLoad {
   /** The mergers of all jobs, of which it is the primary or the standby. */
   int mergerCount;
 
-  WorkerLoad(NodeState node, int ringIndex, int rackIndex, boolean rackFailing, StallThresholds.Speed speed) {
+  WorkerLoad(
+      NodeState node,
+      int ringIndex,
+      int rackIndex,
+      boolean rackFailing,
+      StallThresholds.Speed speed) {
     this.speed = speed;
     this.ringIndex = ringIndex;
     this.identity = node.identity();

@@ -27,7 +27,12 @@ final class WorkerLoadTable {
       String rack = node.identity().rack();
       int rackIndex = rackIndexes.computeIfAbsent(rack, _ -> rackIndexes.size());
       WorkerLoad worker =
-          new WorkerLoad(node, workers.size(), rackIndex, schedule.isRackFailing(rack), nodes.getStallThresholds().classifyWorker(node));
+          new WorkerLoad(
+              node,
+              workers.size(),
+              rackIndex,
+              schedule.isRackFailing(rack),
+              nodes.getStallThresholds().classifyWorker(node));
       workers.put(node.identity().id(), worker);
       if (!worker.draining) {
         eligibleWorkers.add(worker);

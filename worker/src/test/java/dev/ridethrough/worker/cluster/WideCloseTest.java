@@ -27,7 +27,14 @@ class WideCloseTest extends WorkerFixture {
       value = "a watermark that closes many steps needs more memory than one watermark per step",
       withExceptions = AssertionError.class)
   void closesManyStepsWithOneWatermarkWithoutSuspension() {
-    addWorkers(2, 3 << 20);
+    // The peak depends on the timing of the workers' messages, so no single size always shows it.
+    for (int heapKibibytes = 2_700; heapKibibytes <= 3_100; heapKibibytes += 50) {
+      new WideCloseTest().assertNoSuspension(heapKibibytes << 10);
+    }
+  }
+
+  private void assertNoSuspension(long heapBytes) {
+    addWorkers(2, heapBytes);
     String[] queries =
         Stream.of(
                 "CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '1' HOUR)",
