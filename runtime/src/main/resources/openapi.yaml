@@ -749,6 +749,7 @@ components:
         reporting_partition_count: {type: integer}
         unassigned_partition_count: {type: integer}
         unprotected_partition_count: {type: integer}
+        root_merger: {type: [string, "null"], description: The worker at the root of the merge tree.}
         backup_mode: {type: string}
         input_needed_from: {$ref: "#/components/schemas/OptionalTime"}
         checkpoints:

@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       SurgeScenario.class,
       LatenessScenario.class,
       FanInScenario.class,
+      SharedHostsScenario.class,
       LongReplayScenario.class,
       DailyTotalScenario.class,
       TradeScenario.class,

@@ -35,7 +35,7 @@ public abstract class Scenario implements Callable<Integer> {
       description =
           "Load on a throwaway job first, for the JIT compilers. Its values are checked, its delays"
               + " are not.")
-  private Duration warmUp = Duration.ofSeconds(40);
+  Duration warmUp = Duration.ofSeconds(40);
 
   private long warmUpViolationCount;
 
@@ -76,13 +76,21 @@ public abstract class Scenario implements Callable<Integer> {
     return Progress.printReport(report);
   }
 
-  final void warmUpCluster(Testbed testbed) {
+  void warmUpCluster(Testbed testbed) {
     if (warmUp.isPositive()) {
       warmUpViolationCount += runWarmUp(testbed);
     }
   }
 
-  /** Ramps from a tenth of the rate to all of it in the first half. Returns the violation count. */
+  /** Rises from a tenth of the rate to all of it in the first half of the warm-up. */
+  final RateProfile createWarmUpRamp(long startMillis) {
+    long rate = options.workload.rate;
+    long rampMillis = Math.max(1, warmUp.toMillis() / 2);
+    return new RateProfile(
+        rate / 10.0, rate, startMillis, rampMillis, Long.MAX_VALUE / 2, Long.MAX_VALUE);
+  }
+
+  /** Returns the violation count. */
   private long runWarmUp(Testbed testbed) {
     Duration longWindow = options.job.longWindow;
     options.job.longWindow = options.job.shortWindow.multipliedBy(2);
@@ -94,15 +102,7 @@ public abstract class Scenario implements Callable<Integer> {
     testbed.submitJob(WARM_UP_JOB);
     long startMillis = Testbed.getNextStartMillis();
     long endMillis = options.job.createShape().findShortWindowEnd(startMillis + warmUp.toMillis());
-    long rate = options.workload.rate;
-    RateProfile ramp =
-        new RateProfile(
-            rate / 10.0,
-            rate,
-            startMillis,
-            Math.ceilDiv(warmUp.toMillis(), 2),
-            endMillis - startMillis,
-            Long.MAX_VALUE);
+    RateProfile ramp = createWarmUpRamp(startMillis);
     try (CheckedRun run = testbed.startRun(WARM_UP_JOB, startMillis, endMillis, ramp)) {
       return run.finishRun(Testbed.RECOVERY_TIMEOUT, false).violations().countViolations();
     } finally {

@@ -98,8 +98,8 @@ final class ComparisonOptions {
   private LocalCluster startCluster(int workerCount, List<String> arguments, KafkaUse kafkaUse) {
     LocalCluster cluster =
         LocalCluster.startCluster(
-            new ClusterOptions(
-                workerCount, workerCount, 1, 1, basePort, parentDirectory, arguments, kafkaUse));
+            new ClusterOptions(workerCount, workerCount, 1, 1, basePort, parentDirectory, arguments)
+                .withKafka(kafkaUse));
     releaseHarness();
     getSupportCpus().confineNodes(cluster.listNodes(Role.BROKER));
     getSupportCpus().confineNodes(cluster.listNodes(Role.KAFKA));

@@ -51,8 +51,8 @@ public final class InterfacesCommand implements Callable<Integer> {
     CaseReport report = new CaseReport();
     try (LocalCluster cluster =
         LocalCluster.startCluster(
-            new ClusterOptions(
-                3, 3, 1, 3, basePort, parentDirectory, List.of(), KafkaUse.ENDPOINTS))) {
+            new ClusterOptions(3, 3, 1, 3, basePort, parentDirectory, List.of())
+                .withKafka(KafkaUse.ENDPOINTS))) {
       InputCases inputs = new InputCases(cluster, report);
       inputs.runWarmUp();
       for (Section section : sections) {

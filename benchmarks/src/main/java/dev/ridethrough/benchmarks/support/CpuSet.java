@@ -33,6 +33,11 @@ public record CpuSet(List<Integer> cpus) {
     return new CpuSet(cpus.subList(Math.max(0, cpus.size() - count), cpus.size()));
   }
 
+  /** Returns {@code count} CPUs from {@code firstIndex} on. */
+  public CpuSet selectRange(int firstIndex, int count) {
+    return new CpuSet(cpus.subList(firstIndex, firstIndex + count));
+  }
+
   public CpuSet removeCpus(CpuSet other) {
     return new CpuSet(cpus.stream().filter(cpu -> !other.cpus.contains(cpu)).toList());
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param basePort the first port, or null for a free range
  * @param parentDirectory where the temporary data directory is created
  * @param extraArguments appended to {@code cluster start}
+ * @param usesTls whether the cluster gets new credentials
  */
 public record ClusterOptions(
     int workerCount,
@@ -19,7 +20,8 @@ public record ClusterOptions(
     @Nullable Integer basePort,
     Path parentDirectory,
     List<String> extraArguments,
-    KafkaUse kafkaUse) {
+    KafkaUse kafkaUse,
+    boolean usesTls) {
 
   /** The defaults of {@code cluster start}: 3 workers, 3 racks, 2 gateways and 3 brokers. */
   public static final ClusterOptions DEFAULT = ofSize(3, 3, 2, 3);
@@ -40,7 +42,8 @@ public record ClusterOptions(
         basePort,
         parentDirectory,
         extraArguments,
-        KafkaUse.NONE);
+        KafkaUse.NONE,
+        false);
   }
 
   public static ClusterOptions ofSize(
@@ -59,7 +62,8 @@ public record ClusterOptions(
         basePort,
         parentDirectory,
         List.of(arguments),
-        kafkaUse);
+        kafkaUse,
+        usesTls);
   }
 
   public ClusterOptions withKafka(KafkaUse use) {
@@ -71,6 +75,7 @@ public record ClusterOptions(
         basePort,
         parentDirectory,
         extraArguments,
-        use);
+        use,
+        usesTls);
   }
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.cluster;
 
+import dev.ridethrough.generator.Credentials;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.Json;
@@ -81,6 +82,13 @@ public final class LocalCluster implements AutoCloseable {
     arguments.add("--base-port=" + basePort);
     if (options.kafkaUse() == KafkaUse.ENDPOINTS) {
       arguments.add("--external-kafka-config=" + writeExternalKafkaConfig());
+    }
+    if (options.usesTls()) {
+      if (Files.notExists(getCredentialsDirectory())) {
+        Commands.runCli("credentials", "create", getCredentialsDirectory().toString())
+            .requireSuccess();
+      }
+      arguments.add("--credentials=" + getCredentialsDirectory());
     }
     runClusterCommand("start", arguments, Map.of()).requireSuccess();
   }
@@ -206,7 +214,21 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns a client of any node but Kafka's. */
   public ApiClient getClient(Node node) {
-    return clients.computeIfAbsent(node.url(), ApiClient::new);
+    return clients.computeIfAbsent(node.url(), url -> new ApiClient(url, readCredentials()));
+  }
+
+  /** Returns the administrator's credentials. */
+  public Credentials readCredentials() {
+    if (!options.usesTls()) {
+      return Credentials.NONE;
+    }
+    try {
+      String token = Files.readString(getCredentialsDirectory().resolve("admin.token"));
+      return new Credentials(
+          Credentials.parseToken(token), getCredentialsDirectory().resolve("ca.pem"));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   public List<URI> listGatewayUrls() {
@@ -251,6 +273,10 @@ public final class LocalCluster implements AutoCloseable {
     } finally {
       Stream.of(dataDirectory, kafkaDirectory).distinct().forEach(Directories::deleteTree);
     }
+  }
+
+  private Path getCredentialsDirectory() {
+    return dataDirectory.resolve("credentials");
   }
 
   private Path writeExternalKafkaConfig() {

@@ -167,6 +167,14 @@ public final class ApiClient {
 
   /** Returns each Prometheus metric's sum over its labels. */
   public Map<String, Double> fetchMetrics() {
+    return fetchSamples().entrySet().stream()
+        .collect(
+            Collectors.toMap(
+                sample -> sample.getKey().split("\\{", 2)[0], Map.Entry::getValue, Double::sum));
+  }
+
+  /** Returns the Prometheus samples by name and labels, such as {@code name{label="value"}}. */
+  public Map<String, Double> fetchSamples() {
     return sendGet("/metrics")
         .requireStatus(200)
         .body()
@@ -174,7 +182,7 @@ public final class ApiClient {
         .filter(line -> !line.isBlank() && !line.startsWith("#"))
         .collect(
             Collectors.toMap(
-                line -> line.split("[ {]", 2)[0],
+                line -> line.substring(0, line.lastIndexOf(' ')),
                 line ->
                     Double.valueOf(
                         line.substring(line.lastIndexOf(' ') + 1).replace("Inf", "Infinity")),

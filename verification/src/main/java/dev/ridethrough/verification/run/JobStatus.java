@@ -46,6 +46,11 @@ public record JobStatus(JsonNode json) {
         .toEpochMilli();
   }
 
+  /** Returns the ID of the worker at the root of the merge tree. */
+  public String getRootMergerId() {
+    return json.required("root_merger").asString();
+  }
+
   public boolean hasAllStandbys() {
     return streamPartitions().allMatch(partition -> partition.hasNonNull("standby"));
   }

@@ -1,6 +1,5 @@
 package dev.ridethrough.verification.run;
 
-import dev.ridethrough.generator.Credentials;
 import dev.ridethrough.generator.Delivery;
 import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.generator.ReadingSource;
@@ -121,7 +120,7 @@ public final class Testbed implements AutoCloseable {
   private Delivery createDelivery(String jobName) {
     return new Delivery(
         cluster.listGatewayUrls(),
-        Credentials.NONE,
+        cluster.readCredentials(),
         jobName,
         options.workload.formats,
         Double.POSITIVE_INFINITY,

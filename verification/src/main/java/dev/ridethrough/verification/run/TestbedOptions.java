@@ -81,7 +81,13 @@ public final class TestbedOptions {
   @Nullable Path kafkaParentDirectory;
 
   @Option(names = "--worker-java-options", description = "Such as -Xmx1g.")
-  private @Nullable String workerJavaOptions;
+  public @Nullable String workerJavaOptions;
+
+  @Option(names = "--tls", arity = "0..1", description = "Use TLS on every connection.")
+  public boolean usesTls;
+
+  /** Omits the warm-up job of {@code cluster start}. */
+  public boolean skipsLauncherWarmUp;
 
   public boolean usesKafkaSource() {
     return source == Source.KAFKA;
@@ -106,6 +112,9 @@ public final class TestbedOptions {
     if (workerThreadCount != 1) {
       arguments.add("--worker-threads=" + workerThreadCount);
     }
+    if (skipsLauncherWarmUp) {
+      arguments.add("--skip-warm-up");
+    }
     if (workerJavaOptions != null) {
       arguments.add("--worker-java-options=" + workerJavaOptions);
     }
@@ -117,6 +126,7 @@ public final class TestbedOptions {
         basePort,
         parentDirectory,
         arguments,
-        usesKafkaSource() ? KafkaUse.ENDPOINTS : KafkaUse.NONE);
+        usesKafkaSource() ? KafkaUse.ENDPOINTS : KafkaUse.NONE,
+        usesTls);
   }
 }

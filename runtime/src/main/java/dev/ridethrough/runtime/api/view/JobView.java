@@ -71,6 +71,7 @@ public record JobView(
     List<QueryView> queries,
     List<QueryView> removedQueries,
     List<PartitionView> partitions,
+    @Nullable String rootMerger,
     int version,
     List<UpdateView> updates,
     String definition) {
@@ -206,6 +207,7 @@ public record JobView(
             rejections == null ? null : rejections.getLatePanes()),
         QueryView.describeQueries(job, plan.listRemovedQueryIndexes(), summaries, null),
         streamPartitions(job).mapToObj(index -> PartitionView.fromJob(job, index)).toList(),
+        PartitionView.findId(job.getMergerAssignment(job.getMergeTree().getRoot()).primary()),
         plan.getVersion(),
         UpdateView.listUpdates(plan),
         job.getSourceText());
