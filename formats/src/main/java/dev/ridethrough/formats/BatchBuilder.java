@@ -206,6 +206,10 @@ final class BatchBuilder {
     addRows(1);
   }
 
+  boolean isRejected(int row) {
+    return rejectedRows.get(row);
+  }
+
   void rejectRow(int row, String message) {
     if (!rejectedRows.get(row) && messages.size() < MAX_DETAILED_REJECTIONS) {
       detailedRows.add(row);

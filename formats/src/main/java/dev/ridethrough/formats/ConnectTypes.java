@@ -16,7 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
  * schema that a Kafka Connect converter has written. Thread-safe.
  */
 public final class ConnectTypes {
-  static final ConnectTypes NONE = fromJsonSchema(JsonMapper.shared().missingNode());
+  static final ConnectTypes NONE = fromJsonSchema(JsonMapper.shared().missingNode(), Map.of());
   static final String DECIMAL_NAME = "org.apache.kafka.connect.data.Decimal";
   static final String VARIABLE_DECIMAL_NAME = "io.debezium.data.VariableScaleDecimal";
 
@@ -35,17 +35,37 @@ public final class ConnectTypes {
   }
 
   /** A part of the schema, and the segments of a column's path that lie below it. */
-  private record Candidate(JsonNode schema, List<String> segments) {}
+  private record Candidate(JsonNode schema, List<String> segments) {
+    /** Equal texts in two documents may refer to different schemas. */
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(Object other) {
+      return other instanceof Candidate candidate
+          && schema == candidate.schema
+          && segments.equals(candidate.segments);
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(schema) + segments.size();
+    }
+  }
 
   private final JsonNode root;
-  private final boolean isEnvelope;
+
+  /** Null for the schema of an envelope. */
+  private final @Nullable JsonSchemaReferences references;
+
   private final boolean isEmpty;
   private final Map<String, FieldType> typesByPath = new ConcurrentHashMap<>();
 
-  private ConnectTypes(JsonNode root, boolean isEnvelope) {
+  private ConnectTypes(JsonNode root, @Nullable Map<String, JsonNode> referencedByName) {
     this.root = root;
-    this.isEnvelope = isEnvelope;
-    isEmpty = !isEnvelope && !containsType(root);
+    references = referencedByName == null ? null : new JsonSchemaReferences(root, referencedByName);
+    isEmpty =
+        referencedByName != null
+            && !containsType(root)
+            && referencedByName.values().stream().noneMatch(this::containsType);
   }
 
   /** Returns the types of a record whose only field is this one's value at {@code path}. */
@@ -60,13 +80,13 @@ public final class ConnectTypes {
   }
 
   /** Reads a JSON Schema, in which a type's name is its title. */
-  static ConnectTypes fromJsonSchema(JsonNode schema) {
-    return new ConnectTypes(schema, false);
+  static ConnectTypes fromJsonSchema(JsonNode schema, Map<String, JsonNode> referencedByName) {
+    return new ConnectTypes(schema, referencedByName);
   }
 
   /** Reads the schema of a record that has the form {@code {"schema": ..., "payload": ...}}. */
   static ConnectTypes fromEnvelopeSchema(JsonNode schema) {
-    return new ConnectTypes(schema, true);
+    return new ConnectTypes(schema, null);
   }
 
   boolean isEmpty() {
@@ -84,7 +104,7 @@ public final class ConnectTypes {
   }
 
   private FieldType readType(JsonNode schema) {
-    return isEnvelope
+    return references == null
         ? FieldType.fromName(schema.path("name"), schema.path("parameters"))
         : FieldType.fromName(schema.path("title"), schema.path("connect.parameters"));
   }
@@ -92,25 +112,24 @@ public final class ConnectTypes {
   private FieldType searchSchema(String path) {
     List<String> segments = splitName(path);
     Queue<Candidate> candidates = new ArrayDeque<>();
-    if (isEnvelope) {
+    if (references == null) {
       addField("payload", root, segments, candidates);
     } else {
       candidates.add(new Candidate(root, segments));
     }
-    Set<String> followedReferences = new HashSet<>();
+    Set<Candidate> followedReferences = new HashSet<>();
     for (Candidate candidate; (candidate = candidates.poll()) != null; ) {
       JsonNode schema = candidate.schema;
       if (candidate.segments.isEmpty() && !readType(schema).equals(FieldType.PLAIN)) {
         return readType(schema);
       }
-      if (isEnvelope) {
+      if (references == null) {
         addEnvelopeChildren(schema, candidate.segments, candidates);
         continue;
       }
-      String reference = schema.path("$ref").asString("");
-      if ((reference.equals("#") || reference.startsWith("#/"))
-          && followedReferences.add(candidate.segments.size() + reference)) {
-        candidates.add(new Candidate(root.at(reference.substring(1)), candidate.segments));
+      Candidate target = new Candidate(references.findTarget(schema), candidate.segments);
+      if (target.schema.isObject() && followedReferences.add(target)) {
+        candidates.add(target);
       }
       addJsonSchemaChildren(schema, candidate.segments, candidates);
     }

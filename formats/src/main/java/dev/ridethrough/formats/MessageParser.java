@@ -131,6 +131,11 @@ public final class MessageParser {
     return builder.getRowCount();
   }
 
+  /** Returns whether the last row is invalid. {@link #buildBatch} may reject further rows. */
+  public boolean isLastRowRejected() {
+    return builder.isRejected(builder.getRowCount() - 1);
+  }
+
   public boolean isFull() {
     return builder.isFull();
   }

@@ -9,11 +9,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The schema with which a producer has written a message. Immutable. */
@@ -28,10 +30,15 @@ public sealed interface WriterSchema {
   /** JSON is not validated against its schema. */
   record Json(ConnectTypes types) implements WriterSchema {}
 
-  /** Throws IllegalArgumentException if {@code document} is not JSON. */
-  static WriterSchema parseJson(Document document) {
+  /** Parses the last of {@code documents}. Throws IllegalArgumentException if one is not JSON. */
+  static WriterSchema parseJson(List<Document> documents) {
     try {
-      return new Json(ConnectTypes.fromJsonSchema(JsonMapper.shared().readTree(document.text)));
+      Map<String, JsonNode> referencedByName = new LinkedHashMap<>();
+      for (Document document : documents.subList(0, documents.size() - 1)) {
+        referencedByName.put(document.name, JsonMapper.shared().readTree(document.text));
+      }
+      JsonNode root = JsonMapper.shared().readTree(documents.getLast().text);
+      return new Json(ConnectTypes.fromJsonSchema(root, referencedByName));
     } catch (JacksonException e) {
       throw new IllegalArgumentException("its JSON Schema is not valid JSON", e);
     }

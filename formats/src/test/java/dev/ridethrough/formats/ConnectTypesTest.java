@@ -196,7 +196,7 @@ class ConnectTypesTest {
     return List.of(
         TestMessages.parsePayloads(
             createSchema(""),
-            WriterSchema.parseJson(new Document("", formatJson(schema))),
+            WriterSchema.parseJson(List.of(new Document("", formatJson(schema)))),
             record.getBytes(UTF_8)),
         BatchParser.parseBatch(
             InputFormat.NDJSON, formatJson(envelope).getBytes(UTF_8), createSchema("payload.")));

@@ -2,6 +2,7 @@ package dev.ridethrough.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,13 +110,25 @@ public record TablePlan(
         true);
   }
 
+  /** Returns a source that serves only to parse the valid_from of a Kafka message's value. */
+  public SourcePlan createVersionSource() {
+    return createParserSource(
+        List.of(columns.get(Objects.requireNonNull(validFromIndex))), 0, true);
+  }
+
   /** Returns a source that serves only to parse rows or, if {@code isKeyOnly}, their keys. */
   public SourcePlan createParserSource(boolean isKeyOnly) {
-    List<Column> parsedColumns = isKeyOnly ? List.of(getKeyColumn()) : columns;
+    return isKeyOnly
+        ? createParserSource(List.of(getKeyColumn()), 0, false)
+        : createParserSource(columns, primaryKeyIndex, false);
+  }
+
+  private SourcePlan createParserSource(
+      List<Column> parsedColumns, int keyIndex, boolean allowsNullKey) {
     return new SourcePlan(
         name,
         parsedColumns,
-        isKeyOnly ? 0 : primaryKeyIndex,
+        keyIndex,
         NO_EVENT_TIME,
         0,
         0,
@@ -125,6 +138,6 @@ public record TablePlan(
         null,
         null,
         optionalColumns,
-        false);
+        allowsNullKey);
   }
 }

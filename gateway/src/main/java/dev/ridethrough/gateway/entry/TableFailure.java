@@ -7,9 +7,20 @@ import java.util.List;
 /**
  * A message of a table's Kafka topic that is not applied, and that no later one has replaced.
  *
- * @param keyHash identifies the messages that would replace it
+ * @param keyHash identifies the key of the messages that would replace it
+ * @param version their valid_from in epoch milliseconds, or one of the constants
  */
-public record TableFailure(long keyHash, Kind kind, int partitionIndex, long offset, String cause) {
+public record TableFailure(
+    long keyHash, long version, Kind kind, int partitionIndex, long offset, String cause) {
+  /** The version of a row without a valid_from, and of each message of a table without one. */
+  public static final long NO_VERSION = Long.MIN_VALUE;
+
+  /** The version of a deletion in a table with valid_from. */
+  public static final long DELETION_VERSION = Long.MAX_VALUE;
+
+  /** The version of a message whose valid_from cannot be read. No other message replaces it. */
+  public static final long UNKNOWN_VERSION = Long.MAX_VALUE - 1;
+
   /** The ledger stores the ordinal. */
   public enum Kind {
     /** The only kind that {@code skip_invalid} accepts. */
@@ -50,6 +61,7 @@ public record TableFailure(long keyHash, Kind kind, int partitionIndex, long off
   private static TableFailure readFrom(ByteReader reader) {
     return new TableFailure(
         reader.readLong(),
+        reader.readLong(),
         Kind.values()[reader.readByte()],
         reader.readVarInt(),
         reader.readVarLong(),
@@ -59,6 +71,7 @@ public record TableFailure(long keyHash, Kind kind, int partitionIndex, long off
   private void writeTo(ByteWriter writer) {
     writer
         .writeLong(keyHash)
+        .writeLong(version)
         .writeByte(kind.ordinal())
         .writeVarLong(partitionIndex)
         .writeVarLong(offset)

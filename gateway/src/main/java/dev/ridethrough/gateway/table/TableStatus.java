@@ -7,6 +7,7 @@ import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.gateway.entry.TableFailure;
 import dev.ridethrough.gateway.entry.TableTopic;
 import dev.ridethrough.gateway.ledger.LedgerState;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -109,6 +110,7 @@ public record TableStatus(
     }
     if (!failures.isEmpty()) {
       TableFailure.Kind kind = failures.getFirst().kind();
+      String repair = describeRepair(failures.getFirst().version());
       return new JobProblem(
           kind == TableFailure.Kind.INVALID && !topic.isLoaded()
               ? JobProblem.Code.TABLE_LOADING
@@ -116,9 +118,9 @@ public record TableStatus(
           "table=%s %s".formatted(name, describeFailures(topicName, topic)),
           switch (kind) {
             case INVALID ->
-                "write its key again, or accept the loss by setting tables.%s.kafka.skip_invalid with `job update`"
-                    .formatted(name);
-            case AMBIGUOUS -> "write its key again, or replace the table with `job update`";
+                "%saccept the loss by setting tables.%s.kafka.skip_invalid with `job update`"
+                    .formatted(repair, name);
+            case AMBIGUOUS -> repair + "replace the table with `job update`";
             case KEY_LIMIT ->
                 "delete its key, or delete other keys and write it again; or replace the table with"
                     + " `job update`";
@@ -131,6 +133,21 @@ public record TableStatus(
             "table=%s is loading topic=%s".formatted(name, topicName),
             "wait; a new job takes no record until its tables have read their topics up to the"
                 + " end");
+  }
+
+  /** Returns the start of a remedy. A later change outranks the versions of earlier ones. */
+  private static String describeRepair(long version) {
+    if (version == TableFailure.UNKNOWN_VERSION) {
+      return "";
+    }
+    if (version == TableFailure.NO_VERSION) {
+      return "write its key again, or ";
+    }
+    return "%s again, followed by the key's later versions, or "
+        .formatted(
+            version == TableFailure.DELETION_VERSION
+                ? "delete its key"
+                : "write its key with valid_from=" + Instant.ofEpochMilli(version));
   }
 
   private static String describeFailures(String topicName, TableTopic topic) {

@@ -126,7 +126,7 @@ class LedgerFormatTest {
   @Test
   void storesATablesFailuresAndLoadsAndTheEpochsOfLookups() {
     var identity = new TopicIdentity("c", "t");
-    var failure = new TableFailure(-3, TableFailure.Kind.KEY_LIMIT, 1, 2, "f");
+    var failure = new TableFailure(-3, 8, TableFailure.Kind.KEY_LIMIT, 1, 2, "f");
     var topic =
         new TableTopic(
             2,

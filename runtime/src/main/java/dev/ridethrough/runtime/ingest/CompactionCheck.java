@@ -1,50 +1,124 @@
 package dev.ridethrough.runtime.ingest;
 
-import java.time.Duration;
-import java.util.Collections;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.runtime.kafka.MessageCursor;
+import dev.ridethrough.runtime.kafka.SourceClient;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.config.TopicConfig;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a load of a compacted topic may have read a row, and then missed its tombstone.
- * Kafka removes a tombstone no sooner than {@code delete.retention.ms} after the cleaning that has
- * removed the row. It uses no wall clock.
+ * Proves by a second pass that a load of a compacted topic has missed no tombstone. Kafka removes a
+ * tombstone only after the earlier messages of its key. So a load is complete if all its messages
+ * remain, or if each of its keys still has a message. It uses no clock and no setting of the topic.
  */
-final class CompactionCheck {
-  private final TopicConnection connection;
-  private final int partitionCount;
-  private final long startNanos = System.nanoTime();
-  private final List<Integer> startEpochs;
-  private final Duration startRetention;
+final class CompactionCheck implements AutoCloseable {
+  /** A set has up to 8/3 slots of 8 bytes for a key, and its former array while it grows. */
+  private static final int KEY_BYTES = 32;
 
-  /** Must precede the load's first fetch. */
-  CompactionCheck(TopicConnection connection, int partitionCount) {
-    this.connection = connection;
-    this.partitionCount = partitionCount;
-    startEpochs = listLeaderEpochs();
-    startRetention = fetchRetention();
+  private final SourceClient<?> kafka;
+  private final MemoryPool.Reservation memory;
+  private final List<Integer> startEpochs;
+
+  /** The loaded keys that the second pass has not found yet. Null if they are not tracked. */
+  private @Nullable LongSet unconfirmedKeyHashes;
+
+  private long unconfirmedMessageCount;
+
+  /**
+   * Must precede the load's first fetch, and closes {@code memory}. With {@code tracksKeys}, the
+   * proof also succeeds after a cleaning that has removed only replaced rows.
+   */
+  CompactionCheck(
+      SourceClient<?> kafka,
+      int partitionCount,
+      boolean tracksKeys,
+      MemoryPool.Reservation memory) {
+    this.kafka = kafka;
+    this.memory = memory;
+    startEpochs = listLeaderEpochs(partitionCount);
+    unconfirmedKeyHashes = tracksKeys ? new LongOpenHashSet() : null;
+  }
+
+  /** Takes the next batch of the load. The keys get at most half of the memory's limit. */
+  void addMessages(List<TableMessage> messages) {
+    unconfirmedMessageCount += messages.size();
+    if (!(unconfirmedKeyHashes instanceof LongSet keyHashes)) {
+      return;
+    }
+    long byteCount = (long) KEY_BYTES * (keyHashes.size() + messages.size());
+    if (byteCount > memory.getLimitBytes() / 2 || !memory.tryResize(byteCount)) {
+      releaseKeys();
+      return;
+    }
+    for (TableMessage message : messages) {
+      long keyHash = hashKey(message.partitionIndex, message.offset, message.key);
+      if (message.valueRow < 0) {
+        keyHashes.remove(keyHash);
+      } else {
+        keyHashes.add(keyHash);
+      }
+    }
   }
 
   /**
-   * Returns true if the load was too short for that. Half of the retention is left for the duration
-   * of a cleaning. Replicas are cleaned independently, so no leader may have changed.
+   * Returns the stop offsets of the second pass. One that looks for keys has none, since the
+   * message that has replaced a row may follow the load's {@code endOffsets}.
    */
-  boolean excludesMissedDeletions() {
-    Duration retention = Collections.min(List.of(startRetention, fetchRetention()));
-    return listLeaderEpochs().equals(startEpochs)
-        && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retention.dividedBy(2)) < 0;
+  List<Long> selectStopOffsets(List<Long> endOffsets) {
+    return unconfirmedKeyHashes == null ? endOffsets : List.of();
   }
 
-  private List<Integer> listLeaderEpochs() {
-    return IntStream.range(0, partitionCount).mapToObj(connection.kafka()::getLeaderEpoch).toList();
+  /** Consumes the fetched messages of the second pass, and returns whether that has ended. */
+  boolean confirmMessages(TopicScan scan) {
+    for (TopicScan.Partition partition : scan.listPartitions()) {
+      for (; partition.peekMessage() instanceof MessageCursor message; partition.consumeMessage()) {
+        unconfirmedMessageCount--;
+        if (unconfirmedKeyHashes != null) {
+          unconfirmedKeyHashes.remove(
+              hashKey(partition.getIndex(), message.getOffset(), message.findKey()));
+        }
+      }
+      if (partition.isAtEnd()) {
+        scan.removePartition(partition);
+      }
+    }
+    return scan.listPartitions().isEmpty();
   }
 
-  /** Returns zero if Kafka refuses to show it. */
-  private Duration fetchRetention() {
-    return connection
-        .queryTopic(topic -> topic.fetchConfig(TopicConfig.DELETE_RETENTION_MS_CONFIG))
-        .map(text -> Duration.ofMillis(Long.parseLong(text)))
-        .orElse(Duration.ZERO);
+  /** Returns why the load may lack a deletion, or null. Requires that the second pass has ended. */
+  @Nullable String findFailure() {
+    if (!listLeaderEpochs(startEpochs.size()).equals(startEpochs)) {
+      // Replicas are cleaned independently, so the two passes must read the same one.
+      return "a leader has changed during the load, so that may have missed deletions";
+    }
+    return (unconfirmedKeyHashes == null
+            ? unconfirmedMessageCount == 0
+            : unconfirmedKeyHashes.isEmpty())
+        ? null
+        : "Kafka has removed messages during the load, so that may have missed deletions";
+  }
+
+  void releaseKeys() {
+    unconfirmedKeyHashes = null;
+    memory.forceResize(0);
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  private List<Integer> listLeaderEpochs(int partitionCount) {
+    return IntStream.range(0, partitionCount).mapToObj(kafka::getLeaderEpoch).toList();
+  }
+
+  /** Kafka compacts each partition by itself. */
+  private static long hashKey(int partitionIndex, long offset, byte @Nullable [] key) {
+    return Hashing.xxh3_64()
+        .hashLongIntToLong(TableMessage.hashKey(partitionIndex, offset, key), partitionIndex);
   }
 }

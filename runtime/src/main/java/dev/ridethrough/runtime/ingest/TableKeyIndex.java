@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.ridethrough.gateway.entry.TableFailure;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -63,9 +64,9 @@ final class TableKeyIndex {
     long keyHash = message.hashPrimaryKey();
     long entry = entriesByKeyHash.get(keyHash);
     boolean hadRow = entry != ABSENT && (entry & 1) != 0;
-    long deletionHash = hashVersion(keyHash, Long.MAX_VALUE);
+    long deletionHash = hashVersion(keyHash, TableFailure.DELETION_VERSION);
     if (hasVersions && !message.isDeletion) {
-      long versionHash = hashVersion(keyHash, message.validFrom);
+      long versionHash = hashVersion(keyHash, message.version);
       long versionEntry = entriesByKeyHash.get(versionHash);
       if (precedesEntry(message, versionEntry)) {
         return hasEqualTimestamp(message, versionEntry) ? Outcome.UNORDERED : Outcome.OUTDATED;
@@ -114,8 +115,7 @@ final class TableKeyIndex {
     return Math.clamp(message.timestamp, 0, MAX_TIMESTAMP);
   }
 
-  private static long hashVersion(long keyHash, @Nullable Object validFrom) {
-    return Hashing.xxh3_64()
-        .hashLongLongToLong(keyHash, validFrom instanceof Long millis ? millis : Long.MIN_VALUE);
+  static long hashVersion(long keyHash, long version) {
+    return Hashing.xxh3_64().hashLongLongToLong(keyHash, version);
   }
 }

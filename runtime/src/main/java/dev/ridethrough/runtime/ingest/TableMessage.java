@@ -25,8 +25,8 @@ final class TableMessage {
   /** In its stored form. Null for a failure, and for a tombstone that precedes every upsert. */
   @Nullable Object primaryKey;
 
-  /** Of an upsert in a table with valid_from. */
-  @Nullable Object validFrom;
+  /** As {@link TableFailure#version}. */
+  long version = TableFailure.NO_VERSION;
 
   TableKeyEncodings.Encoding keyEncoding = TableKeyEncodings.Encoding.ABSENT;
   @Nullable TableFailure failure;
@@ -46,8 +46,12 @@ final class TableMessage {
     this.valueRow = valueRow;
   }
 
-  /** Identifies the message's key; without one, only the message itself. */
   long hashMessageKey() {
+    return hashKey(partitionIndex, offset, key);
+  }
+
+  /** Identifies a message's key; without one, only the message itself. */
+  static long hashKey(int partitionIndex, long offset, byte @Nullable [] key) {
     return key == null
         ? Hashing.xxh3_64().hashLongIntToLong(offset, partitionIndex)
         : Hashing.xxh3_64().hashBytesToLong(key);
@@ -60,11 +64,12 @@ final class TableMessage {
         : Hashing.komihash5_0().hashCharsToLong(Objects.requireNonNull(primaryKey).toString());
   }
 
-  /** A message with the same primary key replaces it, or else one with the same message key. */
+  /** A message replaces it that has its version, and its primary key or else its message key. */
   TableFailure createFailure(TableFailure.Kind kind, String cause) {
     long keyHash = primaryKey == null ? hashMessageKey() : hashPrimaryKey();
     return new TableFailure(
         keyHash,
+        version,
         kind,
         partitionIndex,
         offset,

@@ -7,7 +7,10 @@ import dev.ridethrough.gateway.entry.TableFailure;
 import dev.ridethrough.gateway.entry.TableKeyLayout;
 import dev.ridethrough.gateway.entry.TableTopic;
 import dev.ridethrough.runtime.kafka.SourceClient;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class TableMessageFilter implements AutoCloseable {
   private static final int MAX_LISTED_FAILURE_COUNT = 32;
 
-  /** A map entry, a failure, and a typical cause. */
-  private static final int FAILURE_BYTES = 256;
+  /** Map entries, a failure, and a typical cause. */
+  private static final int FAILURE_BYTES = 320;
 
   /** The topic's keys cannot be followed without a {@link TableKeyIndex}. */
   static final class IndexRequiredException extends RuntimeException {}
@@ -35,9 +38,12 @@ final class TableMessageFilter implements AutoCloseable {
   private final @Nullable TableKeyIndex index;
   private final String limitCause;
   private final boolean hasAllFailures;
-  private final Map<Long, TableFailure> failuresByKeyHash = new LinkedHashMap<>();
+  private final Map<Long, TableFailure> failuresByVersionHash = new LinkedHashMap<>();
+
+  /** The versions that have a failure of the kind {@code KEY_LIMIT}. */
+  private final Map<Long, LongSet> refusedVersionsByKeyHash = new HashMap<>();
+
   private TableTopic.InvalidMessages invalidMessages;
-  private long keyLimitFailureCount;
 
   /** Continues after {@code stored}, and closes {@code memory}. */
   TableMessageFilter(
@@ -92,9 +98,9 @@ final class TableMessageFilter implements AutoCloseable {
 
   TableFailure.Summary summarizeFailures() {
     return new TableFailure.Summary(
-        failuresByKeyHash.values().stream().limit(MAX_LISTED_FAILURE_COUNT).toList(),
-        failuresByKeyHash.size(),
-        keyLimitFailureCount > 0);
+        failuresByVersionHash.values().stream().limit(MAX_LISTED_FAILURE_COUNT).toList(),
+        failuresByVersionHash.size(),
+        !refusedVersionsByKeyHash.isEmpty());
   }
 
   /**
@@ -129,7 +135,8 @@ final class TableMessageFilter implements AutoCloseable {
     for (TableMessage message : messages) {
       boolean wasRefused =
           message.primaryKey != null
-              && failuresByKeyHash.get(message.hashPrimaryKey()) instanceof TableFailure failure
+              && findFailure(message.hashPrimaryKey(), message.version)
+                  instanceof TableFailure failure
               && failure.kind() == TableFailure.Kind.KEY_LIMIT;
       acceptMessage(message, wasRefused ? 0 : Long.MAX_VALUE, !hasAllFailures);
     }
@@ -152,9 +159,9 @@ final class TableMessageFilter implements AutoCloseable {
         Optional.ofNullable(message.failure).ifPresent(this::addFailure);
       }
       case APPLIED -> {
-        if (!failuresByKeyHash.isEmpty()) {
+        if (!failuresByVersionHash.isEmpty()) {
           removeFailureOfMessageKey(message);
-          removeFailure(message.hashPrimaryKey());
+          removeFailuresOfPrimaryKey(message);
         }
       }
       case OUTDATED -> {}
@@ -181,26 +188,49 @@ final class TableMessageFilter implements AutoCloseable {
 
   private void addFailure(TableFailure failure) {
     if (!skipsInvalid || failure.kind() != TableFailure.Kind.INVALID) {
-      removeFailure(failure.keyHash());
-      failuresByKeyHash.put(failure.keyHash(), failure);
-      keyLimitFailureCount += failure.kind() == TableFailure.Kind.KEY_LIMIT ? 1 : 0;
+      removeFailure(failure.keyHash(), failure.version());
+      failuresByVersionHash.put(
+          TableKeyIndex.hashVersion(failure.keyHash(), failure.version()), failure);
+      if (failure.kind() == TableFailure.Kind.KEY_LIMIT) {
+        refusedVersionsByKeyHash
+            .computeIfAbsent(failure.keyHash(), _ -> new LongOpenHashSet(1))
+            .add(failure.version());
+      }
     }
+  }
+
+  private @Nullable TableFailure findFailure(long keyHash, long version) {
+    return failuresByVersionHash.get(TableKeyIndex.hashVersion(keyHash, version));
   }
 
   /** Several rows can share a key that is not the primary key, so that replaces no invalid one. */
   private void removeFailureOfMessageKey(TableMessage message) {
-    TableFailure failure = failuresByKeyHash.get(message.hashMessageKey());
+    TableFailure failure = findFailure(message.hashMessageKey(), message.version);
     if (failure != null
         && (failure.kind() != TableFailure.Kind.INVALID
             || !encodings.isObserved(TableKeyEncodings.Encoding.UNRELATED))) {
-      removeFailure(failure.keyHash());
+      removeFailure(failure.keyHash(), failure.version());
     }
   }
 
-  private void removeFailure(long keyHash) {
-    TableFailure removed = failuresByKeyHash.remove(keyHash);
-    keyLimitFailureCount -=
-        removed != null && removed.kind() == TableFailure.Kind.KEY_LIMIT ? 1 : 0;
+  /** A deletion also withdraws the versions for which the table has had no room. */
+  private void removeFailuresOfPrimaryKey(TableMessage message) {
+    long keyHash = message.hashPrimaryKey();
+    removeFailure(keyHash, message.version);
+    if (message.isDeletion && refusedVersionsByKeyHash.get(keyHash) instanceof LongSet versions) {
+      for (long version : versions.toLongArray()) {
+        removeFailure(keyHash, version);
+      }
+    }
+  }
+
+  private void removeFailure(long keyHash, long version) {
+    failuresByVersionHash.remove(TableKeyIndex.hashVersion(keyHash, version));
+    if (refusedVersionsByKeyHash.get(keyHash) instanceof LongSet versions
+        && versions.remove(version)
+        && versions.isEmpty()) {
+      refusedVersionsByKeyHash.remove(keyHash);
+    }
   }
 
   private void startBatch(int messageCount, boolean isLoading) {
@@ -209,7 +239,7 @@ final class TableMessageFilter implements AutoCloseable {
       index.startBatch(isLoading);
     }
     long byteCount =
-        keyCount * TableKeyIndex.KEY_BYTES + (long) FAILURE_BYTES * failuresByKeyHash.size();
+        keyCount * TableKeyIndex.KEY_BYTES + (long) FAILURE_BYTES * failuresByVersionHash.size();
     if (!memory.tryResize(byteCount)) {
       throw new IllegalStateException(
           SourceClient.describeMemoryShortage(

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.formats.SchemaUnavailableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.block.ColumnVector;
@@ -51,6 +52,13 @@ final class TableMessages implements AutoCloseable {
   private final @Nullable SchemaResolver keyRegistry;
   private final MemoryPool.Reservation memory;
   private final MessageParser values;
+
+  /** Parses the valid_from of the invalid values, if the table has one. */
+  private final @Nullable MessageParser versions;
+
+  /** The message of each row of {@link #versions}. */
+  private final List<TableMessage> invalidMessages = new ArrayList<>();
+
   private final List<TableMessage> messages = new ArrayList<>();
 
   /** The table's columns, and then those that show a deletion. */
@@ -96,6 +104,11 @@ final class TableMessages implements AutoCloseable {
     values =
         new MessageParser(
             InputSchema.fromTableSource(table.createMessageSource(extraColumns)), 0, valueRegistry);
+    versions =
+        table.validFromIndex() == null
+            ? null
+            : new MessageParser(
+                InputSchema.fromTableSource(table.createVersionSource()), 0, valueRegistry);
   }
 
   boolean isEmpty() {
@@ -133,6 +146,9 @@ final class TableMessages implements AutoCloseable {
             cursor.findKey(),
             readsHeaders ? cursor.findHeader(KEY_SCHEMA_ID_HEADER) : null,
             valueRow));
+    if (versions != null && cursor.hasValue() && values.isLastRowRejected()) {
+      parseVersion(versions, cursor);
+    }
     return true;
   }
 
@@ -144,6 +160,9 @@ final class TableMessages implements AutoCloseable {
     if (valueRows == null) {
       valueRows = values.buildBatch();
       TableChange.rejectOversizedRows(valueRows);
+      if (versions != null) {
+        resolveVersions(valueRows, versions.buildBatch());
+      }
     }
     Iterator<Rejection> rejections = valueRows.listRejections().iterator();
     for (TableMessage message : messages) {
@@ -155,6 +174,9 @@ final class TableMessages implements AutoCloseable {
             message,
             valueRows,
             valueRows.isRejected(message.valueRow) ? rejections.next().message() : null);
+      }
+      if (message.isDeletion && versions != null) {
+        message.version = TableFailure.DELETION_VERSION;
       }
     }
     new TableKeyResolver(table, keyRegistry, encodings).resolveKeys(messages);
@@ -201,6 +223,35 @@ final class TableMessages implements AutoCloseable {
     return parsedColumns.size() - 1;
   }
 
+  /** The version of the last message stays unknown if its schema has just become unavailable. */
+  private void parseVersion(MessageParser parser, MessageCursor cursor) {
+    messages.getLast().version = TableFailure.UNKNOWN_VERSION;
+    try {
+      SourceDecoder.parseMessage(cursor, parser, hasRegistry);
+      invalidMessages.add(messages.getLast());
+    } catch (SchemaUnavailableException _) {
+      // The value's row is added, so the message cannot be repeated.
+    }
+  }
+
+  private void resolveVersions(RowBatch rows, RowBatch versionRows) {
+    ColumnVector column = rows.getColumn(Objects.requireNonNull(table.validFromIndex()));
+    for (TableMessage message : messages) {
+      if (message.valueRow >= 0 && message.version != TableFailure.UNKNOWN_VERSION) {
+        message.version = getVersion(column, message.valueRow);
+      }
+    }
+    for (int row = 0; row < invalidMessages.size(); row++) {
+      if (!versionRows.isRejected(row)) {
+        invalidMessages.get(row).version = getVersion(versionRows.getColumn(0), row);
+      }
+    }
+  }
+
+  private static long getVersion(ColumnVector column, int row) {
+    return column.isNull(row) ? TableFailure.NO_VERSION : column.getLong(row);
+  }
+
   private void resolveValue(TableMessage message, RowBatch rows, @Nullable String rejection) {
     IntFunction<@Nullable Object> getter =
         column -> column < 0 ? null : rows.getColumn(column).getValue(message.valueRow);
@@ -222,7 +273,6 @@ final class TableMessages implements AutoCloseable {
                   .formatted(operation, table.getKeyColumn().name()));
     } else {
       message.primaryKey = primaryKey;
-      message.validFrom = getter.apply(Objects.requireNonNullElse(table.validFromIndex(), -1));
     }
   }
 

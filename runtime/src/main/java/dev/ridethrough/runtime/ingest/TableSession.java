@@ -11,6 +11,8 @@ import dev.ridethrough.gateway.table.TopicBatch;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,7 @@ final class TableSession implements AutoCloseable {
     REPLAY,
     /** Reads up to the ends that the topic had at the start of the load. */
     LOAD,
-    /** Counts the loaded messages again. If all remain, none has had a tombstone that is gone. */
+    /** Reads a topic with gaps again, for the {@link CompactionCheck}. */
     VERIFY,
     FOLLOW
   }
@@ -62,7 +64,6 @@ final class TableSession implements AutoCloseable {
   private @Nullable TableChange firstChange;
   private long partCount;
   private long loadedMessageCount;
-  private long verifiedMessageCount;
   private long rowCountBeforeBatch;
   private boolean hasEnded;
 
@@ -87,7 +88,11 @@ final class TableSession implements AutoCloseable {
     boolean isEmpty = current.keyLayout().encodingBits() == 0 && current.failures().count() == 0;
     compaction =
         isEmpty && current.stage() == Stage.LOADING
-            ? new CompactionCheck(resources.connection(), partitionCount)
+            ? new CompactionCheck(
+                resources.connection().kafka(),
+                partitionCount,
+                cause != null,
+                resources.reservations().get())
             : null;
     startOffsets = current.offsets();
     boolean needsReplay =
@@ -171,6 +176,7 @@ final class TableSession implements AutoCloseable {
   public void close() {
     reader.close();
     filter.close();
+    Optional.ofNullable(compaction).ifPresent(CompactionCheck::close);
   }
 
   private static @Nullable String findReloadCause(TableTopic stored, SourceClient.Topic topic) {
@@ -240,6 +246,9 @@ final class TableSession implements AutoCloseable {
 
   private @Nullable TopicBatch applyMessages(List<TableMessage> messages) {
     loadedMessageCount += messages.size();
+    if (phase == Phase.LOAD && compaction != null) {
+      compaction.addMessages(messages);
+    }
     if (isStaging()
         && phase == Phase.LOAD
         && !filter.hasIndex()
@@ -258,10 +267,13 @@ final class TableSession implements AutoCloseable {
           offsets, partitions.stream().map(TopicScan.Partition::getEndOffset).toList(), true);
     } else if (!hasReachedEnds(partitions)) {
       updateState(offsets, current.endOffsets(), false);
-    } else if (compaction != null && hasGap() && !compaction.excludesMissedDeletions()) {
+    } else if (compaction != null && hasGap()) {
       updateState(offsets, current.endOffsets(), false);
       startPhase(
-          Phase.VERIFY, startOffsets, offsets.stream().map(CommittedSourceOffset::offset).toList());
+          Phase.VERIFY,
+          startOffsets,
+          compaction.selectStopOffsets(
+              offsets.stream().map(CommittedSourceOffset::offset).toList()));
     } else {
       return finishLoad(offsets, change);
     }
@@ -286,26 +298,25 @@ final class TableSession implements AutoCloseable {
   private @Nullable TopicBatch verifyLoad(SourceClient.Topic currentTopic) {
     TopicScan scan = reader.getScan();
     scan.fetchMessages(currentTopic, true);
-    for (TopicScan.Partition partition : scan.listPartitions()) {
-      for (; partition.peekMessage() != null; partition.consumeMessage()) {
-        verifiedMessageCount++;
+    String cause = scan.findLoss();
+    if (cause == null) {
+      CompactionCheck check = Objects.requireNonNull(compaction);
+      if (!check.confirmMessages(scan)) {
+        return null;
       }
+      cause = check.findFailure();
     }
-    if (scan.findLoss() == null && !scan.isFinished()) {
-      return null;
-    }
-    return scan.findLoss() == null && verifiedMessageCount == loadedMessageCount
+    return cause == null
         ? finishLoad(
             current.offsets(), TableChange.createEmpty(resources.plan(), resources.tableIndex()))
-        : endSession(
-            stored.keyLayout(),
-            "Kafka has removed messages during the load, so that may have missed deletions");
+        : endSession(stored.keyLayout(), cause);
   }
 
   private TopicBatch finishLoad(List<CommittedSourceOffset> offsets, TableChange change) {
     updateState(offsets, current.endOffsets(), true);
     TopicBatch batch = createBatch(change, true);
     startPhase(Phase.FOLLOW, offsets, List.of());
+    Optional.ofNullable(compaction).ifPresent(CompactionCheck::releaseKeys);
     return batch;
   }
 

@@ -144,10 +144,7 @@ final class SchemaFetcher {
       Set<String> referenceNames,
       SchemaDefinition definition)
       throws IOException {
-    // A JSON message can be read without the references of its schema.
-    Iterable<JsonNode> references =
-        definition.type().equals("JSON") ? List.of() : schema.path("references");
-    for (JsonNode reference : references) {
+    for (JsonNode reference : schema.path("references")) {
       String referenceName = reference.path("name").asString("");
       if (referenceNames.add(referenceName) && referenceNames.size() <= MAX_REFERENCE_COUNT) {
         String target = qualifySubject(reference.path("subject").asString(""), contextPrefix);

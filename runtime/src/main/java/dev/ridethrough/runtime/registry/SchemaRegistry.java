@@ -118,9 +118,8 @@ public final class SchemaRegistry implements SchemaResolver {
 
   private WriterSchema cacheSchema(SchemaId id, SchemaDefinition definition) {
     WriterSchema schema = definition.parseSchema();
-    schemaBinder.accept(
-        endpoint.subject() == null ? id.toString() : id + " for subject=" + subject,
-        definition.computeFingerprint());
+    definition.bindFingerprints(
+        endpoint.subject() == null ? id.toString() : id + " for subject=" + subject, schemaBinder);
     long cachedCharacterCount =
         schemas.values().stream().mapToLong(each -> each.getDefinition().countCharacters()).sum();
     if (cachedCharacterCount + definition.countCharacters() > SchemaFetcher.MAX_CHARACTER_COUNT

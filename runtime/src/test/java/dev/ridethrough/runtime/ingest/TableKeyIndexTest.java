@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.gateway.entry.TableFailure;
 import dev.ridethrough.runtime.ingest.TableKeyIndex.Outcome;
 import org.junit.jupiter.api.Test;
 
@@ -46,7 +47,7 @@ class TableKeyIndexTest {
   private Outcome addMessage(int partitionIndex, long timestamp, Long validFrom) {
     var message = new TableMessage(partitionIndex, 0, timestamp, null, null, 0);
     message.primaryKey = 1L;
-    message.validFrom = validFrom;
+    message.version = validFrom == null ? TableFailure.DELETION_VERSION : validFrom;
     message.isDeletion = validFrom == null;
     return index.addMessage(message, Long.MAX_VALUE);
   }

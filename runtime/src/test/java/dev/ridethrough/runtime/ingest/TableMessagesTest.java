@@ -61,7 +61,7 @@ class TableMessagesTest {
   private static final Map<Integer, WriterSchema> SCHEMAS_BY_ID =
       Map.of(
           SCHEMA_ID,
-          WriterSchema.parseJson(new WriterSchema.Document("key", "{}")),
+          WriterSchema.parseJson(List.of(new WriterSchema.Document("key", "{}"))),
           1,
           parseAvro("'long'"),
           2,

@@ -1,11 +1,8 @@
 package dev.ridethrough.runtime.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.gateway.entry.TableTopic;
-import dev.ridethrough.runtime.kafka.EmbeddedKafka;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,78 +12,19 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-@Timeout(180)
-class TableTopicReaderTest {
-  private static final Map<String, String> EAGER_COMPACTION =
-      Map.of(
-          "cleanup.policy",
-          "compact",
-          "delete.retention.ms",
-          "1",
-          "segment.ms",
-          "1",
-          "min.cleanable.dirty.ratio",
-          "0");
-
-  @TempDir private static Path directory;
-  private static EmbeddedKafka kafka;
-  private static Admin admin;
-
-  private final String name = "table-" + UUID.randomUUID();
-  private KafkaProducer<byte[], byte[]> producer;
-  private TableReaderFixture table;
-  private long timestamp = System.currentTimeMillis();
-
-  @BeforeAll
-  static void startKafka() throws IOException {
-    kafka = new EmbeddedKafka(directory, "log.cleaner.backoff.ms=100");
-    admin = Admin.create(kafka.createSettings().createAdminProperties());
-  }
-
-  @AfterAll
-  static void stopKafka() {
-    admin.close();
-    kafka.close();
-  }
-
-  @BeforeEach
-  void openClients() {
-    producer =
-        new KafkaProducer<>(
-            kafka.createSettings().createProducerProperties(Map.of("linger.ms", 0)));
-    table = new TableReaderFixture(kafka.createSettings(), name);
-  }
-
-  @AfterEach
-  void closeClients() {
-    table.close();
-    producer.close();
-  }
-
+class TableTopicReaderTest extends TableTopicFixture {
   @Test
   void needsNoIndexWhileTheDefaultPartitionerHasPlacedEveryKey() throws Exception {
     createTopic(3, Map.of());
@@ -275,9 +213,6 @@ class TableTopicReaderTest {
 
   /** An open transaction holds the load after its first row. */
   @Test
-  @ExpectedToFail(
-      value = "delete.retention.ms is read only at the start and the end of a load",
-      withExceptions = AssertionError.class)
   void repeatsALoadDuringWhichTheDeleteRetentionIsLoweredAndRaisedAgain() throws Exception {
     createTopic(1, EAGER_COMPACTION);
     table.updateSettings("compacted: true");
@@ -294,6 +229,34 @@ class TableTopicReaderTest {
     table.readUntil(() -> table.topic.isLoaded());
 
     assertThat(table.getRows()).isEqualTo(Map.of(2L, 1L));
+  }
+
+  /** An open transaction holds each load after its first row. */
+  @Test
+  void finishesARepeatedLoadDuringWhichOnlyReplacedRowsAreRemoved() throws Exception {
+    createTopic(1, EAGER_COMPACTION);
+    table.updateSettings("compacted: true");
+    sendRow(0, 1, 1);
+    try (var open = openTransaction(9, null)) {
+      table.readUntil(() -> table.getRows().containsKey(1L));
+      open.commitTransaction();
+    }
+    deleteAndCompactFirstMeter();
+    sendRow(0, 3, 1);
+    try (var open = openTransaction(9, null)) {
+      table.readUntil(() -> table.topic.reloadCause() != null);
+      table.readUntil(() -> table.topic.reloadCause() == null && table.getRows().containsKey(3L));
+      open.commitTransaction();
+    }
+    assertThat(table.topic.isLoaded()).isFalse();
+
+    long tombstoneOffset = sendValue(0, 4, null);
+    sendRow(0, 3, 2);
+    compactUpTo(tombstoneOffset);
+    table.readUntil(() -> table.topic.isLoaded() || table.topic.reloadCause() != null);
+
+    assertThat(table.topic.reloadCause()).isNull();
+    assertThat(table.getRows()).isEqualTo(Map.of(2L, 1L, 3L, 2L));
   }
 
   /** An open transaction puts the older version in a later batch. */
@@ -321,9 +284,6 @@ class TableTopicReaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a failure is identified by its key, without its valid_from",
-      withExceptions = AssertionError.class)
   void keepsNamingAnInvalidVersionAfterAnotherVersionOfItsKey() throws Exception {
     createTopic(1, Map.of());
     table.hasValidFrom = true;
@@ -335,6 +295,52 @@ class TableTopicReaderTest {
     table.readUntil(() -> table.getRows().containsKey(1L));
 
     assertThat(table.listFailedOffsets()).containsExactly(0L);
+
+    table.restartReader();
+    sendValue(0, 1, null);
+    table.readUntil(() -> table.getRows().isEmpty());
+    assertThat(table.listFailedOffsets()).containsExactly(0L);
+
+    sendValue(0, 1, formatVersion("1", "2024-01-01"));
+    table.readUntilRows(Map.of(1L, 1L));
+    assertThat(table.listFailedOffsets()).isEmpty();
+  }
+
+  @Test
+  void keepsNamingAMessageWithAnUnreadableVersionUntilItIsAccepted() throws Exception {
+    createTopic(1, Map.of());
+    table.hasValidFrom = true;
+    table.updateSettings("");
+    sendValue(0, 1, formatVersion("1", "invalid"));
+    sendValue(0, 1, formatVersion("2", "2024-02-01"));
+    sendValue(0, 1, "{\"meter_id\": 1, \"feeder_id\": 3}");
+    table.readUntil(() -> table.topic.stage() == TableTopic.Stage.INCOMPLETE);
+    assertThat(table.listFailedOffsets()).containsExactly(0L);
+
+    table.updateSettings("skip_invalid: true");
+    table.readUntilRows(Map.of(1L, 2L));
+  }
+
+  @Test
+  void keepsNamingTheRefusedVersionsOfAKeyUntilItIsDeleted() throws Exception {
+    createTopic(1, Map.of());
+    table.hasValidFrom = true;
+    table.maxKeyCount = 1;
+    table.updateSettings("");
+    sendRow(0, 2, 1);
+    table.readUntilRows(Map.of(2L, 1L));
+    sendValue(0, 1, formatVersion("1", "2024-01-01"));
+    sendValue(0, 1, formatVersion("2", "2024-02-01"));
+    table.readUntil(() -> table.listFailedOffsets().equals(List.of(1L, 2L)));
+
+    sendValue(0, 2, null);
+    sendValue(0, 1, formatVersion("3", "2024-03-01"));
+    table.readUntilRows(Map.of(1L, 3L));
+    assertThat(table.listFailedOffsets()).containsExactly(1L, 2L);
+
+    sendValue(0, 1, null);
+    table.readUntilRows(Map.of());
+    assertThat(table.listFailedOffsets()).isEmpty();
   }
 
   /** No checksum covers a batch's offset. */
@@ -374,32 +380,6 @@ class TableTopicReaderTest {
     table.readUntilRows(Map.of(1L, 1L, 2L, 1L));
   }
 
-  /** Writes meter 2 until the topic has no message of meter 1. */
-  private void deleteAndCompactFirstMeter() throws Exception {
-    long tombstoneOffset = sendValue(0, 1, null);
-    Map<String, Object> properties = new HashMap<>(kafka.createSettings().createAdminProperties());
-    try (var consumer =
-        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
-      consumer.assign(List.of(new TopicPartition(name, 0)));
-      do {
-        timestamp = System.currentTimeMillis();
-        sendRow(0, 2, 1);
-        Thread.sleep(50);
-        consumer.seekToBeginning(consumer.assignment());
-      } while (pollNextOffset(consumer) <= tombstoneOffset);
-    }
-  }
-
-  /** A poll returns no message if its segment has only a transaction marker. */
-  private static long pollNextOffset(KafkaConsumer<String, String> consumer) {
-    while (true) {
-      var messages = consumer.poll(Duration.ofMinutes(1));
-      if (!messages.isEmpty()) {
-        return messages.iterator().next().offset();
-      }
-    }
-  }
-
   /** Returns a producer whose open transaction has one message. */
   private KafkaProducer<byte[], byte[]> openTransaction(long meterId, String value)
       throws Exception {
@@ -437,24 +417,5 @@ class TableTopicReaderTest {
         .createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(configs)))
         .all()
         .get();
-  }
-
-  private void sendRow(Integer partitionIndex, long meterId, long feederId) throws Exception {
-    sendValue(
-        partitionIndex,
-        meterId,
-        "{\"meter_id\": %d, \"feeder_id\": %d}".formatted(meterId, feederId));
-  }
-
-  /** Returns the message's offset. */
-  private long sendValue(Integer partitionIndex, long meterId, String value) throws Exception {
-    return producer.send(createMessage(partitionIndex, meterId, value)).get().offset();
-  }
-
-  private ProducerRecord<byte[], byte[]> createMessage(
-      Integer partitionIndex, long meterId, String value) {
-    byte[] key = Long.toString(meterId).getBytes(UTF_8);
-    return new ProducerRecord<>(
-        name, partitionIndex, timestamp++, key, value == null ? null : value.getBytes(UTF_8));
   }
 }

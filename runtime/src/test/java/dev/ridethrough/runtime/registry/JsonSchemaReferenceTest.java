@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MessageParser;
+import dev.ridethrough.formats.WriterSchema.Document;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reads a Debezium timestamp whose type is behind a {@code $ref}. */
 class JsonSchemaReferenceTest extends RegistryFixture {
@@ -45,9 +48,6 @@ class JsonSchemaReferenceTest extends RegistryFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the references of a JSON Schema are not fetched",
-      withExceptions = AssertionError.class)
   void convertsAConnectTypeOfAnotherSchema() {
     bodiesByTarget.put(
         "/subjects/time/versions/1?deleted=true",
@@ -56,6 +56,47 @@ class JsonSchemaReferenceTest extends RegistryFixture {
     assertConvertedTimestamp(
         "{\"properties\": {\"ts\": {\"$ref\": \"time.json\"}}}",
         List.of(Map.of("name", "time.json", "subject", "time", "version", 1)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', types/common.json, types/common.json#/$defs/the%20time",
+    "'', ./types/common.json, types/common.json#time",
+    "https://example.org/a/b.json, https://example.org/a/types/common.json, types/common.json#time",
+    "https://example.org/a/b.json, types/common.json, /a/types/common.json#time",
+    "urn:readings, common types, common types#/$defs/the time"
+  })
+  void followsAReferenceThroughTwoSchemas(String id, String name, String reference) {
+    bodiesByTarget.put(
+        "/subjects/time/versions/1?deleted=true",
+        Map.of(
+            "schema",
+            "{\"$ref\": \"#/$defs/t\", \"$defs\": {\"t\": %s}}".formatted(TIMESTAMP_SCHEMA)));
+    bodiesByTarget.put(
+        "/subjects/common/versions/1?deleted=true",
+        Map.of(
+            "schema",
+            "{\"$defs\": {\"the time\": {\"$anchor\": \"time\", \"$ref\": \"time.json\"}}}",
+            "references",
+            List.of(Map.of("name", "time.json", "subject", "time", "version", 1))));
+
+    assertConvertedTimestamp(
+        "{\"$id\": \"%s\", \"properties\": {\"ts\": {\"$ref\": \"%s\"}}}".formatted(id, reference),
+        List.of(Map.of("name", name, "subject", "common", "version", 1)));
+  }
+
+  /** Earlier releases stored the fingerprint of the schema alone. */
+  @Test
+  void keepsTheFingerprintOfASchemaWithReferences() {
+    var root = new Document("schema", "{\"$ref\": \"time.json\"}");
+    Map<String, Long> earlier = new HashMap<>();
+    Map<String, Long> current = new HashMap<>();
+
+    new SchemaDefinition("JSON", "", List.of(root)).bindFingerprints("id=2", earlier::put);
+    new SchemaDefinition("JSON", "", List.of(new Document("time.json", TIMESTAMP_SCHEMA), root))
+        .bindFingerprints("id=2", current::put);
+
+    assertThat(current).hasSize(2).containsAllEntriesOf(earlier);
   }
 
   private void assertConvertedTimestamp(String schema, List<Map<String, Object>> references) {
