@@ -126,12 +126,16 @@ final class CheckpointFixture {
 
   /** Updates the job with one text of its file replaced, and throws if that is refused. */
   void updateJob(String text, String replacement) {
+    updateJob(text, replacement, Set.of());
+  }
+
+  void updateJob(String text, String replacement, Set<String> discardedNames) {
     JobUpdate update =
         UpdatePlanner.planUpdate(
             job.getSourceText(),
             job.getPlan(),
             job.getSourceText().replace(text, replacement),
-            Set.of());
+            discardedNames);
     CountingJob.<JobState>waitForResult(
         scheduler, callback -> gateway.updateJob(job.getId(), update, callback));
   }

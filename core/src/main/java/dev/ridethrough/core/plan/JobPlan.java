@@ -5,6 +5,7 @@ import dev.ridethrough.core.time.TimeRanges;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -231,23 +232,36 @@ public record JobPlan(
 
   /** Returns the latest end of any query's window at or before {@code timeMillis}, or 0. */
   public long getLastWindowEnd(long timeMillis) {
+    return findLastEnd(timeMillis, QueryLifetime::findStopMillis);
+  }
+
+  /** The same without the stopped queries, whose closed windows need not become final. */
+  public long getLastFinalEnd(long timeMillis) {
+    return findLastEnd(
+        timeMillis, query -> query.stoppedMillis() == null ? query.findInputEndMillis() : 0);
+  }
+
+  /**
+   * Returns the latest time at or before {@code timeMillis} at which panes may close, or 0. If a
+   * close need not make rows late, a stopped query's panes close too, for checkpoints.
+   */
+  public long getLastCloseTime(long timeMillis) {
+    return hasSplitPanes()
+        ? Math.max(
+            findLastEnd(timeMillis, QueryLifetime::findInputEndMillis),
+            PaneSplitting.findLastSplit(history.epochs(), timeMillis))
+        : getLastWindowEnd(timeMillis);
+  }
+
+  private long findLastEnd(long timeMillis, ToLongFunction<QueryLifetime> limitMillis) {
     long endMillis = 0;
     for (int index = 0; index < queries.size(); index++) {
       QueryLifetime query = history.lifetimes().get(index);
-      long lastMillis =
-          queries
-              .get(index)
-              .window()
-              .getSliceStart(Math.min(timeMillis, query.findInputEndMillis()));
+      WindowSpec window = queries.get(index).window();
+      long lastMillis = window.getSliceStart(Math.min(timeMillis, limitMillis.applyAsLong(query)));
       endMillis = lastMillis > query.afterEndMillis() ? Math.max(endMillis, lastMillis) : endMillis;
     }
     return endMillis;
-  }
-
-  /** Returns the latest time at or before {@code timeMillis} at which panes may close, or 0. */
-  public long getLastCloseTime(long timeMillis) {
-    return Math.max(
-        getLastWindowEnd(timeMillis), PaneSplitting.findLastSplit(history.epochs(), timeMillis));
   }
 
   /** Returns the time before which a close at {@code closeMillis} makes rows late. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param parserVersion the {@link InputEpoch#parserVersion} from the boundary on
  * @param splitRule for the panes from the boundary on. The planner chooses it, because a ledger
  *     must give the same plan when a later release applies the update again.
+ * @param stopsDiscardedQueries whether they get a {@link QueryLifetime#stoppedMillis}
  */
 public record JobUpdate(
     String sourceText,
@@ -24,7 +25,8 @@ public record JobUpdate(
     List<Integer> discardedQueryIndexes,
     List<JobChange> changes,
     Integer parserVersion,
-    PaneSplitting.Rule splitRule) {
+    PaneSplitting.Rule splitRule,
+    Boolean stopsDiscardedQueries) {
   private static final int FORMAT_VERSION = 4;
   private static final int DERIVED_SPLIT_RULE_VERSION = 3;
   private static final int MAX_LISTED_UPDATE_COUNT = 10;
@@ -43,6 +45,7 @@ public record JobUpdate(
   public JobUpdate {
     parserVersion = Objects.requireNonNullElse(parserVersion, InputEpoch.RELEASED_PARSER_VERSION);
     splitRule = Objects.requireNonNullElse(splitRule, PaneSplitting.Rule.NONE);
+    stopsDiscardedQueries = Objects.requireNonNullElse(stopsDiscardedQueries, false);
   }
 
   /** Creates an update with the splitRule for the log size of {@code plan}. */
@@ -60,7 +63,8 @@ public record JobUpdate(
         discardedQueryIndexes,
         changes,
         parserVersion,
-        PaneSplitting.chooseRule(plan.source().maxLogBytes()));
+        PaneSplitting.chooseRule(plan.source().maxLogBytes()),
+        true);
   }
 
   public static JobUpdate decodeUpdate(byte[] bytes) {
@@ -71,7 +75,14 @@ public record JobUpdate(
   /** Returns this update with the splitRule that the release of format version 3 applied to it. */
   public JobUpdate withDerivedSplitRule() {
     return new JobUpdate(
-        sourceText, plan, removedQueryIndexes, discardedQueryIndexes, changes, parserVersion);
+        sourceText,
+        plan,
+        removedQueryIndexes,
+        discardedQueryIndexes,
+        changes,
+        parserVersion,
+        PaneSplitting.chooseRule(plan.source().maxLogBytes()),
+        false);
   }
 
   public byte[] encodeUpdate() {
@@ -81,7 +92,7 @@ public record JobUpdate(
   /** Returns the version that follows {@code current}. */
   public JobPlan createPlan(JobPlan current, Position position) {
     int version = current.getVersion() + 1;
-    List<QueryLifetime> lifetimes = listLifetimes(version, position.boundaryMillis);
+    List<QueryLifetime> lifetimes = listLifetimes(version, position);
     List<PlanHistory.AppliedUpdate> updates = new ArrayList<>(current.history().updates());
     updates.add(
         new PlanHistory.AppliedUpdate(
@@ -121,7 +132,8 @@ public record JobUpdate(
                 plan.history().suspectTimes()));
   }
 
-  private List<QueryLifetime> listLifetimes(int version, long boundaryMillis) {
+  private List<QueryLifetime> listLifetimes(int version, Position position) {
+    long boundaryMillis = position.boundaryMillis;
     List<QueryLifetime> lifetimes = new ArrayList<>(plan.history().lifetimes());
     for (int index : removedQueryIndexes) {
       lifetimes.set(
@@ -129,7 +141,11 @@ public record JobUpdate(
           lifetimes.get(index).endAt(getWindow(index), findHandoverMillis(index, boundaryMillis)));
     }
     for (int index : discardedQueryIndexes) {
-      lifetimes.set(index, lifetimes.get(index).discardAt(boundaryMillis));
+      lifetimes.set(
+          index,
+          lifetimes
+              .get(index)
+              .discardAt(boundaryMillis, stopsDiscardedQueries ? position.closingMillis : null));
     }
     while (lifetimes.size() < plan.queries().size()) {
       int index = lifetimes.size();

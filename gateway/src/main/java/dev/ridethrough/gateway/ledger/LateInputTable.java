@@ -254,7 +254,7 @@ public final class LateInputTable {
   private long computeAdmittedFromMillis() {
     long timeMillis = watermark.getTimeMillis() - getLateness().allowedMillis();
     return Math.max(
-        current.fromMillis, planState.getPlan().getLastWindowEnd(Math.max(0, timeMillis)));
+        current.fromMillis, planState.getPlan().getLastFinalEnd(Math.max(0, timeMillis)));
   }
 
   /** Where closes are frequent, the nearest one ends the interval, which saves a drain. */

@@ -214,7 +214,7 @@ public final class WatermarkPolicy {
     if (lateness == null) {
       return endMillis;
     }
-    long finalMillis = plan.getLastWindowEnd(Math.max(0, timeMillis - lateness.allowedMillis()));
+    long finalMillis = plan.getLastFinalEnd(Math.max(0, timeMillis - lateness.allowedMillis()));
     return finalMillis > 0
         ? Math.max(endMillis, finalMillis + lateness.allowedMillis())
         : endMillis;

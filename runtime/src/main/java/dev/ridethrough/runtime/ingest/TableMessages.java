@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.formats.SchemaUnavailableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.block.ColumnVector;
@@ -15,6 +14,7 @@ import dev.ridethrough.core.table.TableChange;
 import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MessageParser;
 import dev.ridethrough.formats.SchemaResolver;
+import dev.ridethrough.formats.SchemaUnavailableException;
 import dev.ridethrough.gateway.entry.TableFailure;
 import dev.ridethrough.runtime.kafka.MessageCursor;
 import dev.ridethrough.runtime.kafka.SourceClient;

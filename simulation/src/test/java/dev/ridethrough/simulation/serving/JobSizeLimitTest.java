@@ -80,7 +80,7 @@ class JobSizeLimitTest extends GatewayFixture {
             List.of(),
             planned.changes(),
             planned.parserVersion(),
-            planned.splitRule());
+            planned.splitRule(), true);
 
     assertThatThrownBy(
             () ->

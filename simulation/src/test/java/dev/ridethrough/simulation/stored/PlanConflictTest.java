@@ -63,7 +63,7 @@ class PlanConflictTest {
             List.of(),
             List.of(),
             2,
-            new PaneSplitting.Rule(1_000, 5_000));
+            new PaneSplitting.Rule(1_000, 5_000), true);
 
     JobPlan plan = JobUpdate.decodeUpdate(update.encodeUpdate()).createPlan(PLAN, POSITION);
 
