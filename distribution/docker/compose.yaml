@@ -47,13 +47,15 @@ services:
 
   gateway-0:
     <<: *node
-    command: gateway --rack rack-0 --listen 0.0.0.0:8100 --advertise gateway-0:8100
+    command: gateway --rack rack-0 --listen 0.0.0.0:8100 --advertise gateway-0:8100 --revocations-dir /data
     ports: ["127.0.0.1:8109:8100"]
+    volumes: ["secrets:/secrets:ro", "revocations:/data"]
 
   gateway-1:
     <<: *node
-    command: gateway --rack rack-1 --listen 0.0.0.0:8100 --advertise gateway-1:8100
+    command: gateway --rack rack-1 --listen 0.0.0.0:8100 --advertise gateway-1:8100 --revocations-dir /data
     ports: ["127.0.0.1:8111:8100"]
+    volumes: ["secrets:/secrets:ro", "revocations:/data"]
 
   worker-0:
     <<: *node
@@ -69,6 +71,7 @@ services:
 
 volumes:
   secrets:
+  revocations:
   broker-0:
   broker-1:
   broker-2:

@@ -25,6 +25,9 @@ broker:
 gateway:
   replicasPerZone: 1
   serviceType: ClusterIP
+  # A volume for the revoked tokens, which the restore of the brokers must leave as it is.
+  storageSize: 1Gi
+  storageClass: ""
   javaOptions: ""
   resources:
     requests: {cpu: "2", memory: 6Gi}

@@ -63,6 +63,7 @@ spec:
             {{- end }}
             {{- if eq $role "gateway" }}
             - --postgres-port=5432
+            - --revocations-dir=/data/revoked
             {{- end }}
           env:
             - name: POD_NAME
@@ -95,7 +96,7 @@ spec:
           volumeMounts:
             - {name: credentials, mountPath: /secrets, readOnly: true}
             - {name: temporary, mountPath: /tmp}
-            {{- if eq $role "broker" }}
+            {{- if ne $role "worker" }}
             - {name: data, mountPath: /data}
             {{- end }}
       volumes:
@@ -104,7 +105,7 @@ spec:
             secretName: {{ required "credentialsSecret must name a Secret with the credentials directory" $.Values.credentialsSecret | quote }}
             defaultMode: 0440
         - {name: temporary, emptyDir: {}}
-  {{- if eq $role "broker" }}
+  {{- if ne $role "worker" }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

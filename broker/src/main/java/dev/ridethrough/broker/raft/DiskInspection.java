@@ -14,7 +14,10 @@ import java.util.Objects;
  */
 record DiskInspection(Map<String, PeerReport> reports) {
   DiskState getDiskState(String address) {
-    return listWitnesses(address).isEmpty() || isEarlierCopy(address)
+    List<String> witnesses = listWitnesses(address);
+    boolean mayAllBeCopies =
+        witnesses.stream().noneMatch(witness -> getReport(witness).keepsWitnessFile());
+    return witnesses.isEmpty() || (mayAllBeCopies && isEarlierCopy(address))
         ? getReport(address).diskState()
         : DiskState.DAMAGED;
   }
@@ -39,7 +42,8 @@ record DiskInspection(Map<String, PeerReport> reports) {
             lostVoters,
             witnesses.isEmpty()
                 ? ""
-                : " and the data directories of %s, which are newer".formatted(witnesses));
+                : ", restore or delete the data directories of %s, which are newer"
+                    .formatted(witnesses));
   }
 
   /**
@@ -64,7 +68,7 @@ record DiskInspection(Map<String, PeerReport> reports) {
 
   /**
    * Returns whether another old disk has seen this one's broker start again. They were then copied
-   * one after another, and the longer log is the last copy of that backup.
+   * one after another, and a longer log that has been restored is the last copy of that backup.
    */
   private boolean isEarlierCopy(String address) {
     long startSequence = getReport(address).startSequence();

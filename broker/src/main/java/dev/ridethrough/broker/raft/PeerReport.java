@@ -11,6 +11,8 @@ import java.util.Optional;
  * @param durableTerm the term that the journal has synced
  * @param diskTerm that term at the start, until {@code hasNewCommit}
  * @param startSequence that of the journal's last frame at the start
+ * @param keepsWitnessFile whether that file existed at the start, so that no restore has replaced
+ *     the disk
  * @param hasNewCommit whether it has committed an entry that its disk lacked at the start
  * @param position covers every entry that this broker has counted, or can count, as committed
  * @param attachment opaque to this package
@@ -27,6 +29,7 @@ public record PeerReport(
     int durableTerm,
     int diskTerm,
     long startSequence,
+    boolean keepsWitnessFile,
     boolean hasNewCommit,
     RaftRole role,
     LogPosition position,

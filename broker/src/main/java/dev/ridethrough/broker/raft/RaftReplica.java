@@ -33,13 +33,15 @@ public final class RaftReplica {
    * @param bootstrapAddresses the first three are the voters of a new cluster
    * @param witness a directory in volatile memory; see {@link WitnessRecord}
    * @param trustsDisk lets a member start without the reports that {@link RecoveryFence} requires
+   * @param keepsWitnessFile see {@link PeerReport#keepsWitnessFile}
    */
   public record Config(
       String address,
       List<String> bootstrapAddresses,
       DiskQueue disk,
       @Nullable Disk witness,
-      boolean trustsDisk) {}
+      boolean trustsDisk,
+      boolean keepsWitnessFile) {}
 
   /** Lets the application exchange its own data in the reports. */
   public interface Attachments {
@@ -242,6 +244,7 @@ public final class RaftReplica {
         member == null ? 0 : member.getDurableTerm(),
         member != null && hasNewCommit() ? member.getDurableTerm() : restoredTerm,
         restoredSequence,
+        config.keepsWitnessFile(),
         hasNewCommit(),
         member == null ? RaftRole.LEARNER : member.getState().role(),
         member == null ? LogPosition.EMPTY : member.getReportedPosition(),

@@ -68,6 +68,7 @@ abstract class OrderedScenario {
   void restartOnDisk(Machine machine, SimulatedDisk disk) {
     cluster.cutPower(machine);
     machine.disk = disk;
+    machine.hasWitnessFile = false;
     cluster.startBroker(machine);
   }
 }

@@ -12,11 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore misses one broker, whose discarded disk keeps its witness. */
 class PartialRestoreTest extends OrderedScenario {
@@ -132,11 +130,9 @@ class PartialRestoreTest extends OrderedScenario {
     cluster.readHistory(history);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a missed disk looks like the last of the copies",
-      withExceptions = AssertionError.class)
-  void discardedDiskDoesNotUndoARestoreFromSuccessiveCopies() {
+  @ParameterizedTest
+  @CsvSource({"0,false", "0,true", "1,false", "1,true", "2,false", "2,true"})
+  void discardedDiskDoesNotUndoARestoreFromSuccessiveCopies(int missedIndex, boolean reboots) {
     startCluster(1, 3);
     Map<Machine, SimulatedDisk> copies = copyDisksInTurn(cluster.machines);
     createTopic("discarded");
@@ -144,9 +140,15 @@ class PartialRestoreTest extends OrderedScenario {
     cluster.machines.forEach(cluster::startBroker);
     cluster.waitUntilHealthy();
     stopBrokers();
-    cluster.machines.subList(0, 2).forEach(machine -> restartOnDisk(machine, copies.get(machine)));
-    cluster.startBroker(getMachine(2));
-    assertRestoreWaitsFor(getMachine(2));
+    Machine missed = getMachine(missedIndex);
+    cluster.machines.stream()
+        .filter(machine -> machine != missed)
+        .forEach(machine -> restartOnDisk(machine, copies.get(machine)));
+    if (reboots) {
+      cluster.cutPower(missed);
+    }
+    cluster.startBroker(missed);
+    assertRestoreWaitsUntil(() -> copies.forEach(this::restartOnDisk));
   }
 
   private Map<Machine, SimulatedDisk> copyDisksInTurn(List<Machine> order) {
@@ -195,9 +197,13 @@ class PartialRestoreTest extends OrderedScenario {
   }
 
   private void assertRestoreWaitsFor(Machine missed) {
+    assertRestoreWaitsUntil(() -> restartOnDisk(missed, new SimulatedDisk(cluster.scheduler)));
+  }
+
+  private void assertRestoreWaitsUntil(Runnable repair) {
     assertThat(cluster.scheduler.runUntil(() -> cluster.findLeader().isPresent(), 15_000))
         .isFalse();
-    restartOnDisk(missed, new SimulatedDisk(cluster.scheduler));
+    repair.run();
     cluster.getLeader();
     startWriter();
     assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).containsExactly("ledger");

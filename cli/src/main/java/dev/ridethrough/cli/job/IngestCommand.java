@@ -9,6 +9,7 @@ import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.core.plan.InputPlans;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
+import dev.ridethrough.core.plan.SourceMode;
 import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.IOException;
@@ -67,6 +68,13 @@ public final class IngestCommand implements Callable<Integer> {
               + " Records sent later for those windows are late, unless the job has an"
               + " allowed_lateness.")
   private boolean closeWindows;
+
+  @Option(
+      names = "--trust-times",
+      description =
+          "Close windows during the load, although the job has source.mode: backfill."
+              + " --close-windows implies it.")
+  private boolean trustsTimes;
 
   @Option(names = "--dry-run", description = "Report the invalid records, and send nothing.")
   private boolean dryRun;
@@ -135,6 +143,9 @@ public final class IngestCommand implements Callable<Integer> {
       if (!allowOverlap) {
         loader.checkOverlap();
       }
+      if (trustsTimes || closeWindows) {
+        loader.trustTimes();
+      }
       FileLoader.Report report = loader.loadInput();
       printAcceptedCount(report);
       int exitCode = printRejections(report.rejections(), files);
@@ -200,9 +211,10 @@ public final class IngestCommand implements Callable<Integer> {
     Instant end = Instant.ofEpochMilli(plan.findLastActiveEnd(lastTimeMillis));
     if (!closeWindows) {
       output.printf(
-          "Any window up to %s that is still open closes when later records arrive. If none"
+          "Any window up to %s that is still open closes when later records %s. If none"
               + " will, run this command again with --close-windows.%n",
-          end);
+          end,
+          plan.source().mode() == SourceMode.BACKFILL ? "are loaded with --trust-times" : "arrive");
       return;
     }
     output.flush();

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends prepared input to a job, resuming where an earlier run stopped.
@@ -36,6 +37,11 @@ public final class FileLoader {
 
   /** Gateways keep a batch's answer for somewhat longer than this. */
   private static final Duration ANSWER_RETENTION = Duration.ofMinutes(9);
+
+  private static final String TRUST_REMEDY =
+      "with source.mode: backfill, a load closes no window, since a record with a wrong later time"
+          + " would make later loads late; if the times are right, run the command again with"
+          + " --trust-times";
 
   /** The outcome. {@code resumedCount} of the accepted records were sent by earlier runs. */
   public record Report(LoadProgress progress, long resumedCount, RejectionSummary rejections) {}
@@ -58,6 +64,8 @@ public final class FileLoader {
   private long recordCount;
   private boolean isLinkFast;
   private boolean checksOverlap;
+  private boolean trustsTimes;
+  private boolean hasSentBatch;
 
   /** What the job had of this input when this run began. */
   private StoredLoad storedLoad = new StoredLoad(0, 0, 0, 0);
@@ -115,7 +123,18 @@ public final class FileLoader {
     }
   }
 
+  /** Lets the load close windows as it goes, also in a job with {@code source.mode: backfill}. */
+  public void trustTimes() {
+    trustsTimes = true;
+  }
+
   public Report loadInput() throws IOException {
+    if (!trustsTimes
+        && input.findWatermark() instanceof LoadWatermark watermark
+        && watermark.mayExceedLog()) {
+      throw new ConfigurationException(
+          "nothing was sent, because the input may exceed source.max_log_size; " + TRUST_REMEDY);
+    }
     try (FileChannel lockFile = directory.openLockFile(contentId)) {
       if (lockFile.tryLock() == null) {
         throw new ConfigurationException("another process is loading this input into job=" + job);
@@ -284,6 +303,11 @@ public final class FileLoader {
     try {
       return sendBatches(batches);
     } catch (ClientException cause) {
+      // Without a status, the retry timeout has elapsed.
+      if (cause.getStatusCode().isEmpty() && !trustsTimes && input.findWatermark() != null) {
+        throw new ConfigurationException(
+            "%s. The job may be full: %s".formatted(cause.getMessage(), TRUST_REMEDY), cause);
+      }
       if (cause.getStatusCode().orElse(0) != HttpURLConnection.HTTP_PRECON_FAILED) {
         throw cause;
       }
@@ -314,6 +338,14 @@ public final class FileLoader {
 
   /** Concurrent uploads share the link, so on a slow one they would all exceed their timeout. */
   private List<BatchReply> sendBatches(List<PreparedInput.Batch> batches) {
+    long firstMillis = batches.getFirst().records().getFirst().timeMillis();
+    // An earlier run without watermarks may have filled the job, which then refuses batches.
+    if (!hasSentBatch
+        && progress.nextSequence() > 0
+        && findWatermark(0, firstMillis) instanceof Instant watermark) {
+      client.sendHeartbeat(job, producerId, watermark);
+    }
+    hasSentBatch = true;
     long startNanos = System.nanoTime();
     boolean isConcurrent = isLinkFast && input.isWithinOnePane(batches);
     List<BatchReply> replies =
@@ -323,11 +355,11 @@ public final class FileLoader {
                     new EncodedBatch(
                         producerId,
                         progress.nextSequence() + index,
-                        input.findWatermark(
-                            batches.get(index),
+                        findWatermark(
+                            batches.get(index).records().getFirst().timeMillis(),
                             isConcurrent
-                                ? batches.getFirst().records().getFirst()
-                                : batches.get(index).records().getLast()),
+                                ? firstMillis
+                                : batches.get(index).records().getLast().timeMillis()),
                         input.getContentType(),
                         batches.get(index).body()))
             .gather(
@@ -336,6 +368,12 @@ public final class FileLoader {
             .toList();
     isLinkFast = System.nanoTime() - startNanos < batches.size() * FAST_BATCH_TIME.toNanos();
     return replies;
+  }
+
+  private @Nullable Instant findWatermark(long firstMillis, long reachedMillis) {
+    return trustsTimes && input.findWatermark() instanceof LoadWatermark watermark
+        ? watermark.findWatermark(firstMillis, reachedMillis)
+        : null;
   }
 
   /** Lets Ctrl-C store the answers to the group in flight, and keeps the next from being sent. */

@@ -5,10 +5,11 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The watermarks that a load declares to a job with {@code source.mode: backfill}, so that it does
- * not fill the log. Records with a wrong later time are sorted last, so a <em>tail</em> of the load
- * closes nothing: future records, the latest tenth of the others up to a million, and all records
- * after a gap that is longer than the whole load would last at its rate so far.
+ * The watermarks that a load declares to a job with {@code source.mode: backfill} if its user
+ * trusts its times, so that it does not fill the log. Records with a wrong later time are sorted
+ * last, so a <em>tail</em> of the load closes nothing: future records, the latest tenth of the
+ * others up to a million, and all records after a gap that is longer than the whole load would last
+ * at its rate so far.
  *
  * <p>The log must hold the tail, which therefore has at most a quarter of {@code max_log_size}.
  */
@@ -39,6 +40,10 @@ final class LoadWatermark {
       // Estimates the record's size in the log, where a number may be longer than its text.
       pastByteCount += textLength + (long) Long.BYTES * source.columns().size();
     }
+  }
+
+  boolean mayExceedLog() {
+    return pastByteCount > source.maxLogBytes();
   }
 
   /** Takes the sorted records, after all have been added. */

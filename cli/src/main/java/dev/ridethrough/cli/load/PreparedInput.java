@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -271,11 +270,9 @@ public final class PreparedInput implements Closeable {
     return new InputFingerprint(fileDigests);
   }
 
-  /** Returns the batch's Producer-Watermark, at most at {@code record}, if it has one. */
-  @Nullable Instant findWatermark(Batch batch, FileRecord record) {
-    return plan.source().mode() == SourceMode.BACKFILL
-        ? watermark.findWatermark(batch.records().getFirst().timeMillis(), record.timeMillis())
-        : null;
+  /** Returns null unless only declared watermarks close the job's windows. */
+  @Nullable LoadWatermark findWatermark() {
+    return plan.source().mode() == SourceMode.BACKFILL ? watermark : null;
   }
 
   /** Converted Arrow records lack the columns that an update adds later. */

@@ -6,8 +6,10 @@ import dev.ridethrough.postgres.QueryLimits;
 import dev.ridethrough.runtime.api.GatewayApi;
 import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.server.GatewayServer;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,12 +28,21 @@ public final class GatewayCommand implements Callable<Integer> {
       description = "Port of the PostgreSQL protocol; 0 is any free port, which the log names.")
   private int postgresPort;
 
+  @Option(
+      names = "--revocations-dir",
+      paramLabel = "DIR",
+      description =
+          "Where revoked tokens are noted, so that no restore of a backup revives them. Default:"
+              + " `revoked` in the credentials directory.")
+  private @Nullable Path revocationDirectory;
+
   @Override
   public Integer call() throws InterruptedException {
     NodeConfig config = options.createClientConfig();
     GatewayServer.startGateway(
         config,
         externalKafka.listFiles(),
+        revocationDirectory,
         CompletableFuture.runAsync(GatewayWarmUp::runWarmUp),
         api -> startPostgresServer(config, api));
     return Foreground.waitForSignal();

@@ -55,6 +55,7 @@ abstract class LoadFixture {
   final Queue<LoadSummary> concurrentSummaries = new ConcurrentLinkedQueue<>();
   volatile long finalMillis;
   boolean allowsOverlap;
+  boolean trustsTimes = true;
   private HttpServer server;
   volatile int answeredBatchLimit = Integer.MAX_VALUE;
   final Queue<Reply> scriptedReplies = new ConcurrentLinkedQueue<>();
@@ -110,6 +111,9 @@ abstract class LoadFixture {
       loader.setClock(() -> currentTime);
       if (!allowsOverlap) {
         loader.checkOverlap();
+      }
+      if (trustsTimes) {
+        loader.trustTimes();
       }
       return loader.loadInput();
     }

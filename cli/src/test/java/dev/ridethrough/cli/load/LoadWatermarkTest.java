@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadWatermarkTest {
   private static final long MINUTE_MILLIS = 60_000;
@@ -38,16 +37,6 @@ class LoadWatermarkTest {
     // A quarter of the default log holds 15 of these records.
     assertThat(findLastWatermark(1 << 30, times))
         .isGreaterThan(START_MILLIS + 31 * DAY_MILLIS - 20 * MINUTE_MILLIS);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the input equals that of a longer period with right times",
-      withExceptions = AssertionError.class)
-  void stopsBeforeWrongTimesThatDirectlyFollowTheRightOnes() {
-    LongStream times = LongStream.concat(createMinutes(0, 1_440), createMinutes(1, 400));
-
-    assertThat(findLastWatermark(10, times)).isLessThanOrEqualTo(START_MILLIS + DAY_MILLIS);
   }
 
   private static LongStream createMinutes(long day, int minuteCount) {

@@ -129,7 +129,8 @@ public record JobUpdate(
                     : current.history().epochs(),
                 listPreviousBudgets(current, position),
                 List.copyOf(updates),
-                plan.history().suspectTimes()));
+                plan.history().suspectTimes(),
+                current.history().submittedAtMillis()));
   }
 
   private List<QueryLifetime> listLifetimes(int version, Position position) {

@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param updates the latest ones, oldest first
  * @param suspectTimes the event times of which an earlier release may have lost acknowledged rows;
  *     null unless an update has repaired the plan
+ * @param submittedAtMillis null unless the job was submitted with a Kafka sink, after commit
+ *     00fc8218
  */
 public record PlanHistory(
     List<QueryLifetime> lifetimes,
     List<InputEpoch> epochs,
     List<PreviousBudget> previousBudgets,
     List<AppliedUpdate> updates,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimeRanges suspectTimes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimeRanges suspectTimes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long submittedAtMillis) {
   /** The budget of a query's windows that end by {@code lastEndMillis}. */
   public record PreviousBudget(int queryIndex, long lastEndMillis, ErrorBudget budget) {
     boolean appliesTo(int index, long endMillis) {
@@ -61,11 +64,13 @@ public record PlanHistory(
                 null)),
         List.of(),
         List.of(),
+        null,
         null);
   }
 
   public PlanHistory withEpochs(List<InputEpoch> newEpochs) {
-    return new PlanHistory(lifetimes, newEpochs, previousBudgets, updates, suspectTimes);
+    return new PlanHistory(
+        lifetimes, newEpochs, previousBudgets, updates, suspectTimes, submittedAtMillis);
   }
 
   /** Returns the epochs, with the roundedColumns that those of an earlier format lack. */
@@ -76,7 +81,11 @@ public record PlanHistory(
   }
 
   public PlanHistory withSuspectTimes(TimeRanges times) {
-    return new PlanHistory(lifetimes, epochs, previousBudgets, updates, times);
+    return new PlanHistory(lifetimes, epochs, previousBudgets, updates, times, submittedAtMillis);
+  }
+
+  public PlanHistory withSubmissionTime(long timeMillis) {
+    return new PlanHistory(lifetimes, epochs, previousBudgets, updates, suspectTimes, timeMillis);
   }
 
   /**

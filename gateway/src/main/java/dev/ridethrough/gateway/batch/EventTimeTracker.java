@@ -2,6 +2,8 @@ package dev.ridethrough.gateway.batch;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.LatenessPlan;
+import dev.ridethrough.core.plan.SourcePlan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * real-time stream's batch.
  *
  * <p>After a stall, such a record may have a wrong time and precede a backlog. Its time is then
- * <em>pending</em>: the next batch discards it, or the caller accepts it after a short silence.
+ * <em>pending</em>: the next batch discards it, or the caller accepts it after a silence.
  */
 public final class EventTimeTracker {
   /** A stream is real-time while its records arrive within this distance of the clock. */
@@ -100,10 +102,19 @@ public final class EventTimeTracker {
     return pendingMillis > reachedMillis;
   }
 
-  /** Returns whether {@code silentMillis} without a batch show that the stream has no backlog. */
-  public boolean isPendingTimeDue(long silentMillis) {
+  /**
+   * Returns whether the pending time counts after {@code silentMillis} without a batch. A backlog
+   * may follow within the producer timeout, so only a lateness that covers it shortens the wait.
+   */
+  public boolean isPendingTimeDue(long silentMillis, SourcePlan source) {
+    long advanceMillis = pendingMillis - reachedMillis;
+    boolean admitsBacklog =
+        source.lateness() instanceof LatenessPlan lateness
+            && lateness.allowedMillis() >= advanceMillis + source.producerTimeoutMillis();
+    long delayMillis = Math.min(MAX_PENDING_DELAY_MILLIS, advanceMillis / 2);
     return hasPendingTime()
-        && silentMillis >= Math.min(MAX_PENDING_DELAY_MILLIS, (pendingMillis - reachedMillis) / 2);
+        && silentMillis
+            >= Math.max(delayMillis, admitsBacklog ? 0 : source.producerTimeoutMillis());
   }
 
   public void acceptPendingTime() {

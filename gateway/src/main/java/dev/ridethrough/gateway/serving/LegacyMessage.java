@@ -3,11 +3,12 @@ package dev.ridethrough.gateway.serving;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last message that 0.1.0 or 37541fa wrote to a sink's topic. Their stored positions have no
- * time, so only this message shows a restore once the log has reused its version.
+ * One of the last messages that 0.1.0 or 37541fa wrote to a sink's topic. Their stored positions
+ * have no time, so only these messages show a restore once the log has reused its version.
  *
  * @param timestampMillis the message's timestamp in Kafka
  */
@@ -30,6 +31,28 @@ public record LegacyMessage(
     return !query.getFinishedEnds().containsTime(position.windowEndMillis())
         || query.selectChangesDescending(position.version() - 1).stream()
             .anyMatch(version -> version.revision().isFinal());
+  }
+
+  /**
+   * Returns whether the sink may continue after {@code position}, whose query's last messages are
+   * {@code tail}. The first must be an exact one of this log. The later ones may be from another
+   * history, if the log has their windows and has yet to send exact versions after them.
+   */
+  static boolean confirmsPosition(
+      ResultIndex index, List<LegacyMessage> tail, SinkPosition position) {
+    if (tail.isEmpty()
+        || tail.getFirst().status != ResultStatus.EXACT
+        || tail.stream()
+            .anyMatch(
+                each -> isPositionUnknown(index, each.position) || each.contradictsIndex(index))) {
+      return false;
+    }
+    return index
+        .getQuery(position.queryIndex())
+        .selectChangesDescending(position.version())
+        .stream()
+        .takeWhile(version -> version.version() > tail.getFirst().position.version())
+        .noneMatch(version -> version.status() == ResultStatus.EXACT);
   }
 
   /** Returns whether the log's version of this message's window is from another history. */

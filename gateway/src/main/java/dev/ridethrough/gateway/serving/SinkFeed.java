@@ -83,15 +83,16 @@ public final class SinkFeed {
           } else if (topicState.mayLackMessages()
               && (mayBeRestored || (isSameTopic && progress.reserved().isAfter(position)))) {
             callback.handleFailure(
-                new ServingException(
-                    ErrorCode.UNAVAILABLE,
-                    ("Kafka has no position of the sink, and has deleted messages of its topic, so"
-                         + " the sink cannot tell what it has written, if anything; set"
-                         + " results.kafka.topic to a new topic, or, if no backup was restored and"
-                         + " consumers accept a repeat, run `kafka-consumer-groups.sh"
-                         + " --reset-offsets --to-latest --execute --group ridethrough.%s.sink.v3"
-                         + " --topic TOPIC`")
-                        .formatted(job.createHandle(0).jobId())));
+                createEvidenceError(
+                    "Kafka has no position of the sink, and has deleted messages of its topic, so"
+                        + " the sink cannot tell what it has written, if anything"));
+          } else if (progress.reserved().equals(SinkPosition.START)
+              && hasUnconfirmedLegacyPosition(topicState)) {
+            callback.handleFailure(
+                createEvidenceError(
+                    "the topic has no exact message that confirms the position of the sink's"
+                        + " earlier release, so the sink cannot tell whether a backup was"
+                        + " restored"));
           } else {
             callback.handleSuccess(
                 new SinkSubscription.Target(
@@ -160,10 +161,14 @@ public final class SinkFeed {
   }
 
   private boolean hasUnknownLegacyPosition(SinkTopicState topicState) {
-    if (topicState.listUntimedPositions(job.getPlan()).stream()
+    List<SinkPosition> positions = topicState.listUntimedPositions(job.getPlan());
+    if (positions.stream()
             .anyMatch(position -> LegacyMessage.isPositionUnknown(job.getIndex(), position))
-        || (topicState.legacyMessage() instanceof LegacyMessage message
-            && message.contradictsIndex(job.getIndex()))) {
+        || topicState.legacyMessages().stream()
+            .anyMatch(
+                message ->
+                    positions.contains(message.position())
+                        && message.contradictsIndex(job.getIndex()))) {
       return true;
     }
     return topicState.legacyPositions().entrySet().stream()
@@ -172,6 +177,41 @@ public final class SinkFeed {
                 !job.getIndex()
                     .rewindPosition(entry.getKey(), entry.getValue())
                     .equals(entry.getValue()));
+  }
+
+  /** A version that belongs to this log confirms all earlier ones. */
+  private boolean hasUnconfirmedLegacyPosition(SinkTopicState topicState) {
+    if (topicState.groupPosition() != null || topicState.isReset()) {
+      return false;
+    }
+    long confirmedVersion =
+        topicState.legacyPositions().values().stream()
+            .filter(StreamPosition::hasPublicationTime)
+            .mapToLong(StreamPosition::version)
+            .max()
+            .orElse(-1);
+    for (SinkPosition position : topicState.listUntimedPositions(job.getPlan())) {
+      if (position.version() > confirmedVersion) {
+        List<LegacyMessage> tail =
+            topicState.legacyMessages().stream()
+                .filter(message -> message.position().queryIndex() == position.queryIndex())
+                .toList();
+        if (!LegacyMessage.confirmsPosition(job.getIndex(), tail, position)) {
+          return true;
+        }
+        confirmedVersion = Math.max(confirmedVersion, tail.getFirst().position().version());
+      }
+    }
+    return false;
+  }
+
+  private ServingException createEvidenceError(String cause) {
+    return new ServingException(
+        ErrorCode.UNAVAILABLE,
+        ("%s; set results.kafka.topic to a new topic, or, if no backup was restored and consumers"
+                + " accept a repeat, run `kafka-consumer-groups.sh --reset-offsets --to-latest"
+                + " --execute --group ridethrough.%s.sink.v3 --topic TOPIC`")
+            .formatted(cause, job.createHandle(0).jobId()));
   }
 
   private boolean tryServeBatch(

@@ -2,6 +2,7 @@ package dev.ridethrough.gateway.serving;
 
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.codec.SinkPosition;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -17,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param legacyPositions by query index, the positions that earlier releases stored
  * @param mayLackMessages whether Kafka has neither a position nor, of some partition, the messages
  *     that would show the job's last one
- * @param legacyMessage the message at the latest of {@code legacyPositions}, if it is needed
+ * @param isReset whether an operator has reset the position, and so accepted such a lack
+ * @param legacyMessages if they are needed, each query's messages from its last exact one up to its
+ *     position in {@code legacyPositions}
  */
 public record SinkTopicState(
     UUID topicId,
@@ -26,9 +29,11 @@ public record SinkTopicState(
     SinkPosition reservedPosition,
     Map<Integer, StreamPosition> legacyPositions,
     boolean mayLackMessages,
-    @Nullable LegacyMessage legacyMessage) {
+    boolean isReset,
+    List<LegacyMessage> legacyMessages) {
   /**
-   * Lists the positions of 0.1.0 and 37541fa, each of which is that of its query's last message.
+   * Lists the positions of 0.1.0 and 37541fa, latest first, each of which is that of its query's
+   * last message.
    */
   public List<SinkPosition> listUntimedPositions(JobPlan plan) {
     return legacyPositions.entrySet().stream()
@@ -38,10 +43,11 @@ public record SinkTopicState(
             entry ->
                 new SinkPosition(
                     entry.getValue().version(), entry.getKey(), entry.getValue().windowEndMillis()))
+        .sorted(Comparator.reverseOrder())
         .toList();
   }
 
-  public SinkTopicState withLegacyMessage(@Nullable LegacyMessage message) {
+  public SinkTopicState withLegacyMessages(List<LegacyMessage> messages) {
     return new SinkTopicState(
         topicId,
         groupPosition,
@@ -49,6 +55,7 @@ public record SinkTopicState(
         reservedPosition,
         legacyPositions,
         mayLackMessages,
-        message);
+        isReset,
+        messages);
   }
 }

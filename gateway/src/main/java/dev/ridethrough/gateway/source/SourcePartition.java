@@ -145,7 +145,7 @@ final class SourcePartition {
       silentMillis += SourceTopicTime.limitObservedInterval(intervalMillis);
     }
     // An idle partition has no hold that could cover a backlog.
-    if (idleTime != null || tracker.isPendingTimeDue(silentMillis)) {
+    if (idleTime != null || tracker.isPendingTimeDue(silentMillis, source)) {
       tracker.acceptPendingTime();
     }
     backlogLimit.addRead(read, tracker.getReachedMillis(), observation);

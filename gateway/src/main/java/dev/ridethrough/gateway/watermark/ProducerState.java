@@ -224,9 +224,10 @@ public final class ProducerState {
    * @param mayDeferRunStart whether no window with rows is due yet
    */
   void checkTimeout(long expiryActiveMillis, boolean mayDeferRunStart) {
+    long silentMillis = time.getActiveMillis() - Math.max(commitActiveMillis, renewalActiveMillis);
     if (!isTimedOut()
         && !run.hasGap()
-        && run.getTracker().isPendingTimeDue(time.getActiveMillis() - commitActiveMillis)) {
+        && run.getTracker().isPendingTimeDue(silentMillis, source.get())) {
       acceptPendingTime();
     }
     long expiryMillis =

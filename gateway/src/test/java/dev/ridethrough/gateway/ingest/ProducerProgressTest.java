@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What counts as a producer's progress, and how long its hold lasts without any. */
 class ProducerProgressTest {
@@ -202,27 +201,27 @@ class ProducerProgressTest {
     assertThat(fixture.postRows(createNextHeaders(), backlogMillis + 100)).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a producer that has resumed without a backlog sends the same requests",
-      withExceptions = AssertionError.class)
-  void keepsHoldOnBacklogThatFollowsSingleRecordAndSecondPause() {
+  @ParameterizedTest
+  @ValueSource(longs = {2_000, 9_500})
+  void keepsHoldOnBacklogThatFollowsSingleRecordAndSecondPause(long pauseMillis) {
     sendCurrentBatches(1, 0);
     long backlogMillis = fixture.scheduler.getEpochMillis();
     fixture.scheduler.runFor(6_000);
     sendCurrentRecord();
-    fixture.scheduler.runFor(2_000);
+    fixture.scheduler.runFor(pauseMillis);
 
     assertThat(fixture.postRows(createNextHeaders(), backlogMillis + 100)).isEmpty();
   }
 
-  @Test
-  void closesWindowsShortlyAfterSingleRecordThatEndsStall() {
+  @ParameterizedTest
+  @CsvSource({"0s, 10400", "1m, 1400"})
+  void closesWindowsAfterSingleRecordThatEndsStall(String lateness, long delayMillis) {
+    fixture = new IngestFixture(1, IngestFixture.planJob("allowed_lateness: " + lateness, 1));
     sendCurrentBatches(1, 0);
     fixture.scheduler.runFor(6_000);
     long timeMillis = sendCurrentRecord();
 
-    assertThat(fixture.runAndGetSealed(1_400)).isGreaterThan(timeMillis - 1_600);
+    assertThat(fixture.runAndGetSealed(delayMillis)).isGreaterThan(timeMillis - 1_600);
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.serving;
 
+import static dev.ridethrough.core.result.ResultStatus.APPROXIMATE;
 import static dev.ridethrough.core.result.ResultStatus.EXACT;
 import static dev.ridethrough.core.result.ResultStatus.UNAVAILABLE;
 import static dev.ridethrough.gateway.serving.ResultFixture.WINDOW_MILLIS;
@@ -8,19 +9,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.codec.SinkPosition;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sink's topic and position outlast a restore of the log, which a second fixture stands for. */
 class RestoredSinkTest {
   private static final long DAY_MILLIS = 86_400_000;
 
   private final SimulatedSinkTopic topic = new SimulatedSinkTopic("output");
+  private final SimulatedSinkTopic referenceTopic = new SimulatedSinkTopic("reference");
   private final ResultFixture original = createBackupState(topic);
   private final ResultFixture restored = createBackupState(new SimulatedSinkTopic("output"));
 
@@ -89,12 +91,24 @@ class RestoredSinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the position alone equals that of a log that was not restored",
-      withExceptions = AssertionError.class)
   void refusesAReusedPositionOfAnEarlierReleaseWhoseMessageKafkaHasDeleted() {
     SimulatedSinkTopic legacyTopic = createLegacyTopic(20, 22, EXACT, 1, 0);
-    legacyTopic.legacyMessage = null;
+    legacyTopic.legacyMessages = List.of();
+
+    assertThatThrownBy(() -> legacyTopic.copyResults(restored)).hasMessageContaining("restore");
+
+    legacyTopic.isReset = true;
+    legacyTopic.copyResults(restored);
+    assertThat(legacyTopic.listWindowNumbers()).hasSize(28);
+  }
+
+  /** The log has an exact version of window 22, which the topic lacks. */
+  @Test
+  void refusesAnInexactLastMessageOfAnEarlierReleaseThatWouldSkipAnExactOne() {
+    SimulatedSinkTopic legacyTopic =
+        createLegacyTopic(20, 23, APPROXIMATE, 0, restored.scheduler.getEpochMillis());
+    legacyTopic.legacyMessages =
+        List.of(createExactMessage(19), legacyTopic.legacyMessages.getLast());
 
     assertThatThrownBy(() -> legacyTopic.copyResults(restored)).hasMessageContaining("restore");
   }
@@ -139,21 +153,28 @@ class RestoredSinkTest {
       long timestampMillis) {
     IntStream.rangeClosed(3, 50)
         .forEach(number -> restored.publishResult(number * WINDOW_MILLIS, EXACT, "later"));
-    SimulatedSinkTopic referenceTopic = new SimulatedSinkTopic("reference");
     referenceTopic.copyResults(restored);
     long version = referenceTopic.messages.get(versionIndex).version();
     long endMillis = windowNumber * WINDOW_MILLIS;
     SimulatedSinkTopic legacyTopic = new SimulatedSinkTopic("legacy");
     legacyTopic.legacyPositions =
         Map.of(0, new StreamPosition(restored.query.jobId(), false, version, endMillis));
-    legacyTopic.legacyMessage =
+    LegacyMessage last =
         new LegacyMessage(
             new SinkPosition(version, 0, endMillis),
             status,
             status == EXACT,
             closedAtMillis,
             timestampMillis);
+    legacyTopic.legacyMessages =
+        status == EXACT ? List.of(last) : List.of(createExactMessage(versionIndex), last);
     return legacyTopic;
+  }
+
+  private LegacyMessage createExactMessage(int versionIndex) {
+    ResultVersion version = referenceTopic.messages.get(versionIndex);
+    return new LegacyMessage(
+        new SinkPosition(version.version(), 0, version.windowEndMillis()), EXACT, true, 0, 0);
   }
 
   private void divergeHistories() {

@@ -17,7 +17,8 @@ final class SimulatedSinkTopic {
   SinkPosition groupPosition;
   SinkPosition reservedPosition = SinkPosition.START;
   Map<Integer, StreamPosition> legacyPositions = Map.of();
-  LegacyMessage legacyMessage;
+  List<LegacyMessage> legacyMessages = List.of();
+  boolean isReset;
   boolean mayLackMessages;
   boolean mayBeRestored;
   SinkSubscription.Target target;
@@ -48,7 +49,8 @@ final class SimulatedSinkTopic {
               reservedPosition,
               legacyPositions,
               mayLackMessages,
-              legacyMessage);
+              isReset,
+              legacyMessages);
       target =
           callFeed(
               fixture,

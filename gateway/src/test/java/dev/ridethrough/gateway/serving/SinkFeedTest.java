@@ -3,9 +3,9 @@ package dev.ridethrough.gateway.serving;
 import static dev.ridethrough.core.result.ResultStatus.EXACT;
 import static dev.ridethrough.gateway.serving.ResultFixture.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.codec.ResultRecord;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.core.result.codec.SinkPosition;
@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SinkFeedTest {
   private final ResultFixture fixture = new ResultFixture(1, 86_400_000);
@@ -103,22 +102,14 @@ class SinkFeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a backup from before the sink's first transaction looks the same",
-      withExceptions = AssertionError.class)
-  void startsInATopicWithDeletedMessagesAfterARestartBeforeItsFirstTransaction() {
-    publishWindow(1);
-    topic.mayLackMessages = true;
-    topic.mayBeRestored = true;
-
-    assertThatCode(() -> topic.copyResults(fixture)).doesNotThrowAnyException();
-  }
-
-  @Test
   void resumesAfterThePositionOfAnEarlierRelease() {
     IntStream.rangeClosed(1, 3).forEach(this::publishWindow);
     topic.legacyPositions =
         Map.of(0, new StreamPosition(fixture.query.jobId(), false, 1, 2 * WINDOW_MILLIS));
+    topic.legacyMessages =
+        List.of(
+            new LegacyMessage(
+                new SinkPosition(1, 0, 2 * WINDOW_MILLIS), ResultStatus.EXACT, true, 0, 0));
 
     topic.copyResults(fixture);
 

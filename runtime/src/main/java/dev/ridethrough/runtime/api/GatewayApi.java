@@ -7,7 +7,12 @@ import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.NodeRuntime;
+import dev.ridethrough.runtime.security.Credentials;
+import dev.ridethrough.runtime.security.RevocationDirectory;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of a gateway, for the adapter of any protocol.
@@ -24,15 +29,25 @@ public record GatewayApi(
     ClusterApi cluster,
     TokenApi tokens,
     Authenticator authenticator) {
+  /** Without a {@code revocationDirectory}, it uses one in the credentials directory. */
   public static GatewayApi createApi(
       NodeConfig config,
       NodeRuntime runtime,
       GatewayNode gateway,
       EndpointSettings endpointSettings,
-      ResultApi.StreamLimits streamLimits) {
+      ResultApi.StreamLimits streamLimits,
+      @Nullable Path revocationDirectory) {
     AgentCaller caller = new AgentCaller(runtime);
     NodeEnvironment environment = runtime.getEnvironment();
-    TokenApi tokens = new TokenApi(caller, gateway, config.credentials());
+    TokenApi tokens =
+        new TokenApi(
+            caller,
+            gateway,
+            config.credentials() instanceof Credentials credentials
+                ? new RevocationDirectory(
+                    Objects.requireNonNullElse(
+                        revocationDirectory, credentials.getDirectory().resolve("revoked")))
+                : null);
     return new GatewayApi(
         new JobApi(
             caller,

@@ -57,7 +57,11 @@ record JobSubmitter(
     identityCheck.checkConnection(
         caller.callAndRead(
             gateway::readClusterState, (ClusterState state) -> state.hasDeletedJob(plan.name())));
-    return createJob(sourceText, plan, chooseIdPrefix(plan, identityCheck.submissionId()));
+    JobPlan timedPlan =
+        plan.resultSink() == null
+            ? plan
+            : plan.withHistory(plan.history().withSubmissionTime(System.currentTimeMillis()));
+    return createJob(sourceText, timedPlan, chooseIdPrefix(plan, identityCheck.submissionId()));
   }
 
   /**

@@ -10,7 +10,6 @@ import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.security.AccessRight;
-import dev.ridethrough.runtime.security.Credentials;
 import dev.ridethrough.runtime.security.RevocationDirectory;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -55,10 +54,10 @@ public final class TokenApi {
 
   private final SecureRandom random = new SecureRandom();
 
-  TokenApi(AgentCaller caller, GatewayNode gateway, @Nullable Credentials credentials) {
+  TokenApi(AgentCaller caller, GatewayNode gateway, @Nullable RevocationDirectory revocations) {
     this.caller = caller;
     this.gateway = gateway;
-    revocations = credentials == null ? null : new RevocationDirectory(credentials.getDirectory());
+    this.revocations = revocations;
   }
 
   /** An empty {@code jobPrefix} permits all jobs. */
@@ -112,8 +111,9 @@ public final class TokenApi {
                     new ServingException(
                         ErrorCode.TOKEN_NOT_FOUND, "token=%s does not exist".formatted(name)));
     appendRevocation(token.secretHash());
-    if (revocations != null) {
-      revocations.addHash(token.secretHash());
+    if (revocations != null && revocations.addHash(token.secretHash()) instanceof String failure) {
+      throw new ServingException(
+          ErrorCode.CONFLICT, "token=%s is revoked in the log, but %s".formatted(name, failure));
     }
   }
 
@@ -146,6 +146,9 @@ public final class TokenApi {
       throw new ServingException(
           ErrorCode.CONFLICT,
           "the cluster has no credentials, so it checks no token; start it with --credentials");
+    }
+    if (revocations.findWriteFailure() instanceof String failure) {
+      throw new ServingException(ErrorCode.CONFLICT, failure);
     }
     if (!name.matches(NAME_PATTERN) || !jobPrefix.matches("[\\w.-]{0,64}")) {
       throw new ServingException(

@@ -89,9 +89,11 @@ public final class BrokerServer {
 
   /** Returns once the HTTP server is listening. The broker then runs until the process exits. */
   public void startServer(SenderFilter senderFilter) throws IOException {
+    boolean keepsWitnessFile = Files.exists(files.witnessFile());
     Path witness = WitnessDirectory.openDirectory(files.witnessFile(), transport.getAddress());
     OrderedServer orderedServer =
-        createOrderedServer(new LoopTransport(transport, raftLoop, senderFilter), witness);
+        createOrderedServer(
+            new LoopTransport(transport, raftLoop, senderFilter), witness, keepsWitnessFile);
     StoreServer store =
         createStore(new LoopTransport(transport, storeLoop, senderFilter), orderedServer, witness);
     raftLoop.startAgent(orderedServer);
@@ -126,7 +128,8 @@ public final class BrokerServer {
     routing.startServer();
   }
 
-  private OrderedServer createOrderedServer(Transport raftTransport, @Nullable Path witness)
+  private OrderedServer createOrderedServer(
+      Transport raftTransport, @Nullable Path witness, boolean keepsWitnessFile)
       throws IOException {
     Disk disk = new FileDisk(BrokerFiles.getOrderedDirectory(files.dataDirectory()));
     return new OrderedServer(
@@ -136,6 +139,7 @@ public final class BrokerServer {
             config.rack(),
             BrokerPorts.listTransportAddresses(config.bootstrapServers()),
             files.trustsDisk(),
+            keepsWitnessFile,
             faultTolerance),
         new SystemClock(),
         createRandom(),

@@ -8,12 +8,13 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The hashes of revoked tokens, as the names of empty files in the credentials directory. The
- * restore of a backup discards later revocations from the log, but not from here. Thread-safe.
+ * The hashes of revoked tokens, as the names of empty files in a directory. The restore of a backup
+ * discards later revocations from the log, but not from here. Thread-safe.
  */
 public final class RevocationDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(RevocationDirectory.class);
@@ -21,8 +22,8 @@ public final class RevocationDirectory {
   private final Path directory;
   private final Set<String> secretHashes = ConcurrentHashMap.newKeySet();
 
-  public RevocationDirectory(Path credentialsDirectory) {
-    directory = credentialsDirectory.resolve("revoked");
+  public RevocationDirectory(Path directory) {
+    this.directory = directory;
     if (Files.exists(directory)) {
       try (Stream<Path> files = Files.list(directory)) {
         files.forEach(file -> secretHashes.add(file.getFileName().toString()));
@@ -37,21 +38,35 @@ public final class RevocationDirectory {
     return secretHashes.contains(secretHash);
   }
 
-  /** A failure is only logged, because the log has the revocation. */
-  public synchronized void addHash(String secretHash) {
-    if (!secretHashes.add(secretHash)) {
-      return;
+  /** Returns why a revocation could not be stored now, or null. */
+  public @Nullable String findWriteFailure() {
+    try {
+      Files.delete(Files.createTempFile(Files.createDirectories(directory), "probe", ""));
+      return null;
+    } catch (IOException e) {
+      return describeFailure(e);
     }
+  }
+
+  /** Returns why the hash is only in memory, or null once it is durable. */
+  public synchronized @Nullable String addHash(String secretHash) {
+    secretHashes.add(secretHash);
     try {
       Files.write(Files.createDirectories(directory).resolve(secretHash), new byte[0]);
       try (FileChannel channel = FileChannel.open(directory)) {
         channel.force(true);
       }
+      return null;
     } catch (IOException e) {
-      LOGGER.warn(
-          "Cannot store a revocation in {}, so repeat it after restoring an older backup: {}",
-          directory,
-          e.toString());
+      LOGGER.warn("A revocation is only in the log: {}", describeFailure(e));
+      return describeFailure(e);
     }
+  }
+
+  private String describeFailure(IOException cause) {
+    return ("this gateway cannot write revocations to directory=%s, so the restore of a backup"
+            + " would undo them; start the gateways with a writable, persistent"
+            + " --revocations-dir: %s")
+        .formatted(directory, cause);
   }
 }

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link GatewayNode} and serves the HTTP API. */
 public final class GatewayServer {
@@ -73,12 +74,15 @@ public final class GatewayServer {
   public static void startGateway(
       NodeConfig config,
       List<Path> externalKafkaConfigFiles,
+      @Nullable Path revocationDirectory,
       Future<?> warmUp,
       Consumer<GatewayApi> adapterStarter) {
-    new GatewayServer(config, externalKafkaConfigFiles, warmUp).startServer(adapterStarter);
+    new GatewayServer(config, externalKafkaConfigFiles, warmUp)
+        .startServer(revocationDirectory, adapterStarter);
   }
 
-  private void startServer(Consumer<GatewayApi> adapterStarter) {
+  private void startServer(
+      @Nullable Path revocationDirectory, Consumer<GatewayApi> adapterStarter) {
 
     IngestRoutes ingestRoutes =
         new IngestRoutes(
@@ -86,7 +90,7 @@ public final class GatewayServer {
             endpointSettings,
             gateway.getIngestService(),
             name -> caller.callAgent(callback -> gateway.findJob(name, callback)));
-    GatewayApi api = createApi();
+    GatewayApi api = createApi(revocationDirectory);
     NodeRouting routing =
         new NodeRouting(config, this::checkReadiness, this::listGatewayUrls, api.authenticator());
     adapterStarter.accept(api);
@@ -116,7 +120,7 @@ public final class GatewayServer {
             });
   }
 
-  private GatewayApi createApi() {
+  private GatewayApi createApi(@Nullable Path revocationDirectory) {
     int maxStreamCount =
         (int) (getMaxConnectionCount() * ResultApi.STREAM_POOL_SHARE / CONNECTION_POOL_SHARE);
     return GatewayApi.createApi(
@@ -124,7 +128,8 @@ public final class GatewayServer {
         runtime,
         gateway,
         endpointSettings,
-        new ResultApi.StreamLimits(getConnectionBytes(), maxStreamCount));
+        new ResultApi.StreamLimits(getConnectionBytes(), maxStreamCount),
+        revocationDirectory);
   }
 
   private Router createRouter(GatewayApi api, IngestRoutes ingestRoutes) {

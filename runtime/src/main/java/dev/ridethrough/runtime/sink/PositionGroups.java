@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.gateway.serving.StreamPosition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +71,27 @@ record PositionGroups(UUID jobId) {
     boolean isReset = "".equals(metadata);
     return new StoredPositions(
         metadata == null || isReset ? null : parseMetadata(metadata), legacyPositions, isReset);
+  }
+
+  /** Returns the lowest {@code offsets.retention.minutes}, or zero if a broker hides it. */
+  static Duration fetchRetention(Admin admin) throws ExecutionException, InterruptedException {
+    List<ConfigResource> brokers =
+        admin.describeCluster().nodes().get().stream()
+            .map(node -> new ConfigResource(ConfigResource.Type.BROKER, node.idString()))
+            .toList();
+    try {
+      return Duration.ofMinutes(
+          admin.describeConfigs(brokers).all().get().values().stream()
+              .map(config -> config.get("offsets.retention.minutes"))
+              .mapToLong(entry -> entry == null ? 0 : Long.parseLong(entry.value()))
+              .min()
+              .orElse(0));
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof AuthorizationException) {
+        return Duration.ZERO;
+      }
+      throw e;
+    }
   }
 
   /** Makes every later session of this job refuse {@code topic}, until that is deleted. */

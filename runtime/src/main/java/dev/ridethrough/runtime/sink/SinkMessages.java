@@ -75,8 +75,8 @@ final class SinkMessages {
   }
 
   /**
-   * Returns null unless {@code message} is the version at {@code position}, from a release that
-   * wrote no headers. Other writers of the topic may have any key and value.
+   * Returns null unless {@code message} is a version of the query up to {@code position}, from a
+   * release that wrote no headers. Other writers of the topic may have any key and value.
    */
   static @Nullable LegacyMessage parseLegacyMessage(
       ConsumerRecord<byte[], byte[]> message, String queryName, SinkPosition position) {
@@ -87,15 +87,18 @@ final class SinkMessages {
     }
     try {
       Map<String, String> fields = readLeadingFields(message.value());
-      if (!Long.toString(position.version()).equals(fields.get(VERSION_FIELD))
-          || Instant.parse(fields.getOrDefault(WINDOW_END_FIELD, "")).toEpochMilli()
-              != position.windowEndMillis()) {
+      SinkPosition messagePosition =
+          new SinkPosition(
+              Long.parseLong(fields.getOrDefault(VERSION_FIELD, "")),
+              position.queryIndex(),
+              Instant.parse(fields.getOrDefault(WINDOW_END_FIELD, "")).toEpochMilli());
+      if (messagePosition.isAfter(position)) {
         return null;
       }
       ResultStatus status =
           ResultStatus.valueOf(fields.getOrDefault("status", "").toUpperCase(Locale.ROOT));
       return new LegacyMessage(
-          position,
+          messagePosition,
           status,
           // 0.1.0 has no such field, and no lateness.
           status == ResultStatus.EXACT && !"false".equals(fields.get("final")),

@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.sink;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.ErrorCode;
 import dev.ridethrough.gateway.serving.LegacyMessage;
@@ -14,7 +15,7 @@ import dev.ridethrough.gateway.serving.SinkTopicState;
 import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.result.RecordLoader;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -83,6 +84,19 @@ final class SinkSession {
               || (initialPlan.resultSink() != null
                   && initialPlan.resultSink().listTopics().contains(topic)));
     }
+
+    /** Returns whether the job is known to have had {@code topic} only after {@code timeMillis}. */
+    boolean isTopicNamedAfter(String topic, long timeMillis) {
+      return (plan.history().submittedAtMillis() instanceof Long submittedMillis
+              && submittedMillis > timeMillis)
+          || plan.history().updates().stream()
+              .flatMap(update -> update.changes().stream())
+              .anyMatch(
+                  change ->
+                      "results.kafka.topic".equals(change.subject())
+                          && change.effectiveMillis() > timeMillis
+                          && !String.valueOf(change.previousValue()).contains(topic));
+    }
   }
 
   /**
@@ -139,10 +153,18 @@ final class SinkSession {
             topicName, plan.queries().size(), hasLogReservation, context.initialPlan != null);
     if (!hasLogReservation) {
       state =
-          state.withLegacyMessage(findLegacyMessage(topic.createScanner(topicName), state, plan));
+          state.withLegacyMessages(listLegacyMessages(topic.createScanner(topicName), state, plan));
     }
-    SinkSubscription.Target target =
-        openTarget(topic, topicName, state, context.mayBeRestored(topicName, hasLogReservation));
+    boolean mayBeRestored = context.mayBeRestored(topicName, hasLogReservation);
+    if (mayBeRestored && state.mayLackMessages() && !hasLogReservation) {
+      // Kafka would still have the position of a recent writer. Half is left for clock errors.
+      long retentionMillis = topic.fetchPositionRetention().toMillis();
+      mayBeRestored =
+          retentionMillis == 0
+              || !context.isTopicNamedAfter(
+                  topicName, System.currentTimeMillis() - retentionMillis / 2);
+    }
+    SinkSubscription.Target target = openTarget(topic, topicName, state, mayBeRestored);
     TopicContent content = topic.findStoredContent(topicName);
     if (content == null) {
       content =
@@ -166,16 +188,20 @@ final class SinkSession {
         content);
   }
 
-  /** If the latest position precedes a backup, all of them do. */
-  private static @Nullable LegacyMessage findLegacyMessage(
+  /** If an exact message precedes a backup, all earlier positions do. */
+  private static List<LegacyMessage> listLegacyMessages(
       TopicScanner scanner, SinkTopicState state, JobPlan plan) {
-    return state.listUntimedPositions(plan).stream()
-        .max(Comparator.naturalOrder())
-        .map(
-            position ->
-                scanner.findLegacyMessage(
-                    plan.queries().get(position.queryIndex()).name(), position))
-        .orElse(null);
+    List<LegacyMessage> messages = new ArrayList<>();
+    for (SinkPosition position : state.listUntimedPositions(plan)) {
+      if (messages.stream()
+          .noneMatch(
+              message ->
+                  message.status() == ResultStatus.EXACT && message.position().isAfter(position))) {
+        messages.addAll(
+            scanner.listLegacyMessages(plan.queries().get(position.queryIndex()).name(), position));
+      }
+    }
+    return messages;
   }
 
   private SinkSubscription.Target openTarget(

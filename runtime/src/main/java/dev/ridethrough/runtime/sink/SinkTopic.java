@@ -223,7 +223,13 @@ final class SinkTopic implements AutoCloseable {
         positions.reserved(),
         stored.legacyPositions(),
         mayLackMessages,
-        null);
+        stored.isReset(),
+        List.of());
+  }
+
+  /** Returns how long Kafka keeps a position, or zero without the right to read that. */
+  Duration fetchPositionRetention() throws ExecutionException, InterruptedException {
+    return PositionGroups.fetchRetention(admin);
   }
 
   /** Returns the description that {@link #readState} has found, or null. */

@@ -1,10 +1,12 @@
 package dev.ridethrough.runtime.sink;
 
+import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import dev.ridethrough.gateway.serving.LegacyMessage;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a sink's topic, where the stored positions do not show what it holds. It reads the whole
@@ -80,16 +81,18 @@ record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
   }
 
   /**
-   * Returns null if Kafka has deleted the message. It is usually among the last of its partition,
-   * so the search reads growing ranges from the end.
+   * Returns the query's messages from its last exact one up to {@code position}, as far as Kafka
+   * has them. They are usually among the last, so the search reads growing ranges from the end.
    */
-  @Nullable LegacyMessage findLegacyMessage(String queryName, SinkPosition position) {
+  List<LegacyMessage> listLegacyMessages(String queryName, SinkPosition position) {
     try (var consumer = createRangeConsumer()) {
       List<TopicPartition> partitions = listPartitions(consumer);
       Map<TopicPartition, Long> logStartOffsets = consumer.beginningOffsets(partitions);
       Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
       List<LegacyMessage> matches = new ArrayList<>();
-      for (long rangeLength = FIRST_RANGE_LENGTH; matches.isEmpty(); rangeLength *= 4) {
+      for (long rangeLength = FIRST_RANGE_LENGTH;
+          !isComplete(selectTail(matches, position));
+          rangeLength *= 4) {
         Map<TopicPartition, Long> startOffsets = new HashMap<>();
         for (Map.Entry<TopicPartition, Long> end : endOffsets.entrySet()) {
           long logStartOffset = logStartOffsets.getOrDefault(end.getKey(), 0L);
@@ -98,7 +101,7 @@ record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
           }
         }
         if (startOffsets.isEmpty()) {
-          return null;
+          break;
         }
         endOffsets = new HashMap<>(endOffsets);
         endOffsets.keySet().retainAll(startOffsets.keySet());
@@ -114,8 +117,29 @@ record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
             });
         endOffsets = startOffsets;
       }
-      return matches.getLast();
+      return selectTail(matches, position);
     }
+  }
+
+  private static boolean isComplete(List<LegacyMessage> tail) {
+    return !tail.isEmpty() && tail.getFirst().status() == ResultStatus.EXACT;
+  }
+
+  /** The timestamps put the messages of an earlier job of the same name first. */
+  private static List<LegacyMessage> selectTail(List<LegacyMessage> messages, SinkPosition last) {
+    List<LegacyMessage> tail = new ArrayList<>();
+    for (LegacyMessage message :
+        messages.stream()
+            .sorted(
+                Comparator.comparingLong(LegacyMessage::timestampMillis)
+                    .thenComparing(LegacyMessage::position)
+                    .reversed())
+            .toList()) {
+      if (tail.isEmpty() ? message.position().equals(last) : !isComplete(tail)) {
+        tail.addFirst(message);
+      }
+    }
+    return tail;
   }
 
   /** Passes on all messages, aborted ones included, and returns each partition's start offset. */

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevocationSynchronizerTest {
   private static final TokenTable.Token NORTH = createToken("north", "0a");
@@ -21,7 +20,7 @@ class RevocationSynchronizerTest {
   private final List<String> revokedHashes = new ArrayList<>();
   private TokenTable loggedTokens = BACKUP;
 
-  @TempDir Path credentialsDirectory;
+  @TempDir Path directory;
 
   @Test
   void repeatsRevocationThatARestoreHasDiscarded() {
@@ -39,17 +38,19 @@ class RevocationSynchronizerTest {
     assertThat(restored.getValidTokens()).isEqualTo(BACKUP);
   }
 
+  /** {@link TokenApi} then creates no token, and confirms no revocation. */
   @Test
-  @ExpectedToFail(
-      value = "nothing outside the log has the revocation",
-      withExceptions = AssertionError.class)
-  void keepsRevocationIfCredentialsDirectoryIsNotWritable() throws IOException {
+  void reportsADirectoryThatIsNotWritable() throws IOException {
+    assertThat(new RevocationDirectory(directory.resolve("new")).findWriteFailure()).isNull();
+    assertThat(directory.resolve("new")).isEmptyDirectory();
+
     // No user can create a directory in a file.
-    credentialsDirectory = Files.createFile(credentialsDirectory.resolve("file"));
+    var revocations =
+        new RevocationDirectory(Files.createFile(directory.resolve("file")).resolve("revoked"));
 
-    RevocationSynchronizer restored = restoreBackupAfter(new TokenTable(List.of(SOUTH), 1));
-
-    assertThat(restored.getValidTokens().tokens()).containsExactly(SOUTH);
+    assertThat(revocations.findWriteFailure()).contains("--revocations-dir");
+    assertThat(revocations.addHash(NORTH.secretHash())).contains("--revocations-dir");
+    assertThat(revocations.containsHash(NORTH.secretHash())).isTrue();
   }
 
   private RevocationSynchronizer restoreBackupAfter(TokenTable laterTokens) {
@@ -63,7 +64,7 @@ class RevocationSynchronizerTest {
 
   private RevocationSynchronizer createSynchronizer() {
     return new RevocationSynchronizer(
-        new RevocationDirectory(credentialsDirectory), () -> loggedTokens, revokedHashes::add);
+        new RevocationDirectory(directory), () -> loggedTokens, revokedHashes::add);
   }
 
   private static TokenTable.Token createToken(String name, String secretHash) {

@@ -257,11 +257,25 @@ class SinkTopicTest {
       TopicScanner scanner = topic.createScanner("legacy");
       SinkPosition position = new SinkPosition(7, 0, 10_000);
 
-      assertThat(scanner.findLegacyMessage("totals", position))
-          .isEqualTo(
-              new LegacyMessage(position, ResultStatus.EXACT, true, 10_500, timestampMillis));
-      assertThat(scanner.findLegacyMessage("other", position)).isNull();
-      assertThat(scanner.findLegacyMessage("totals", new SinkPosition(8, 0, 10_000))).isNull();
+      var exact = new LegacyMessage(position, ResultStatus.EXACT, true, 10_500, timestampMillis);
+      assertThat(scanner.listLegacyMessages("totals", position)).containsExactly(exact);
+      assertThat(scanner.listLegacyMessages("other", position)).isEmpty();
+      SinkPosition nextPosition = new SinkPosition(8, 0, 10_000);
+      assertThat(scanner.listLegacyMessages("totals", nextPosition)).isEmpty();
+
+      String inexact = json.replace(":7,", ":8,").replace("exact", "unavailable");
+      producer.send(new ProducerRecord<>("legacy", 0, key, inexact.getBytes(UTF_8))).get();
+      assertThat(scanner.listLegacyMessages("totals", nextPosition))
+          .map(LegacyMessage::position)
+          .containsExactly(position, nextPosition);
+    }
+  }
+
+  /** A sink that is younger than the retention cannot have lost its position. */
+  @Test
+  void readsHowLongKafkaKeepsAPosition() throws Exception {
+    try (SinkTopic topic = openTopic("retention")) {
+      assertThat(topic.fetchPositionRetention()).isEqualTo(Duration.ofDays(7));
     }
   }
 

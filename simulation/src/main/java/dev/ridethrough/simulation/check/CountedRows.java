@@ -102,7 +102,7 @@ public final class CountedRows {
     codec.applyPlan(
         plan.withHistory(
             new PlanHistory(
-                history.lifetimes(), history.epochs(), List.of(), List.of(update), null)));
+                history.lifetimes(), history.epochs(), List.of(), List.of(update), null, null)));
   }
 
   /** Registers rows before their first request. Their IDs must count up from 0. */

@@ -170,6 +170,7 @@ final class BrokerMachine {
                 rack,
                 bootstrapAddresses,
                 false,
+                false,
                 faultTolerance),
             node.clock(),
             node.random(),

@@ -192,7 +192,8 @@ class SinkOutageTest {
             SinkPosition.START,
             Map.of(),
             false,
-            null);
+            false,
+            List.of());
     SinkSubscription.Target target =
         callFeed((feed, callback) -> feed.openTarget("output", state, false, callback));
     SinkSubscription subscription = SinkSubscription.fromTargets(Map.of("output", target), null);

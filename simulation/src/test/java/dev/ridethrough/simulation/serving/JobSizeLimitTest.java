@@ -80,7 +80,8 @@ class JobSizeLimitTest extends GatewayFixture {
             List.of(),
             planned.changes(),
             planned.parserVersion(),
-            planned.splitRule(), true);
+            planned.splitRule(),
+            true);
 
     assertThatThrownBy(
             () ->

@@ -63,7 +63,8 @@ class PlanConflictTest {
             List.of(),
             List.of(),
             2,
-            new PaneSplitting.Rule(1_000, 5_000), true);
+            new PaneSplitting.Rule(1_000, 5_000),
+            true);
 
     JobPlan plan = JobUpdate.decodeUpdate(update.encodeUpdate()).createPlan(PLAN, POSITION);
 
