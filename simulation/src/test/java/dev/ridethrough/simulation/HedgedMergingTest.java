@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HedgedMergingTest {
   private static final long MAX_DELAY_MILLIS = 300;
 
-  private final LiveJobFixture fixture = new LiveJobFixture(4);
+  private final LiveJobFixture fixture = createFixture(4);
   private final MergeTree tree = fixture.job.getMergeTree();
 
   /** The steps of 2 ms include the time between a merger's acknowledgement and its output. */
@@ -50,7 +50,7 @@ class HedgedMergingTest {
 
   @Test
   void countsEachPartitionOnceWhenCombinedHedgesOverlapAStandbysPartials() {
-    LiveJobFixture run = new LiveJobFixture(36);
+    LiveJobFixture run = createFixture(36);
     MergerId root = run.job.getMergeTree().getRoot();
     for (int offsetMillis = -200; offsetMillis < 50; offsetMillis += 10) {
       long endMillis = run.selectWindowEnd();
@@ -95,6 +95,14 @@ class HedgedMergingTest {
       fixture.scheduler.runFor(LiveJobFixture.WINDOW_MILLIS);
     }
     return fixture.cluster.getNetwork().getSentBytes(Channel.MERGE) - startBytes;
+  }
+
+  /** A job with late rows has no early merge, whose replicas would make the hedges superfluous. */
+  private static LiveJobFixture createFixture(int partitionCount) {
+    return new LiveJobFixture(
+        partitionCount,
+        4,
+        jobFile -> jobFile.replace("  event_time:", "  allowed_lateness: 1s\n  event_time:"));
   }
 
   private SimulatedProcess<WorkerNode> getWorker(MergerId merger) {

@@ -2,6 +2,7 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.UnaryOperator;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -43,6 +44,11 @@ final class LiveJobFixture {
   }
 
   LiveJobFixture(int partitionCount, int rowCount, String addedQueries) {
+    this(partitionCount, rowCount, jobFile -> jobFile + addedQueries);
+  }
+
+  /** {@code jobEditor} changes the file of the {@link CountingJob}, which ends with its queries. */
+  LiveJobFixture(int partitionCount, int rowCount, UnaryOperator<String> jobEditor) {
     this.rowCount = rowCount;
     cluster = new SimulatedCluster(1);
     scheduler = cluster.getScheduler();
@@ -53,11 +59,10 @@ final class LiveJobFixture {
               "worker-" + index, Role.WORKER, "rack-" + index % 3, WorkerNode::new));
     }
     job =
-        CountingJob.submitJob(
+        CountingJob.submitJobFile(
             scheduler,
             gateway,
-            partitionCount,
-            addedQueries + "merge: {fan_in: %d}\n".formatted(partitionCount / 2));
+            jobEditor.apply(CountingJob.formatJobFile(partitionCount)) + "merge: {fan_in: %d}\n".formatted(partitionCount / 2));
     postRowsRepeatedly();
     scheduler.runFor(10_000);
   }

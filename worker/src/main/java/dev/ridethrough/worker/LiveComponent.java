@@ -152,21 +152,15 @@ final class LiveComponent implements JobComponent {
     long dueTimeMillis = Math.min(pauseTimeMillis, findDueTimeMillis());
     boolean hasEmitted = host.emitPendingWindows(true, pauseTimeMillis);
     workCount += hasEmitted ? 1 : measureAggregation(() -> live.readRecords(dueTimeMillis));
+    boolean closesEarly = job.isLive() && closeEarly(workCount == 0);
     mergeService.setEmitting(hasEmitted || live.isSealing());
     workCount += mergeService.doWork(replay.isPaused());
+    if (closesEarly) {
+      // A result waits for the early close, and a backup serves only a further failure.
+      return 1;
+    }
     if (workCount == 0 && dueTimeMillis < pauseTimeMillis) {
       workCount = measureAggregation(() -> live.readRecords(pauseTimeMillis));
-    }
-    if (job.isLive()) {
-      earlyCloser.observeInput(job, host.listPartitions());
-      // Early partials bypass the flow control, and can take half as much as the state.
-      if (workCount == 0
-          && memory.hasRoom(memory.getReservedBytes() / 2)
-          && measureAggregation(() -> earlyCloser.closeEarly(job, host.listPartitions())) > 0) {
-        backups.recordEarlyCloseStep();
-        // A result waits for the early close, and a backup serves only a further failure.
-        return 1;
-      }
     }
     if (backups.hasWork() && !live.isSealing()) {
       workCount += measureAggregation(backups::prepareBackup);
@@ -175,6 +169,21 @@ final class LiveComponent implements JobComponent {
       counters.addBackupCost(backups.takeSentBytes(), clock.getNanos() - startNanos);
     }
     return workCount;
+  }
+
+  /** Runs a step of the early close, ahead of the merges, which need its partials too. */
+  private boolean closeEarly(boolean hasReadAllInput) {
+    JobState job = applied.getJob();
+    earlyCloser.observeInput(job, host.listPartitions());
+    // Early partials bypass the flow control, and can take half as much as the state.
+    boolean hasWorked =
+        hasReadAllInput
+            && memory.hasRoom(memory.getReservedBytes() / 2)
+            && measureAggregation(() -> earlyCloser.closeEarly(job, host.listPartitions())) > 0;
+    if (hasWorked) {
+      backups.recordEarlyCloseStep();
+    }
+    return hasWorked;
   }
 
   /** Halves all partitions at once, because those of one log partition share their passes. */

@@ -5,6 +5,8 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRange;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Summarizes the manifests of the pane that ends at {@code endMillis}. {@code sum} adds one term
@@ -25,8 +27,10 @@ public record PaneDigest(long endMillis, long closedAtMillis, long sum) {
   }
 
   /** Returns the term of a partition that has applied {@code blocks}. */
-  public static long computeTerm(int partition, TimeRange pane, BlockSet blocks) {
-    return mixPartition(partition, hashBlocks(blocks, pane));
+  public static PaneTerm computeTerm(int partition, TimeRange pane, BlockSet blocks) {
+    return new PaneTerm(
+        mixPartition(partition, hashBlocks(blocks, pane)),
+        streamSeries(blocks, pane).mapToLong(entry -> entry.getValue().countSequences()).sum());
   }
 
   private static long mixPartition(int partition, long blockHash) {
@@ -35,16 +39,22 @@ public record PaneDigest(long endMillis, long closedAtMillis, long sum) {
 
   private static long hashBlocks(BlockSet blocks, TimeRange pane) {
     ByteWriter writer = new ByteWriter();
-    blocks
-        .sequencesBySeries()
-        .tailMap(Series.createBoundary(pane.startMillis()))
+    streamSeries(blocks, pane)
         .forEach(
-            (series, sequences) -> {
-              if (series.startMillis() < pane.endMillis()) {
-                series.writeTo(writer);
-                sequences.writeTo(writer);
-              }
+            entry -> {
+              entry.getKey().writeTo(writer);
+              entry.getValue().writeTo(writer);
             });
     return Hashing.komihash5_0().hashBytesToLong(writer.toByteArray());
+  }
+
+  private static Stream<Map.Entry<Series, SequenceRanges>> streamSeries(
+      BlockSet blocks, TimeRange pane) {
+    return blocks
+        .sequencesBySeries()
+        .tailMap(Series.createBoundary(pane.startMillis()))
+        .entrySet()
+        .stream()
+        .filter(entry -> entry.getKey().startMillis() < pane.endMillis());
   }
 }

@@ -4,6 +4,7 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.control.MergerId;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +26,27 @@ public sealed interface MergeMessage {
       implements MergeMessage {}
 
   /**
-   * Carries the exact partial of one window whose last pane is still open. It has no response.
+   * Carries a batch of one window, which the root verifies with a digest. It has no response.
    *
    * @param digestSum the sum of the {@code PaneDigest} terms of the partitions in {@code batch}
+   * @param blockCounts for each input, the sum of its partitions' block counts in the last pane
    */
   record EarlyDelivery(
-      UUID jobId, int planVersion, MergerId target, long digestSum, PartialBatch batch)
+      UUID jobId,
+      int planVersion,
+      MergerId target,
+      long digestSum,
+      List<Long> blockCounts,
+      PartialBatch batch)
+      implements MergeMessage {}
+
+  /**
+   * Reports that the early merge of one window may stay incomplete.
+   *
+   * @param isForPartitions whether it is for the partitions below {@code merger}, and not for that
+   */
+  record EarlyCancellation(
+      UUID jobId, MergerId merger, boolean isForPartitions, int operatorIndex, long endMillis)
       implements MergeMessage {}
 
   /**
@@ -104,13 +120,26 @@ public sealed interface MergeMessage {
               reader.readVarInt(),
               readMergerId(reader),
               reader.readLong(),
+              reader.readList(reader::readVarLong),
               PartialBatch.readFrom(reader));
+      case 8 ->
+          new EarlyCancellation(
+              jobId,
+              readMergerId(reader),
+              reader.readBoolean(),
+              reader.readVarInt(),
+              reader.readVarLong());
       default -> throw new FormatException("merge message has unknown kind=" + kind);
     };
   }
 
   default byte[] encodeMessage() {
-    int capacity = this instanceof Delivery delivery ? delivery.batch().countBytes() + 256 : 64;
+    int capacity =
+        switch (this) {
+          case Delivery delivery -> delivery.batch().countBytes() + 256;
+          case EarlyDelivery early -> early.batch().countBytes() + 256;
+          default -> 64;
+        };
     ByteWriter writer = new ByteWriter(capacity).writeByte(VERSION).writeUuid(jobId());
     switch (this) {
       case Delivery delivery -> {
@@ -143,7 +172,15 @@ public sealed interface MergeMessage {
       case AppendResponse response -> writer.writeByte(5).writeLong(response.sequence());
       case EarlyDelivery early -> {
         writeMergerId(writer.writeByte(7).writeVarLong(early.planVersion()), early.target());
-        early.batch().writeTo(writer.writeLong(early.digestSum()));
+        writer.writeLong(early.digestSum()).writeList(early.blockCounts(), writer::writeVarLong);
+        early.batch().writeTo(writer);
+      }
+      case EarlyCancellation cancellation -> {
+        writeMergerId(writer.writeByte(8), cancellation.merger());
+        writer
+            .writeBoolean(cancellation.isForPartitions())
+            .writeVarLong(cancellation.operatorIndex())
+            .writeVarLong(cancellation.endMillis());
       }
       case KeepAlive keepAlive -> writer.writeByte(6).writeBoolean(keepAlive.isReply());
     }

@@ -76,7 +76,8 @@ class PartialOutboxTest {
                   base.memory()),
               member.getControlClient(),
               member.getPeerMonitor(),
-              new JobMemory(base.memory(), "job"));
+              new JobMemory(base.memory(), "job"),
+              _ -> false);
     }
 
     @Override

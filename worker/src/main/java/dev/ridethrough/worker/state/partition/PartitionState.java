@@ -1,23 +1,23 @@
 package dev.ridethrough.worker.state.partition;
 
 import dev.ridethrough.core.block.Block;
-import dev.ridethrough.core.block.PaneDigest;
+import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.PaneTerm;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PaneLayout;
-import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -249,20 +249,29 @@ public final class PartitionState {
 
   /**
    * Runs one step of the close of the live pane at {@code startMillis} in advance, or returns
-   * false. {@code output} gets the window's batch and this partition's {@link PaneDigest} term.
+   * false. {@code output} gets the window's batch and this partition's term.
    */
-  public boolean closeEarly(long startMillis, ObjLongConsumer<PartialBatch> output) {
+  public boolean closeEarly(long startMillis, BiConsumer<PartialBatch, PaneTerm> output) {
+    PaneTerm term = live.findOpenTerm(startMillis);
+    if (term == null) {
+      return false;
+    }
     Pane pane = live.findOpenPane(startMillis);
     for (WindowOperator operator : operators) {
-      if (pane != null && operator.computeEarlyPartials(pane)) {
-        TimeRange range = new TimeRange(startMillis, paneLayout.getPaneEnd(startMillis));
-        output.accept(
-            operator.createEarlyBatch(),
-            PaneDigest.computeTerm(partition, range, live.copyAppliedBlocks()));
+      if (operator.computeEarlyBatch(startMillis, pane, term) instanceof PartialBatch batch) {
+        output.accept(batch, term);
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * {@code listener} gets each batch whose last window ends with the latest sealed pane, and this
+   * partition's term for that pane, before the batch is emitted.
+   */
+  public void setSealListener(BiConsumer<PartialBatch, PaneTerm> listener) {
+    emitter.setSealListener(listener);
   }
 
   public void dropFinishedWindows(List<TimeRanges> finishedEndsByOperator) {
@@ -363,7 +372,9 @@ public final class PartitionState {
   }
 
   /** Takes ownership of {@code panes}, the panes with rows among the sealed {@code range}. */
-  void addSealedPanes(PaneAssembler source, Seal seal, TimeRanges range, List<Pane> panes) {
+  void addSealedPanes(PaneAssembler source, Manifest manifest, TimeRanges range, List<Pane> panes) {
+    Seal seal = manifest.seal();
+    emitter.recordManifest(manifest, partition, paneLayout);
     emitter.recordSeal(seal);
     operators.forEach(operator -> operator.addPanes(range, panes));
     revisions.addSealedPanes(seal, range, panes);

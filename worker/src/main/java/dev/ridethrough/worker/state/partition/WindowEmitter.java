@@ -1,15 +1,22 @@
 package dev.ridethrough.worker.state.partition;
 
+import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.PaneDigest;
+import dev.ridethrough.core.block.PaneTerm;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.merge.PartialBatch;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Emits the partials of one partition's windows at their close. */
 final class WindowEmitter {
@@ -18,6 +25,12 @@ final class WindowEmitter {
   private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
   private long liveStartMillis;
   private long latestSealMillis;
+  private BiConsumer<PartialBatch, PaneTerm> sealListener = (_, _) -> {};
+
+  /** The term of the latest manifest's last pane, which ends at {@link #termEndMillis}. */
+  private @Nullable PaneTerm term;
+
+  private long termEndMillis;
 
   /** False only if no operator has a due window. */
   private boolean hasPendingWindows;
@@ -31,6 +44,18 @@ final class WindowEmitter {
   /** Sets the time after which windows end in live input. */
   void setLiveStartMillis(long startMillis) {
     liveStartMillis = startMillis;
+  }
+
+  void setSealListener(BiConsumer<PartialBatch, PaneTerm> listener) {
+    sealListener = listener;
+  }
+
+  void recordManifest(Manifest manifest, int partition, PaneLayout paneLayout) {
+    if (manifest.getEndMillis() > termEndMillis) {
+      termEndMillis = manifest.getEndMillis();
+      TimeRange pane = new TimeRange(paneLayout.getPaneStart(termEndMillis - 1), termEndMillis);
+      term = PaneDigest.computeTerm(partition, pane, manifest.blocks());
+    }
   }
 
   void recordSeal(Seal seal) {
@@ -58,7 +83,7 @@ final class WindowEmitter {
     TimeRanges replayEnds = WindowEnds.findCoveredEnds(window, TimeRanges.of(0, liveStartMillis));
     TimeRanges ends =
         isLive ? sealedEnds.subtractRanges(replayEnds) : sealedEnds.intersectRanges(replayEnds);
-    return operator.emitWindows(ends, maxEndMillis, this::findClosedAt, output);
+    return operator.emitWindows(ends, maxEndMillis, this::findClosedAt, this::emitBatch);
   }
 
   void updatePendingWindows() {
@@ -66,6 +91,13 @@ final class WindowEmitter {
     long pendingEndMillis =
         operators.stream().mapToLong(WindowOperator::getFirstPendingEnd).min().orElseThrow();
     closedAtBySealTime.headMap(pendingEndMillis).clear();
+  }
+
+  private void emitBatch(PartialBatch batch) {
+    if (term != null && batch.getLastEndMillis() == termEndMillis) {
+      sealListener.accept(batch, term);
+    }
+    output.accept(batch);
   }
 
   private long findClosedAt(long endMillis) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.partition;
 
+import dev.ridethrough.core.block.PaneTerm;
 import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.merge.WindowPartial;
 import dev.ridethrough.core.plan.PaneLayout;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operator in one partition. It adds each sealed pane to one {@link Slice}, which all windows
@@ -214,16 +216,14 @@ public final class WindowOperator {
   }
 
   /**
-   * Computes the partials of a window that ends with the open {@code pane}, once, unless it hops.
-   * They are used if no row follows. Returns whether it did. The job must take no late rows.
+   * Returns the batch of a window that ends with the open pane at {@code startMillis}, unless it
+   * hops or is unchanged. {@code pane} is null without rows. The job must take no late rows.
    */
-  boolean computeEarlyPartials(Pane pane) {
-    return !doneEnds.containsTime(window.getFirstEnd(pane.getStartMillis()))
-        && early.computePartials(pane);
-  }
-
-  PartialBatch createEarlyBatch() {
-    return early.createBatch(partition);
+  @Nullable PartialBatch computeEarlyBatch(long startMillis, @Nullable Pane pane, PaneTerm term) {
+    return !doneEnds.containsTime(window.getFirstEnd(startMillis))
+            && early.computePartials(startMillis, pane, term)
+        ? early.createBatch(partition)
+        : null;
   }
 
   /** Adds the sealed panes {@code range}, of which {@code panes} are those with rows. */

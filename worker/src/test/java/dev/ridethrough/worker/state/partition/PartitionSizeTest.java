@@ -2,6 +2,8 @@ package dev.ridethrough.worker.state.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.InputRecordCodec;
@@ -104,7 +106,7 @@ class PartitionSizeTest {
       long endMillis = startMillis + 1_000;
       state.addSealedPanes(
           state.getLiveAssembler(),
-          new Seal(endMillis, 0),
+          new Manifest(startMillis, new Seal(endMillis, 0), new BlockSet(), 0),
           TimeRanges.of(startMillis, endMillis),
           List.of(pane));
       state.emitPendingWindows(true, Long.MAX_VALUE);

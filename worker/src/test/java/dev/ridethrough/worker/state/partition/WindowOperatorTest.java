@@ -9,6 +9,7 @@ import static dev.ridethrough.worker.state.operator.OperatorFixtures.createSegme
 import static dev.ridethrough.worker.state.operator.OperatorFixtures.encodeBlocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.PaneTerm;
 import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.merge.WindowPartial;
 import dev.ridethrough.core.plan.CumulativeWindow;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WindowOperatorTest {
+  private static final PaneTerm TERM = new PaneTerm(0, 1);
   private static final long PANE_MILLIS = 1_000;
   private static final JobPlan PLAN = createPlan(MEMBER_SUMS, 1);
   private static final List<Reduction> REDUCTIONS =
@@ -109,8 +111,8 @@ class WindowOperatorTest {
     encodeBlocks(PLAN, rows.subList(0, earlyCount))
         .forEach(block -> pane.addBlock(block, router, pane.getSegment(0)::addRows));
 
-    assertThat(instance.operator.computeEarlyPartials(pane)).isTrue();
-    assertThat(instance.operator.computeEarlyPartials(pane)).isFalse();
+    assertThat(instance.operator.computeEarlyBatch(pane.getStartMillis(), pane, TERM)).isNotNull();
+    assertThat(instance.operator.computeEarlyBatch(pane.getStartMillis(), pane, TERM)).isNull();
     encodeBlocks(PLAN, rows.subList(earlyCount, rows.size()), 2)
         .forEach(block -> pane.addBlock(block, router, pane.getSegment(0)::addRows));
     instance.operator.addPanes(TimeRanges.of(lastStartMillis, endMillis), List.of(pane));
@@ -156,7 +158,7 @@ class WindowOperatorTest {
     Instance instance = new Instance(DAY_BY_SECOND);
     for (long startMillis = 0; startMillis < 4_000; startMillis += PANE_MILLIS) {
       Pane pane = instance.createPane(startMillis);
-      assertThat(instance.operator.computeEarlyPartials(pane)).isTrue();
+      assertThat(instance.operator.computeEarlyBatch(pane.getStartMillis(), pane, TERM)).isNotNull();
       instance.addPane(pane);
       instance.emitWindows(Long.MAX_VALUE);
     }
