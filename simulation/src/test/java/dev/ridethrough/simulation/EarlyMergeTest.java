@@ -2,13 +2,25 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerAlternates;
+import dev.ridethrough.core.control.MergerId;
+import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.simulator.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Windows that the root has merged during the watermark delay. Every partition has rows. */
+/** Windows that the root has merged during the watermark delay. */
 class EarlyMergeTest {
+  private static final String TUMBLE = "TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND)";
+  private static final String CUMULATE =
+      "CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' DAY)";
+
   private final LiveJobFixture fixture = new LiveJobFixture(4, 64);
   private final NodeIdentity root =
       fixture.job.getMergerAssignment(fixture.job.getMergeTree().getRoot()).primary();
@@ -103,8 +115,112 @@ class EarlyMergeTest {
     }
   }
 
+  /** A single row leaves three partitions, and one leaf merger, without any. */
+  @ParameterizedTest
+  @ValueSource(strings = {TUMBLE, CUMULATE})
+  void mergesEarlyAlthoughPartitionsHaveNoRows(String window) {
+    LiveJobFixture sparse = new LiveJobFixture(4, 1, jobFile -> jobFile.replace(TUMBLE, window));
+    long windowEndMillis = sparse.selectWindowEnd();
+    NodeIdentity survivor =
+        sparse.job.getMergerAssignment(sparse.job.getMergeTree().getRoot()).primary();
+    sparse.scheduleAtClose(windowEndMillis, -20, () -> cutPowerExcept(sparse, survivor));
+    int rowCount = window.equals(TUMBLE) ? 1 : sparse.countWindowsWithRows(windowEndMillis);
+
+    assertThat(sparse.measureDelayMillis(windowEndMillis, rowCount)).isLessThan(100);
+  }
+
+  /** The later rows are committed too late for another early close, so their seal sends them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 64})
+  void sendsNoSecondCopyOfAnyPartial(int laterRowCount) {
+    List<MergeMessage.Delivery> deliveries = recordDeliveries();
+    if (laterRowCount > 0) {
+      fixture.scheduleAtClose(
+          endMillis,
+          -15,
+          () -> CountingJob.postRows(fixture.gateway, fixture.job, endMillis - 1, laterRowCount));
+    }
+
+    assertThat(fixture.measureDelayMillis(endMillis, 64 + laterRowCount)).isLessThan(100);
+    fixture.scheduler.runFor(2_000);
+    assertThat(deliveries).isEmpty();
+  }
+
+  @Test
+  void sendsThePartialsOfTheSealAtOnceAfterACancellation() {
+    List<MergeMessage.Delivery> deliveries = recordDeliveries();
+    MergerId leaf = fixture.job.getMergeTree().getLeafMerger(0);
+    MergeMessage cancellation =
+        new MergeMessage.EarlyCancellation(fixture.job.getLayoutId(), leaf, false, 0, endMillis);
+    String leafAddress = fixture.job.getMergerAssignment(leaf).primary().address();
+    fixture.scheduleAtClose(
+        endMillis,
+        -100,
+        () ->
+            fixture
+                .getWorker(root)
+                .sendMessage(leafAddress, Channel.MERGE, cancellation.encodeMessage()));
+
+    fixture.measureDelayMillis(endMillis);
+    fixture.scheduler.runFor(50);
+    assertThat(deliveries)
+        .filteredOn(delivery -> delivery.target().level() == 0)
+        .flatExtracting(delivery -> delivery.batch().inputIndexes())
+        .containsOnly(0, 1, 2, 3);
+  }
+
+  @Test
+  void sendsThePartialsOfTheSealIfTheEarlyOnesAreLost() {
+    fixture.scheduleAtClose(
+        endMillis,
+        -499,
+        () -> fixture.workers.forEach(worker -> worker.setHandler(Channel.MERGE, (_, _) -> {})));
+    List<MergeMessage.Delivery> deliveries = recordDeliveries();
+
+    assertThat(fixture.scheduler.runUntil(() -> !deliveries.isEmpty(), 5_000)).isTrue();
+    assertThat(fixture.scheduler.getEpochMillis()).isBetween(endMillis + 500, endMillis + 1_400);
+  }
+
+  /** No pause is long enough to count as silence before the close. */
+  @Test
+  void publishesOnTimeWhileAnyMergerPauses() {
+    MergeTree tree = fixture.job.getMergeTree();
+    for (int offsetMillis = -60; offsetMillis <= 0; offsetMillis += 10) {
+      for (MergerId merger : List.of(tree.getLeafMerger(0), tree.getRoot())) {
+        long windowEndMillis = fixture.selectWindowEnd();
+        NodeIdentity primary = fixture.job.getMergerAssignment(merger).primary();
+        fixture.scheduleAtClose(
+            windowEndMillis, offsetMillis, () -> fixture.getWorker(primary).pauseProcess(300));
+
+        assertThat(fixture.measureDelayMillis(windowEndMillis))
+            .as("delay with %s paused at offsetMillis=%d", merger, offsetMillis)
+            .isLessThan(75);
+      }
+    }
+  }
+
+  private List<MergeMessage.Delivery> recordDeliveries() {
+    List<MergeMessage.Delivery> deliveries = new ArrayList<>();
+    fixture
+        .cluster
+        .getNetwork()
+        .setSendListener(
+            (channel, bytes) -> {
+              if (channel == Channel.MERGE
+                  && MergeMessage.decodeMessage(bytes) instanceof MergeMessage.Delivery delivery
+                  && delivery.batch().ends().containsTime(endMillis)) {
+                deliveries.add(delivery);
+              }
+            });
+    return deliveries;
+  }
+
   private void cutPowerExcept(NodeIdentity survivor) {
-    fixture.workers.stream()
+    cutPowerExcept(fixture, survivor);
+  }
+
+  private static void cutPowerExcept(LiveJobFixture run, NodeIdentity survivor) {
+    run.workers.stream()
         .filter(worker -> !worker.getIdentity().equals(survivor))
         .forEach(SimulatedProcess::cutPower);
   }

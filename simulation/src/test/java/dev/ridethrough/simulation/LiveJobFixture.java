@@ -2,7 +2,6 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.UnaryOperator;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -21,6 +20,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** A live {@link CountingJob} with two leaf mergers and a root, on nine workers in three racks. */
 final class LiveJobFixture {
@@ -33,6 +33,7 @@ final class LiveJobFixture {
   final JobState job;
 
   private final int rowCount;
+  private final long firstRowMillis;
 
   LiveJobFixture(int partitionCount) {
     this(partitionCount, 4);
@@ -62,7 +63,9 @@ final class LiveJobFixture {
         CountingJob.submitJobFile(
             scheduler,
             gateway,
-            jobEditor.apply(CountingJob.formatJobFile(partitionCount)) + "merge: {fan_in: %d}\n".formatted(partitionCount / 2));
+            jobEditor.apply(CountingJob.formatJobFile(partitionCount))
+                + "merge: {fan_in: %d}\n".formatted(partitionCount / 2));
+    firstRowMillis = scheduler.getEpochMillis();
     postRowsRepeatedly();
     scheduler.runFor(10_000);
   }
@@ -75,6 +78,10 @@ final class LiveJobFixture {
   long selectWindowEnd() {
     long closableMillis = scheduler.getEpochMillis() - getWatermarkDelayMillis();
     return Math.ceilDiv(closableMillis + 2_000, WINDOW_MILLIS) * WINDOW_MILLIS;
+  }
+
+  int countWindowsWithRows(long untilMillis) {
+    return (int) Math.ceilDiv(untilMillis - firstRowMillis, WINDOW_MILLIS);
   }
 
   /** Runs {@code action} at {@code offsetMillis} from the time at which the close is due. */

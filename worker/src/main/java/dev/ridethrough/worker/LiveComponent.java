@@ -142,7 +142,7 @@ final class LiveComponent implements JobComponent {
             ? Math.min(
                 backups.findDeadlineMillis(),
                 WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS))
-            : pollMillis);
+            : Math.min(pollMillis, mergeService.getEarlyTree().findDeadlineMillis()));
   }
 
   int runStep() {

@@ -49,6 +49,10 @@ public sealed interface MergeMessage {
       UUID jobId, MergerId merger, boolean isForPartitions, int operatorIndex, long endMillis)
       implements MergeMessage {}
 
+  /** Tells an alternate of the root that the sender publishes a window's early merge. */
+  record EarlyPublication(UUID jobId, int operatorIndex, long endMillis, boolean exact)
+      implements MergeMessage {}
+
   /**
    * Answers a delivery. It holds only while the merger's assignment has that epoch.
    *
@@ -129,6 +133,9 @@ public sealed interface MergeMessage {
               reader.readBoolean(),
               reader.readVarInt(),
               reader.readVarLong());
+      case 9 ->
+          new EarlyPublication(
+              jobId, reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
       default -> throw new FormatException("merge message has unknown kind=" + kind);
     };
   }
@@ -182,6 +189,12 @@ public sealed interface MergeMessage {
             .writeVarLong(cancellation.operatorIndex())
             .writeVarLong(cancellation.endMillis());
       }
+      case EarlyPublication publication ->
+          writer
+              .writeByte(9)
+              .writeVarLong(publication.operatorIndex())
+              .writeVarLong(publication.endMillis())
+              .writeBoolean(publication.exact());
       case KeepAlive keepAlive -> writer.writeByte(6).writeBoolean(keepAlive.isReply());
     }
     return writer.toByteArray();

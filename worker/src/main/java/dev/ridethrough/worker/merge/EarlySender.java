@@ -70,6 +70,15 @@ final class EarlySender {
     return workers;
   }
 
+  /** Returns the candidates that run {@code merger} now. */
+  List<NodeIdentity> listReplicas(JobState job, MergerId merger) {
+    List<NodeIdentity> workers = listCandidates(job, merger);
+    // MergeHedger raises the probe rate near a close.
+    return workers.size() <= 2 || peers.isSilent(workers.getFirst(), PeerMonitor.ProbeRate.SLOW)
+        ? workers
+        : workers.subList(0, 2);
+  }
+
   void sendMessage(NodeIdentity worker, MergeMessage message) {
     sendBytes(worker, message.encodeMessage());
   }
@@ -83,12 +92,8 @@ final class EarlySender {
   }
 
   private void sendToNewReplicas(JobState job, Transmission transmission) {
-    List<NodeIdentity> workers = listCandidates(job, transmission.key.target());
-    // MergeHedger raises the probe rate near a close.
-    boolean needsAll =
-        workers.size() <= 2 || peers.isSilent(workers.getFirst(), PeerMonitor.ProbeRate.SLOW);
     byte[] bytes = null;
-    for (NodeIdentity worker : needsAll ? workers : workers.subList(0, 2)) {
+    for (NodeIdentity worker : listReplicas(job, transmission.key.target())) {
       if (transmission.recipients.add(worker)) {
         bytes = bytes == null ? transmission.delivery.encodeMessage() : bytes;
         sendBytes(worker, bytes);

@@ -75,7 +75,8 @@ class QueryAssemblerTest {
         new QueryAssembler(plan, 0, operators, worker, memory, CopiedTables.NONE, earlyResults);
     MergedBatch earlyMerge = createMerge(plan, operators.getFirst());
     earlyResults.requestResults(operators.getFirst(), 1_000);
-    earlyResults.buildNextResult(plan, operators, (_, _) -> new EarlyWindow.Merge(earlyMerge, 0, 0));
+    earlyResults.buildNextResult(
+        plan, operators, (_, _) -> new EarlyWindow.Merge(earlyMerge, 0, 0));
 
     assembler.addBatch(
         operators.getFirst(), isSameMerge ? earlyMerge : createMerge(plan, operators.getFirst()));

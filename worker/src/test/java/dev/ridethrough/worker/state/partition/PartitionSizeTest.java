@@ -2,11 +2,11 @@ package dev.ridethrough.worker.state.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.block.BlockSet;
-import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.BlockEncoder;
+import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.plan.JobPlan;

@@ -158,7 +158,8 @@ class WindowOperatorTest {
     Instance instance = new Instance(DAY_BY_SECOND);
     for (long startMillis = 0; startMillis < 4_000; startMillis += PANE_MILLIS) {
       Pane pane = instance.createPane(startMillis);
-      assertThat(instance.operator.computeEarlyBatch(pane.getStartMillis(), pane, TERM)).isNotNull();
+      assertThat(instance.operator.computeEarlyBatch(pane.getStartMillis(), pane, TERM))
+          .isNotNull();
       instance.addPane(pane);
       instance.emitWindows(Long.MAX_VALUE);
     }
