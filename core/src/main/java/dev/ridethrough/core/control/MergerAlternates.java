@@ -38,6 +38,16 @@ public final class MergerAlternates {
     return List.of(standby);
   }
 
+  /** Returns the primary of {@code merger} and then its alternates, or nothing if it has none. */
+  public List<NodeIdentity> listCandidates(JobState job, MergerId merger) {
+    List<NodeIdentity> workers = new ArrayList<>();
+    if (job.getMergerAssignment(merger).primary() instanceof NodeIdentity primary) {
+      workers.add(primary);
+      workers.addAll(listAlternates(job, merger));
+    }
+    return workers;
+  }
+
   /** Returns workers of distinct other racks by preference, or any one worker if none exists. */
   public List<NodeIdentity> listAlternates(NodeIdentity primary) {
     if (membershipVersion != state.getMembershipVersion()) {

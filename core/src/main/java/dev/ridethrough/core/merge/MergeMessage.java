@@ -1,5 +1,6 @@
 package dev.ridethrough.core.merge;
 
+import dev.ridethrough.core.block.PaneDigest;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
@@ -48,6 +49,9 @@ public sealed interface MergeMessage {
   record EarlyCancellation(
       UUID jobId, MergerId merger, boolean isForPartitions, int operatorIndex, long endMillis)
       implements MergeMessage {}
+
+  /** Carries the digest of a close, which needs {@code planVersion}, from a gateway to the root. */
+  record Digest(UUID jobId, int planVersion, PaneDigest digest) implements MergeMessage {}
 
   /** Tells an alternate of the root that the sender publishes a window's early merge. */
   record EarlyPublication(UUID jobId, int operatorIndex, long endMillis, boolean exact)
@@ -136,6 +140,11 @@ public sealed interface MergeMessage {
       case 9 ->
           new EarlyPublication(
               jobId, reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+      case 10 ->
+          new Digest(
+              jobId,
+              reader.readVarInt(),
+              new PaneDigest(reader.readVarLong(), reader.readSignedVarLong(), reader.readLong()));
       default -> throw new FormatException("merge message has unknown kind=" + kind);
     };
   }
@@ -195,6 +204,13 @@ public sealed interface MergeMessage {
               .writeVarLong(publication.operatorIndex())
               .writeVarLong(publication.endMillis())
               .writeBoolean(publication.exact());
+      case Digest(_, int planVersion, PaneDigest digest) ->
+          writer
+              .writeByte(10)
+              .writeVarLong(planVersion)
+              .writeVarLong(digest.endMillis())
+              .writeSignedVarLong(digest.closedAtMillis())
+              .writeLong(digest.sum());
       case KeepAlive keepAlive -> writer.writeByte(6).writeBoolean(keepAlive.isReply());
     }
     return writer.toByteArray();

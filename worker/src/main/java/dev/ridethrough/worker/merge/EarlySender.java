@@ -62,12 +62,7 @@ final class EarlySender {
 
   /** Returns the primary of {@code merger} and then its alternates, or nothing if it has none. */
   List<NodeIdentity> listCandidates(JobState job, MergerId merger) {
-    List<NodeIdentity> workers = new ArrayList<>();
-    if (job.getMergerAssignment(merger).primary() instanceof NodeIdentity primary) {
-      workers.add(primary);
-      workers.addAll(alternates.listAlternates(primary));
-    }
-    return workers;
+    return alternates.listCandidates(job, merger);
   }
 
   /** Returns the candidates that run {@code merger} now. */
