@@ -37,7 +37,7 @@ class EarlyMergeTest {
   void publishesAlthoughOnlyTheAlternateRootRemains() {
     NodeIdentity alternate =
         new MergerAlternates(fixture.gateway.getMember().getControlClient().getState())
-            .listAlternates(root)
+            .listAlternates(fixture.job, fixture.job.getMergeTree().getRoot())
             .getFirst();
     fixture.scheduleAtClose(endMillis, -20, () -> cutPowerExcept(alternate));
 

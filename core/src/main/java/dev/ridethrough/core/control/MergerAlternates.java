@@ -49,7 +49,7 @@ public final class MergerAlternates {
   }
 
   /** Returns workers of distinct other racks by preference, or any one worker if none exists. */
-  public List<NodeIdentity> listAlternates(NodeIdentity primary) {
+  private List<NodeIdentity> listAlternates(NodeIdentity primary) {
     if (membershipVersion != state.getMembershipVersion()) {
       membershipVersion = state.getMembershipVersion();
       alternatesByPrimary.clear();

@@ -64,7 +64,7 @@ final class AlternateSender {
                 primary,
                 nowMillis - entry.firstSentAtMillis,
                 entry.unansweredCount == 0);
-    NodeIdentity alternate = isHedged ? hedger.findAlternate(primary) : null;
+    NodeIdentity alternate = isHedged ? hedger.findAlternate(job, entry.target) : null;
     if (alternate == null || !entry.isHedgeDue(alternate, nowMillis)) {
       return false;
     }

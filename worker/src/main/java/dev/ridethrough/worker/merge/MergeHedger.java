@@ -16,6 +16,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,6 +66,9 @@ final class MergeHedger {
    */
   private final Map<NodeIdentity, ProbeRate> downstreamWorkers = new LinkedHashMap<>();
 
+  /** The primaries and first alternates of those mergers. */
+  private final Set<NodeIdentity> connectedWorkers = new LinkedHashSet<>();
+
   private final Map<MergerId, ProbeRate> leafMergers = new LinkedHashMap<>();
   private long placementVersion;
   private long nextCloseEpochMillis = Long.MAX_VALUE;
@@ -84,10 +88,10 @@ final class MergeHedger {
             ? finished.findFirstUnfinishedEndMillis()
                 + job.getPlan().source().watermarkDelayMillis()
             : Long.MAX_VALUE;
-    Set<NodeIdentity> previousWorkers = Set.copyOf(downstreamWorkers.keySet());
+    Set<NodeIdentity> previousWorkers = Set.copyOf(connectedWorkers);
     updateDownstreamWorkers(job, finished);
     isMassRecovery = MassRecovery.isInProgress(job);
-    if (!updateSuspension(job) && !previousWorkers.containsAll(downstreamWorkers.keySet())) {
+    if (!updateSuspension(job) && !previousWorkers.containsAll(connectedWorkers)) {
       nextKeepAliveMillis = Long.MIN_VALUE;
     }
   }
@@ -104,10 +108,7 @@ final class MergeHedger {
         && (Math.abs(untilCloseMillis) > CLOSE_MARGIN_MILLIS
             || job.getPlan().paneMillis() < MIN_DEFERRING_PANE_MILLIS)) {
       nextKeepAliveMillis = nowMillis + KEEP_ALIVE_INTERVAL_MILLIS;
-      for (NodeIdentity primary : downstreamWorkers.keySet()) {
-        openConnections(job, primary);
-        alternates.listAlternates(primary).stream().limit(1).forEach(w -> openConnections(job, w));
-      }
+      connectedWorkers.forEach(worker -> openConnections(job, worker));
     }
   }
 
@@ -135,8 +136,8 @@ final class MergeHedger {
   }
 
   /** Returns the first alternate that is not silent, or null. */
-  @Nullable NodeIdentity findAlternate(NodeIdentity primary) {
-    return alternates.listAlternates(primary).stream()
+  @Nullable NodeIdentity findAlternate(JobState job, MergerId merger) {
+    return alternates.listAlternates(job, merger).stream()
         .filter(worker -> !peers.isSilent(worker))
         .findFirst()
         .orElse(null);
@@ -175,6 +176,7 @@ final class MergeHedger {
       updateLeafMergers(job);
     }
     downstreamWorkers.clear();
+    connectedWorkers.clear();
     leafMergers.forEach((merger, rate) -> addDownstreamWorker(job, merger, rate));
     NodeIdentity self = environment.identity();
     MergeTree tree = job.getMergeTree();
@@ -190,7 +192,7 @@ final class MergeHedger {
       MergerId parent = tree.getParent(merger);
       if (parent != null
           && primary != null
-          && (self.equals(primary) || alternates.listAlternates(primary).indexOf(self) == 0)) {
+          && (self.equals(primary) || alternates.listAlternates(job, merger).indexOf(self) == 0)) {
         addDownstreamWorker(job, parent, self.equals(primary) ? ProbeRate.FAST : ProbeRate.SLOW);
       }
     }
@@ -209,6 +211,7 @@ final class MergeHedger {
   }
 
   private void addDownstreamWorker(JobState job, MergerId merger, ProbeRate rate) {
+    alternates.listCandidates(job, merger).stream().limit(2).forEach(connectedWorkers::add);
     NodeIdentity primary = job.getMergerAssignment(merger).primary();
     if (primary != null && downstreamWorkers.get(primary) != ProbeRate.FAST) {
       downstreamWorkers.put(primary, rate);
