@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerId;
+import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.worker.WorkerNode;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,12 +91,22 @@ class HedgedMergingTest {
     fixture.scheduler.runFor(
         Math.floorMod(
             delayMillis - fixture.scheduler.getEpochMillis(), LiveJobFixture.WINDOW_MILLIS));
-    long startBytes = fixture.cluster.getNetwork().getSentBytes(Channel.MERGE);
+    AtomicLong byteCount = new AtomicLong();
+    fixture
+        .cluster
+        .getNetwork()
+        .setSendListener(
+            (channel, bytes) -> {
+              if (channel == Channel.MERGE
+                  && !(MergeMessage.decodeMessage(bytes) instanceof MergeMessage.KeepAlive)) {
+                byteCount.addAndGet(bytes.length);
+              }
+            });
     for (int index = 0; index < closeCount; index++) {
       getWorker(tree.getRoot()).pauseProcess(pauseMillis);
       fixture.scheduler.runFor(LiveJobFixture.WINDOW_MILLIS);
     }
-    return fixture.cluster.getNetwork().getSentBytes(Channel.MERGE) - startBytes;
+    return byteCount.get();
   }
 
   /** A job with late rows has no early merge, whose replicas would make the hedges superfluous. */
