@@ -2,8 +2,10 @@ package dev.ridethrough.worker.state.partial;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.worker.state.array.BitVector;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.measure.MeasureColumn;
+import dev.ridethrough.worker.state.measure.MemberTable;
 import dev.ridethrough.worker.state.vector.RowSet;
 import java.util.Arrays;
 
@@ -35,6 +37,18 @@ public record Partial(
     MeasureColumn[] memberValues =
         MeasureColumn.readColumns(reader, reduction.listMemberKinds(schema), members.getRowCount());
     return new Partial(scales, groups, groupValues, members, memberValues);
+  }
+
+  MemberTable createMemberTable() {
+    int memberCount = members.getRowCount();
+    return new MemberTable(
+        BitVector.createFull(memberCount),
+        memberCount,
+        members.getGroupIds(),
+        groups.getRowCount(),
+        memberValues,
+        members,
+        null);
   }
 
   public byte[] encodePartial() {

@@ -31,8 +31,9 @@ public final class PartialMerger {
   private final double[] scales;
   private final KeyTable groups;
   private final MeasureColumn[] groupValues;
-  private final KeyTable members;
-  private final MeasureColumn[] memberValues;
+  private final @Nullable MemberPruner pruner;
+  private KeyTable members;
+  private MeasureColumn[] memberValues;
 
   /** For a {@link Reduction.LocalTable} it takes all partials, and the tables above stay empty. */
   private final @Nullable LocalTableMerger localTable;
@@ -47,6 +48,7 @@ public final class PartialMerger {
     localTable =
         reduction instanceof Reduction.LocalTable local ? new LocalTableMerger(local) : null;
     operator = ReductionOperator.createOperator(reduction);
+    pruner = reduction instanceof Reduction.TopMembers ranking ? new MemberPruner(ranking) : null;
     schema = AggregationSchema.fromPlan(plan, reduction.aggregationIndex());
     scales = new double[schema.getMeasureCount()];
     groups = new KeyTable(schema.createGroupRows());
@@ -68,8 +70,21 @@ public final class PartialMerger {
     int[] groupIds = groups.resolveKeys(partial.groups());
     addValues(groupValues, groups.getKeys().getRowCount(), groupIds, partial.groupValues());
     partial.members().translateGroupIds(groupIds);
-    int[] rows = addKeys(members, partial.members(), operator.hasDisjointMembers());
-    addValues(memberValues, members.getKeys().getRowCount(), rows, partial.memberValues());
+    addMembers(partial);
+  }
+
+  private void addMembers(Partial partial) {
+    Partial added = partial;
+    if (pruner != null) {
+      Partial pruned = pruner.pruneMembers(listAllRows());
+      if (pruned.members() != members.getKeys()) {
+        members = new KeyTable(pruned.members());
+        memberValues = pruned.memberValues();
+      }
+      added = pruner.filterMembers(partial);
+    }
+    int[] rows = addKeys(members, added.members(), operator.hasDisjointMembers());
+    addValues(memberValues, members.getKeys().getRowCount(), rows, added.memberValues());
   }
 
   /** Returns the ID of each key. Keys that no other partial has need no lookup. */
@@ -172,6 +187,7 @@ public final class PartialMerger {
   /** Returns the memory of the partials added so far. */
   public long getRetainedBytes() {
     return (localTable == null ? 0 : localTable.getRetainedBytes())
+        + (pruner == null ? 0 : pruner.getRetainedBytes())
         + groups.getRetainedBytes()
         + members.getRetainedBytes()
         + Arrays.stream(groupValues).mapToLong(MeasureColumn::getRetainedBytes).sum()

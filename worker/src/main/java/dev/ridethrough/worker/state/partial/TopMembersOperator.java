@@ -84,17 +84,8 @@ record TopMembersOperator(Reduction.TopMembers ranking, boolean partitionLocal)
   @Override
   public Partial completePartial(Partial merged) {
     RowSet memberKeys = merged.members();
-    int memberCount = memberKeys.getRowCount();
     int groupCount = merged.groups().getRowCount();
-    MemberTable table =
-        new MemberTable(
-            BitVector.createFull(memberCount),
-            memberCount,
-            memberKeys.getGroupIds(),
-            groupCount,
-            merged.memberValues(),
-            memberKeys,
-            null);
+    MemberTable table = merged.createMemberTable();
     int[] slots = new TopSelection(table, ranking).sortSlots();
     // A partition-local member that is unlisted stays so after more partials, so its bound is kept.
     MeasureColumn[] bounds =
