@@ -9,8 +9,8 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
 
 /**
- * Sends the digest of a committed close to the replicas of a job's root. The copy in the control
- * topic follows only after every manifest is durable.
+ * Sends the digest of a pane whose manifests are durable to the replicas of a job's root. The copy
+ * in the control topic takes a further commit, and shares its readers' queue with every node.
  */
 public final class DigestSender {
   private final NodeEnvironment environment;
