@@ -1,4 +1,6 @@
 package dev.ridethrough.gateway.serving;
+import dev.ridethrough.core.result.codec.GroupCursor;
+import java.util.function.BiFunction;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.FormatException;
@@ -18,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PayloadReader {
 
-  /** A reader's state: {@code unreadBytes} before the end of fragment {@code fragmentIndex}. */
+  /**
+   * A reader's state: {@code unreadBytes} before the end of fragment {@code fragmentIndex}.
+   *
+   * @param group the current group, if it has unread rows
+   */
   public record Position(
       int fragmentIndex,
       int unreadBytes,
@@ -29,12 +35,16 @@ public final class PayloadReader {
   private final ResultRecordCodec codec;
   private final int fragmentCount;
   private final IntFunction<byte[]> recordSource;
-  private byte[] buffer = new byte[0];
-  private ByteReader reader = new ByteReader(buffer);
+  private final GroupCursor cursor = new GroupCursor();
+  private ByteReader reader = new ByteReader(new byte[0]);
   private int fragmentIndex = -1;
   private @Nullable String reason;
   private int unreadGroupCount;
+
+  /** The current group, once it has been decoded. */
   private @Nullable GroupHeader group;
+
+  private int rowCount;
   private int nextRowIndex;
 
   /**
@@ -49,12 +59,13 @@ public final class PayloadReader {
     this.recordSource = recordSource;
     if (position != null) {
       loadFragment(position.fragmentIndex());
-      reader.skipBytes(buffer.length - position.unreadBytes());
+      reader.skipBytes(reader.getRemainingBytes() - position.unreadBytes());
       unreadGroupCount = position.unreadGroupCount();
       group = position.group();
+      rowCount = group == null ? 0 : group.rowCount();
       nextRowIndex = position.nextRowIndex();
     } else if (fragmentCount > 0) {
-      ResultPayloadCodec.Header header = readElement(ResultPayloadCodec::readHeader);
+      ResultPayloadCodec.Header header = readElement((_, bytes) -> ResultPayloadCodec.readHeader(bytes));
       reason = header.reason();
       unreadGroupCount = header.groupCount();
     }
@@ -67,66 +78,94 @@ public final class PayloadReader {
 
   public Position getPosition() {
     return new Position(
-        fragmentIndex, reader.getRemainingBytes(), unreadGroupCount, group, nextRowIndex);
+        fragmentIndex, reader.getRemainingBytes(), unreadGroupCount, hasNextRow() ? getCurrentGroup() : null, nextRowIndex);
   }
 
   public boolean hasNextGroup() {
     return unreadGroupCount > 0;
   }
 
-  /** Advances to the next group. Every row of the current group must have been read. */
-  public GroupHeader readGroup() {
-    group = readElement(ResultPayloadCodec::readGroupHeader);
+  /**
+   * Advances to the next group, and returns a cursor that is reused. Every row of the current group
+   * must have been read.
+   */
+  public GroupCursor advanceGroup() {
+    readElement(GroupCursor::readGroupHeader);
+    group = null;
+    rowCount = cursor.getRowCount();
     unreadGroupCount--;
     nextRowIndex = 0;
-    return group;
+    return cursor;
+  }
+
+  /** Like {@link #advanceGroup}, but decodes the group. */
+  public GroupHeader readGroup() {
+    advanceGroup();
+    return getCurrentGroup();
   }
 
   public GroupHeader getCurrentGroup() {
-    return Objects.requireNonNull(group);
+    if (group == null) {
+      group = cursor.decodeGroupHeader();
+    }
+    return group;
   }
 
   /** Returns whether the current group has an unread row. */
   public boolean hasNextRow() {
-    return group != null && nextRowIndex < group.rowCount();
+    return nextRowIndex < rowCount;
   }
 
   public int getNextRowIndex() {
     return nextRowIndex;
   }
 
-  public WindowResult.Row readRow() {
+  /** Advances to the group's next row, and returns a cursor that is reused. */
+  public GroupCursor advanceRow() {
     nextRowIndex++;
-    return readElement(ResultPayloadCodec::readRow);
+    return readElement(GroupCursor::readRow);
+  }
+
+  public WindowResult.Row readRow() {
+    return advanceRow().decodeRow();
+  }
+
+  /** Advances past the unread rows of the current group. */
+  public void skipRows() {
+    while (hasNextRow()) {
+      advanceRow();
+    }
   }
 
   /** Fragments end at any byte, so a truncated element is decoded again with the next fragment. */
-  private <T> T readElement(Function<ByteReader, T> decoder) {
+  private <T> T readElement(BiFunction<GroupCursor, ByteReader, T> decoder) {
     while (true) {
       int startIndex = reader.getPosition();
+      int unreadBytes = reader.getRemainingBytes();
       try {
-        return decoder.apply(reader);
+        return decoder.apply(cursor, reader);
       } catch (FormatException e) {
         if (fragmentIndex + 1 == fragmentCount) {
           throw e;
         }
-        reader = new ByteReader(buffer, startIndex, buffer.length - startIndex);
+        reader = new ByteReader(reader.getBuffer(), startIndex, unreadBytes);
         loadFragment(fragmentIndex + 1);
       }
     }
   }
 
-  /** Replaces the buffer with its unread bytes, followed by the fragment. */
+  /** Replaces the reader with one of its unread bytes, followed by the fragment. */
   private void loadFragment(int index) {
-    byte[] fragment = codec.decodePayload(recordSource.apply(index));
+    ByteReader fragment = codec.openPayload(recordSource.apply(index));
     int unreadBytes = reader.getRemainingBytes();
-    byte[] joined = fragment;
-    if (unreadBytes > 0) {
-      joined = new byte[unreadBytes + fragment.length];
-      ByteBuffer.wrap(joined).put(buffer, reader.getPosition(), unreadBytes).put(fragment);
-    }
-    buffer = joined;
-    reader = new ByteReader(buffer);
+    reader =
+        unreadBytes == 0
+            ? fragment
+            : new ByteReader(
+                ByteBuffer.allocate(unreadBytes + fragment.getRemainingBytes())
+                    .put(reader.getBuffer(), reader.getPosition(), unreadBytes)
+                    .put(fragment.getBuffer(), fragment.getPosition(), fragment.getRemainingBytes())
+                    .array());
     fragmentIndex = index;
   }
 }

@@ -1,4 +1,5 @@
 package dev.ridethrough.runtime.result;
+import dev.ridethrough.core.result.codec.EncodedValues;
 
 import dev.ridethrough.gateway.serving.PayloadReader;
 import java.util.ArrayList;
@@ -61,13 +62,11 @@ public record KeyRangeIndex(List<Block> blocks, long retainedBytes) {
       List<Range> ranges = Stream.generate(Range::new).limit(keyCount).toList();
       blocks.add(new Block(reader.getPosition(), ranges));
       for (int count = 0; count < GROUPS_PER_BLOCK && reader.hasNextGroup(); count++) {
-        List<@Nullable Object> key = reader.readGroup().key();
+        EncodedValues key = reader.advanceGroup().getKey();
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-          ranges.get(keyIndex).addValue(key.get(keyIndex));
+          ranges.get(keyIndex).addValue(key.decodeValue(keyIndex));
         }
-        while (reader.hasNextRow()) {
-          reader.readRow();
-        }
+        reader.skipRows();
       }
       retainedBytes += BLOCK_BYTES + ranges.stream().mapToLong(Range::estimateBytes).sum();
     }

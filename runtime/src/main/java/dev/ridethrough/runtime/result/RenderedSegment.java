@@ -78,13 +78,13 @@ public record RenderedSegment(
   /** Starts or continues one group, until its end or that of the segment. */
   private static void renderGroup(PayloadReader reader, ResultJsonWriter writer) {
     if (!reader.hasNextRow()) {
-      writer.writeComma().writeGroupStart(reader.readGroup());
+      writer.writeComma().writeGroupStart(reader.advanceGroup());
     }
     while (reader.hasNextRow() && writer.getSizeBytes() < TARGET_RETAINED_BYTES) {
       if (reader.getNextRowIndex() > 0) {
         writer.writeComma();
       }
-      writer.writeRow(reader.readRow());
+      writer.writeRow(reader.advanceRow());
     }
     if (!reader.hasNextRow()) {
       writer.writeEnd();

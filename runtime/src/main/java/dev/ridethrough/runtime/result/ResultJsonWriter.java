@@ -1,4 +1,6 @@
 package dev.ridethrough.runtime.result;
+import dev.ridethrough.core.result.codec.EncodedValues;
+import dev.ridethrough.core.result.codec.GroupCursor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,8 +28,9 @@ import tools.jackson.databind.ObjectWriter;
 
 /**
  * Buffers the elements of one version's JSON, so that a caller can begin and end at any row. The
- * caller writes the commas between groups and rows. Names, punctuation and integers are most of a
- * large result, and are copied into the buffer; a generator formats all other values.
+ * caller writes the commas between groups and rows. Names, punctuation, numbers of 64 bits and
+ * plain ASCII are most of a large result, and are copied from the payload into the buffer; a
+ * generator formats all other values.
  */
 public final class ResultJsonWriter implements AutoCloseable {
   /** Ends a group or a result. */
@@ -36,16 +39,13 @@ public final class ResultJsonWriter implements AutoCloseable {
   private static final ObjectWriter WRITER = ApiJson.MAPPER.writer().withRootValueSeparator("");
 
   /** The text between a group's key and its first row, by its status. */
-  private static final Map<ResultStatus, byte[]> GROUP_INFIXES =
+  private static final byte[][] GROUP_INFIXES =
       Stream.of(ResultStatus.values())
-          .collect(
-              Collectors.toUnmodifiableMap(
-                  status -> status,
-                  status ->
-                      (",\"status\":" + WRITER.writeValueAsString(status) + ",\"rows\":[")
-                          .getBytes(UTF_8)));
+          .map(status -> "},\"status\":" + WRITER.writeValueAsString(status) + ",\"rows\":[")
+          .map(text -> text.getBytes(UTF_8))
+          .toArray(byte[][]::new);
 
-  private static final byte[] GROUP_PREFIX = "{\"key\":".getBytes(UTF_8);
+  private static final byte[] GROUP_PREFIX = "{\"key\":{".getBytes(UTF_8);
   private static final byte[] END_BYTES = END.getBytes(UTF_8);
   private static final int MAX_LONG_BYTES = 20;
   private static final int MAX_LONG_DIGITS = 18;
@@ -56,6 +56,8 @@ public final class ResultJsonWriter implements AutoCloseable {
   private final SerializedString[] keyNames;
   private final SerializedString[] rowNames;
   private final ByteWriter buffer = new ByteWriter();
+  private final byte[][] keyPrefixes;
+  private final byte[][] rowPrefixes;
   private final byte[] digits = new byte[MAX_LONG_BYTES];
 
   /** Is flushed before each direct write to {@link #buffer}. */
@@ -80,6 +82,8 @@ public final class ResultJsonWriter implements AutoCloseable {
     ResultSchema schema = result.query().getQuery().resultSchema();
     keyNames = encodeNames(schema.keyColumns());
     rowNames = encodeNames(schema.rowColumns());
+    keyPrefixes = encodePrefixes(keyNames);
+    rowPrefixes = encodePrefixes(rowNames);
   }
 
   /** Writes the text before the first group. */
@@ -104,18 +108,18 @@ public final class ResultJsonWriter implements AutoCloseable {
   }
 
   /** Writes the text before a group's first row. */
-  public ResultJsonWriter writeGroupStart(GroupHeader group) {
+  public ResultJsonWriter writeGroupStart(GroupCursor group) {
     writeBytes(GROUP_PREFIX);
-    writeObject(keyNames, group.key());
-    writeBytes(Objects.requireNonNull(GROUP_INFIXES.get(group.status())));
+    writeEncodedValues(keyPrefixes, group.getKey());
+    writeBytes(GROUP_INFIXES[group.getStatus().ordinal()]);
     return this;
   }
 
-  public ResultJsonWriter writeRow(WindowResult.Row row) {
+  public ResultJsonWriter writeRow(GroupCursor group) {
     buffer.writeByte('{');
-    writeValues(rowNames, row.values());
-    if (!row.bounds().isEmpty()) {
-      writeBounds(row.bounds());
+    writeEncodedValues(rowPrefixes, group.getRowValues());
+    if (!group.getRowBounds().isEmpty()) {
+      writeBounds(group.getRowBounds());
     }
     buffer.writeByte('}');
     return this;
@@ -181,18 +185,76 @@ public final class ResultJsonWriter implements AutoCloseable {
     generator.writeRaw(",\"window_end\":").writeString(windowEnd);
   }
 
+  /** Returns the text before each value of an object. */
+  private byte[][] encodePrefixes(SerializedString[] names) {
+    byte[][] prefixes = new byte[names.length][];
+    for (int index = 0; index < names.length; index++) {
+      writeName(names[index], index == 0);
+      prefixes[index] = takeBytes();
+    }
+    return prefixes;
+  }
+
+  private void writeEncodedValues(byte[][] prefixes, EncodedValues values) {
+    for (int index = 0; index < prefixes.length; index++) {
+      writeBytes(prefixes[index]);
+      if (values.isLongDecimal(index) && values.getScale(index) >= 0) {
+        writeDecimal(values.getUnscaledValue(index), values.getScale(index));
+      } else if (!values.isText(index) || !tryWritePlainText(values, index)) {
+        writeValue(values.decodeValue(index));
+      }
+    }
+  }
+
+  private void writeDecimal(long unscaledValue, int scale) {
+    int length = NumberOutput.outputLong(unscaledValue, digits, 0);
+    if (scale == 0) {
+      buffer.writeRawBytes(digits, 0, length);
+      return;
+    }
+    int signLength = unscaledValue < 0 ? 1 : 0;
+    int pointIndex = Math.max(signLength, length - scale);
+    buffer.writeRawBytes(digits, 0, pointIndex);
+    if (pointIndex == signLength) {
+      buffer.writeByte('0');
+    }
+    buffer.writeByte('.');
+    for (int digitCount = length - pointIndex; digitCount < scale; digitCount++) {
+      buffer.writeByte('0');
+    }
+    buffer.writeRawBytes(digits, pointIndex, length - pointIndex);
+  }
+
+  /** Returns false, and writes nothing, unless the text is ASCII that needs no escape. */
+  private boolean tryWritePlainText(EncodedValues values, int index) {
+    byte[] utf8 = values.getBuffer();
+    int startIndex = values.getTextStartIndex(index);
+    int endIndex = values.getTextEndIndex(index);
+    for (int byteIndex = startIndex; byteIndex < endIndex; byteIndex++) {
+      if (utf8[byteIndex] < ' ' || utf8[byteIndex] == '"' || utf8[byteIndex] == '\\') {
+        return false;
+      }
+    }
+    buffer.writeByte('"').writeRawBytes(utf8, startIndex, endIndex - startIndex).writeByte('"');
+    return true;
+  }
+
   private void writeValues(SerializedString[] names, List<@Nullable Object> values) {
     for (int index = 0; index < names.length; index++) {
       writeName(names[index], index == 0);
-      switch (values.get(index)) {
-        case null -> generator.writeNull().flush();
-        case BigDecimal number when number.scale() == 0 && number.precision() <= MAX_LONG_DIGITS ->
-            writeLong(number.longValue());
-        case BigDecimal number -> generator.writeNumber(number).flush();
-        case Number number -> writeLong(number.longValue());
-        case Boolean flag -> generator.writeBoolean(flag).flush();
-        case Object textOrInstant -> generator.writeString(textOrInstant.toString()).flush();
-      }
+      writeValue(values.get(index));
+    }
+  }
+
+  private void writeValue(@Nullable Object value) {
+    switch (value) {
+      case null -> generator.writeNull().flush();
+      case BigDecimal number when number.scale() == 0 && number.precision() <= MAX_LONG_DIGITS ->
+          writeDecimal(number.longValue(), 0);
+      case BigDecimal number -> generator.writeNumber(number).flush();
+      case Number number -> writeDecimal(number.longValue(), 0);
+      case Boolean flag -> generator.writeBoolean(flag).flush();
+      case Object textOrInstant -> generator.writeString(textOrInstant.toString()).flush();
     }
   }
 
@@ -217,10 +279,6 @@ public final class ResultJsonWriter implements AutoCloseable {
     buffer.writeByte('"');
     writeBytes(name.asQuotedUTF8());
     buffer.writeByte('"').writeByte(':');
-  }
-
-  private void writeLong(long value) {
-    buffer.writeRawBytes(digits, 0, NumberOutput.outputLong(value, digits, 0));
   }
 
   private void writeBytes(byte[] bytes) {

@@ -1,4 +1,5 @@
 package dev.ridethrough.runtime.result;
+import dev.ridethrough.core.result.codec.GroupCursor;
 
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
@@ -28,6 +29,7 @@ public final class VersionRows implements RowCursor {
   private final @Nullable KeyRangeIndex index;
   private final @Nullable Object[] windowRow;
   private PayloadReader reader;
+  private GroupCursor group = new GroupCursor();
   private boolean isWindowRowPending;
   private int nextGroupIndex;
 
@@ -73,18 +75,16 @@ public final class VersionRows implements RowCursor {
       if (!reader.hasNextGroup() || !seekMatchingBlock()) {
         return null;
       }
-      GroupHeader group = reader.readGroup();
+      group = reader.advanceGroup();
       nextGroupIndex++;
-      if (!filter.acceptsKey(group.key())) {
-        while (reader.hasNextRow()) {
-          reader.readRow();
-        }
-      } else if (group.status() == ResultStatus.UNAVAILABLE) {
-        return createGroupRow(group);
+      if (!filter.acceptsEveryKey() && !filter.acceptsKey(group.getKey().decodeValues())) {
+        reader.skipRows();
+      } else if (group.getStatus() == ResultStatus.UNAVAILABLE) {
+        return createGroupRow();
       }
     }
-    @Nullable Object[] row = createGroupRow(reader.getCurrentGroup());
-    copyValues(reader.readRow(), row);
+    @Nullable Object[] row = createGroupRow();
+    copyValues(reader.advanceRow(), row);
     return row;
   }
 
@@ -107,26 +107,26 @@ public final class VersionRows implements RowCursor {
     return false;
   }
 
-  private @Nullable Object[] createGroupRow(GroupHeader group) {
+  private @Nullable Object[] createGroupRow() {
     @Nullable Object[] row = windowRow.clone();
     for (int keyIndex = 0; keyIndex < layout.keyCount(); keyIndex++) {
-      row[RowLayout.FIRST_KEY_INDEX + keyIndex] = group.key().get(keyIndex);
+      row[RowLayout.FIRST_KEY_INDEX + keyIndex] = group.getKey().decodeValue(keyIndex);
     }
-    row[layout.getStatusIndex()] = STATUS_NAMES.get(group.status().ordinal());
+    row[layout.getStatusIndex()] = STATUS_NAMES.get(group.getStatus().ordinal());
     return row;
   }
 
-  private void copyValues(WindowResult.Row source, @Nullable Object[] row) {
+  private void copyValues(GroupCursor source, @Nullable Object[] row) {
     int firstIndex = RowLayout.FIRST_KEY_INDEX + layout.keyCount();
     for (int valueIndex = 0; valueIndex < layout.rowColumnCount(); valueIndex++) {
-      row[firstIndex + valueIndex] = source.values().get(valueIndex);
+      row[firstIndex + valueIndex] = source.getRowValues().decodeValue(valueIndex);
     }
-    if (source.bounds().isEmpty()) {
+    if (source.getRowBounds().isEmpty()) {
       return;
     }
     int lowerIndex = layout.getVersionIndex() + 1;
     for (int aggregateIndex : layout.aggregateIndexes()) {
-      WindowResult.Bounds bounds = source.bounds().get(aggregateIndex);
+      WindowResult.Bounds bounds = source.getRowBounds().get(aggregateIndex);
       if (bounds != null) {
         row[lowerIndex] = bounds.lower();
         row[lowerIndex + 1] = bounds.upper();

@@ -65,10 +65,10 @@ final class ResultSplitter {
       resultStart = writer.writeResultStart(reader.getReason()).takeBytes();
       maxGroupsBytes = maxMessageBytes - resultStart.length - PUNCTUATION_BYTES;
       while (reader.hasNextGroup()) {
-        byte[] groupStart = writer.writeGroupStart(reader.readGroup()).takeBytes();
+        byte[] groupStart = writer.writeGroupStart(reader.advanceGroup()).takeBytes();
         group.writeBytes(groupStart);
         for (boolean isFirstRow = true; reader.hasNextRow(); isFirstRow = false) {
-          byte[] row = writer.writeRow(reader.readRow()).takeBytes();
+          byte[] row = writer.writeRow(reader.advanceRow()).takeBytes();
           if (!isFirstRow && group.size() + row.length > maxGroupsBytes) {
             finishGroup(group, partHandler);
             group.writeBytes(groupStart);

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class ResultPayloadCodec {
   private static final List<ResultStatus> STATUSES = List.of(ResultStatus.values());
   private static final int NULL = 0;
-  private static final int LONG_DECIMAL = 1;
+  static final int LONG_DECIMAL = 1;
   private static final int BIG_DECIMAL = 2;
-  private static final int STRING = 3;
+  static final int STRING = 3;
   private static final int BOOLEAN = 4;
   private static final int INSTANT = 5;
 
@@ -68,15 +68,16 @@ public final class ResultPayloadCodec {
   }
 
   public static Header readHeader(ByteReader reader) {
-    return new Header(readValue(reader) instanceof String text ? text : null, reader.readVarInt());
+    return new Header(EncodedValues.readSingleValue(reader) instanceof String text ? text : null, reader.readVarInt());
   }
 
   /** Reads a whole payload. */
   static List<Group> readGroups(ByteReader reader) {
     List<Group> groups = new ArrayList<>();
+    GroupCursor cursor = new GroupCursor();
     for (int count = readHeader(reader).groupCount(); count > 0; count--) {
-      GroupHeader header = readGroupHeader(reader);
-      List<Row> rows = Stream.generate(() -> readRow(reader)).limit(header.rowCount()).toList();
+      GroupHeader header = cursor.readGroupHeader(reader).decodeGroupHeader();
+      List<Row> rows = Stream.generate(() -> cursor.readRow(reader).decodeRow()).limit(header.rowCount()).toList();
       groups.add(new Group(header.key(), header.status(), rows));
     }
     return groups;
@@ -86,10 +87,6 @@ public final class ResultPayloadCodec {
     writeValues(writer, group.key());
     writer.writeByte(encodeStatus(group.status()));
     writer.writeList(group.rows(), row -> writeRow(writer, row));
-  }
-
-  public static GroupHeader readGroupHeader(ByteReader reader) {
-    return new GroupHeader(readValues(reader), readStatus(reader), reader.readVarInt());
   }
 
   private static void writeRow(ByteWriter writer, Row row) {
@@ -104,36 +101,11 @@ public final class ResultPayloadCodec {
     }
   }
 
-  public static Row readRow(ByteReader reader) {
-    List<@Nullable Object> values = readValues(reader);
-    List<@Nullable Bounds> bounds = new ArrayList<>(0);
-    for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-      bounds.add(reader.readBoolean() ? new Bounds(readBound(reader), readBound(reader)) : null);
-    }
-    return new Row(values, bounds);
-  }
-
-  private static BigDecimal readBound(ByteReader reader) {
-    if (readValue(reader) instanceof BigDecimal bound) {
-      return bound;
-    }
-    throw new FormatException(
-        "bound before position=%d is no number".formatted(reader.getPosition()));
-  }
-
   private static void writeValues(ByteWriter writer, List<@Nullable Object> values) {
     writer.writeVarLong(values.size());
     for (Object value : values) {
       writeValue(writer, value);
     }
-  }
-
-  private static List<@Nullable Object> readValues(ByteReader reader) {
-    List<@Nullable Object> values = new ArrayList<>(2);
-    for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-      values.add(readValue(reader));
-    }
-    return values;
   }
 
   static void writeValue(ByteWriter writer, @Nullable Object value) {
@@ -168,15 +140,12 @@ public final class ResultPayloadCodec {
     }
   }
 
-  private static @Nullable Object readValue(ByteReader reader) {
-    int tag = reader.readByte();
+  /** Reads a value that {@link EncodedValues} holds as an object, after its tag. */
+  static @Nullable Object readOtherValue(ByteReader reader, int tag) {
     return switch (tag) {
       case NULL -> null;
-      case LONG_DECIMAL ->
-          BigDecimal.valueOf(reader.readSignedVarLong(), (int) reader.readSignedVarLong());
       case BIG_DECIMAL ->
           new BigDecimal(new BigInteger(reader.readBytes()), (int) reader.readSignedVarLong());
-      case STRING -> reader.readString();
       case BOOLEAN -> reader.readBoolean();
       case INSTANT -> Instant.ofEpochMilli(reader.readSignedVarLong());
       default -> throw new FormatException("result value has unknown tag=" + tag);

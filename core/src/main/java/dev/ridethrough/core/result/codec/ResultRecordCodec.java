@@ -1,4 +1,5 @@
 package dev.ridethrough.core.result.codec;
+import java.util.function.Function;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
@@ -150,12 +151,11 @@ public final class ResultRecordCodec {
     reader.readVersion("result record", FORMAT_VERSION);
     int kind = reader.readByte();
     return switch (kind) {
-      case CANDIDATE -> readCandidate(reader, 0, true);
-      case REVISABLE_CANDIDATE -> readCandidate(reader, reader.readVarLong(), reader.readBoolean());
+      case CANDIDATE, REVISABLE_CANDIDATE -> readCandidate(reader, kind, ByteReader::readBytes);
       case FINALIZATION ->
           new ResultRecord.Finalization(reader.readList(() -> TimeRanges.readFrom(reader)));
       case PROGRESS, REVISABLE_PROGRESS -> readProgress(reader, kind == REVISABLE_PROGRESS);
-      case SNAPSHOT -> new ResultRecord.Snapshot(reader.readVarLong(), readFragment(reader));
+      case SNAPSHOT -> new ResultRecord.Snapshot(reader.readVarLong(), readFragment(reader, ByteReader::readBytes));
       case BARRIER -> readBarrier(reader, Long.MAX_VALUE);
       case SINK_BARRIER -> readBarrier(reader, reader.readVarLong());
       case UNAVAILABLE_WINDOWS ->
@@ -168,17 +168,26 @@ public final class ResultRecordCodec {
     };
   }
 
-  /** Returns the fragment of a version's payload that the record {@code bytes} holds. */
-  public byte[] decodePayload(byte[] bytes) {
+  /** Returns the fragment of a version's payload that the record {@code bytes} holds, uncopied. */
+  public ByteReader openPayload(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.readVersion("result record", FORMAT_VERSION);
-    // Each of the record's windows calls this, so its ranges are not decoded.
-    return reader.readByte() == UNAVAILABLE_WINDOWS
-        ? ResultPayloadCodec.encodePayload(reader.readString(), List.of())
-        : ((ResultRecord.Candidate) decodeRecord(bytes)).payload().bytes();
+    int kind = reader.readByte();
+    if (kind == UNAVAILABLE_WINDOWS) {
+      // Each of the record's windows calls this, so its ranges are not decoded.
+      return new ByteReader(ResultPayloadCodec.encodePayload(reader.readString(), List.of()));
+    }
+    if (kind != CANDIDATE && kind != REVISABLE_CANDIDATE) {
+      throw new FormatException("result record of kind=%d has no payload".formatted(kind));
+    }
+    readCandidate(reader, kind, _ -> new byte[0]);
+    return reader.readSlice(reader.readVarInt());
   }
 
-  private ResultRecord readCandidate(ByteReader reader, long round, boolean isFinal) {
+  private ResultRecord readCandidate(
+      ByteReader reader, int kind, Function<ByteReader, byte[]> payloadReader) {
+    long round = kind == CANDIDATE ? 0 : reader.readVarLong();
+    boolean isFinal = kind == CANDIDATE || reader.readBoolean();
     int queryIndex = reader.readVarInt();
     if (queryIndex >= MAX_QUERY_COUNT) {
       throw new FormatException(
@@ -194,7 +203,7 @@ public final class ResultRecordCodec {
         reader.readSignedVarLong(),
         ResultPayloadCodec.readStatus(reader),
         reader.readBytes(),
-        readFragment(reader));
+        readFragment(reader, payloadReader));
   }
 
   private ResultRecord readProgress(ByteReader reader, boolean isRevisable) {
@@ -205,13 +214,13 @@ public final class ResultRecordCodec {
     return new ResultRecord.Progress(finishedEnds, isRevisable);
   }
 
-  private static Fragment readFragment(ByteReader reader) {
+  private static Fragment readFragment(ByteReader reader, Function<ByteReader, byte[]> payloadReader) {
     int index = reader.readVarInt();
     int count = reader.readVarInt();
     if (index >= count) {
       throw new FormatException("fragment has index=%d, but count=%d".formatted(index, count));
     }
-    return new Fragment(index, count, reader.readBytes());
+    return new Fragment(index, count, payloadReader.apply(reader));
   }
 
   private static ByteWriter startRecord(int kind) {
