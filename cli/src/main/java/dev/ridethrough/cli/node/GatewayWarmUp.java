@@ -101,6 +101,6 @@ final class GatewayWarmUp {
             new ResultVersion(
                 TIME_MILLIS, 0, ResultStatus.EXACT, TIME_MILLIS, TIME_MILLIS, offsets, 0),
             records);
-    return RenderedSegment.renderSegment(served, records::get, null, true).json();
+    return RenderedSegment.renderSegment(served, records::get, null, false).json();
   }
 }

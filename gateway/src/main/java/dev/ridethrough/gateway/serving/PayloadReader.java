@@ -81,6 +81,10 @@ public final class PayloadReader {
         fragmentIndex, reader.getRemainingBytes(), unreadGroupCount, hasNextRow() ? getCurrentGroup() : null, nextRowIndex);
   }
 
+  public int getUnreadGroupCount() {
+    return unreadGroupCount;
+  }
+
   public boolean hasNextGroup() {
     return unreadGroupCount > 0;
   }

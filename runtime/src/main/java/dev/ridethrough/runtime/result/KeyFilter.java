@@ -38,9 +38,9 @@ public final class KeyFilter {
   boolean overlapsRanges(List<KeyRangeIndex.Range> ranges) {
     for (Condition condition : conditions) {
       KeyRangeIndex.Range range = ranges.get(condition.keyIndex());
+      Object candidate = range.minimum == null ? null : condition.values().ceiling(range.minimum);
       if (!(range.hasNull && condition.acceptsNull())
-          && (range.minimum == null
-              || condition.values().subSet(range.minimum, true, range.maximum, true).isEmpty())) {
+          && (candidate == null || KeyRangeIndex.VALUE_ORDER.compare(candidate, range.maximum) > 0)) {
         return false;
       }
     }

@@ -18,7 +18,7 @@ public record RenderedSegment(
     byte[] json,
     List<Span> spans,
     PayloadReader.@Nullable Position nextPosition,
-    long retainedBytes) {
+    long retainedBytes) implements CachedPart {
   private static final int TARGET_RETAINED_BYTES = 512 << 10;
   private static final int SPAN_BYTES = 96;
   private static final int KEY_VALUE_BYTES = 48;
@@ -35,7 +35,8 @@ public record RenderedSegment(
   /**
    * Renders the segment that starts at {@code position}, or the first if that is null.
    *
-   * @param keepsKeys false if no reader filters it, so that all its groups are one span
+   * @param keepsKeys false if no reader filters it, so that all its groups are one span.
+   *     Otherwise it ends at the latest with its block of the {@link KeyRangeIndex}.
    */
   public static RenderedSegment renderSegment(
       ServedResult result,
@@ -56,9 +57,12 @@ public record RenderedSegment(
         do {
           renderGroup(reader, writer);
         } while (!keepsKeys && hasMore(reader) && writer.getSizeBytes() < TARGET_RETAINED_BYTES);
-        List<@Nullable Object> key = reader.getCurrentGroup().key();
-        spans.add(new Span(startIndex, writer.getSizeBytes(), keepsKeys ? key : null, startsGroup));
-        spanBytes += estimateSpanBytes(key);
+        List<@Nullable Object> key = keepsKeys ? reader.getCurrentGroup().key() : null;
+        spans.add(new Span(startIndex, writer.getSizeBytes(), key, startsGroup));
+        spanBytes += estimateSpanBytes(key == null ? List.of() : key);
+        if (KeyRangeIndex.isAtBlockEnd(reader)) {
+          break;
+        }
       }
       if (!hasMore(reader)) {
         int startIndex = writer.getSizeBytes();

@@ -31,7 +31,6 @@ public final class VersionRows implements RowCursor {
   private PayloadReader reader;
   private GroupCursor group = new GroupCursor();
   private boolean isWindowRowPending;
-  private int nextGroupIndex;
 
   /** {@code index} is optional, and only saves time. */
   public VersionRows(
@@ -76,7 +75,6 @@ public final class VersionRows implements RowCursor {
         return null;
       }
       group = reader.advanceGroup();
-      nextGroupIndex++;
       if (!filter.acceptsEveryKey() && !filter.acceptsKey(group.getKey().decodeValues())) {
         reader.skipRows();
       } else if (group.getStatus() == ResultStatus.UNAVAILABLE) {
@@ -90,21 +88,14 @@ public final class VersionRows implements RowCursor {
 
   /** Returns false if no further block can match. Moves only at the start of a block. */
   private boolean seekMatchingBlock() {
-    if (index == null || nextGroupIndex % KeyRangeIndex.GROUPS_PER_BLOCK != 0) {
+    if (index == null || !KeyRangeIndex.isAtBlockEnd(reader)) {
       return true;
     }
-    int firstBlockIndex = nextGroupIndex / KeyRangeIndex.GROUPS_PER_BLOCK;
-    for (int blockIndex = firstBlockIndex; blockIndex < index.blocks().size(); blockIndex++) {
-      KeyRangeIndex.Block block = index.blocks().get(blockIndex);
-      if (filter.overlapsRanges(block.ranges())) {
-        if (blockIndex > firstBlockIndex) {
-          reader = new PayloadReader(result, recordSource, block.position());
-          nextGroupIndex = blockIndex * KeyRangeIndex.GROUPS_PER_BLOCK;
-        }
-        return true;
-      }
+    PayloadReader.Position start = index.findMatchingBlock(reader.getUnreadGroupCount(), filter);
+    if (start != null && start.unreadGroupCount() < reader.getUnreadGroupCount()) {
+      reader = new PayloadReader(result, recordSource, start);
     }
-    return false;
+    return start != null;
   }
 
   private @Nullable Object[] createGroupRow() {

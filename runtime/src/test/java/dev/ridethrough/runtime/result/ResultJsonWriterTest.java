@@ -1,4 +1,9 @@
 package dev.ridethrough.runtime.result;
+import dev.ridethrough.gateway.serving.PayloadReader;
+import dev.ridethrough.core.result.WindowResult;
+import java.util.stream.IntStream;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +15,36 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ResultJsonWriterTest {
+  @Test
+  void writesEncodedValuesAsTheGeneratorDoes() {
+    List<Object> values = new ArrayList<>(List.of("", "a/b ~\u007f", "\"", "\\", "\n", "é😀", true));
+    for (long unscaled : new long[] {0, 7, -7, 120, -120, 98_765, Long.MIN_VALUE, Long.MAX_VALUE}) {
+      IntStream.of(-2, 0, 1, 2, 3, 5, 18, 19, 20, 40)
+          .forEach(scale -> values.add(BigDecimal.valueOf(unscaled, scale)));
+    }
+    values.add(new BigDecimal("123456789012345678901234567890.5"));
+
+    try (ResultJsonWriter writer = new ResultJsonWriter(new SampleResult(1, 1, 1).encodeResult(1))) {
+      for (Object value : values) {
+        ServedResult result =
+            SampleResult.encodeGroups(
+                1,
+                List.of(
+                    new WindowResult.Group(
+                        List.of(value),
+                        ResultStatus.EXACT,
+                        List.of(new WindowResult.Row(List.of("", ""), List.of())))));
+        PayloadReader reader = new PayloadReader(result, result.records()::get, null);
+
+        assertThat(writer.writeGroupStart(reader.advanceGroup()).takeBytes())
+            .asString(UTF_8)
+            .startsWith(
+                "{\"key\":{\"shop\":%s},"
+                    .formatted(new String(ApiJson.MAPPER.writeValueAsBytes(value), UTF_8)));
+      }
+    }
+  }
+
   @Test
   void marksOpenWindowAndGivesItsPublicationTime() {
     ResultVersion version =

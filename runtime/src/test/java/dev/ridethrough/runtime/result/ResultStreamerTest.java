@@ -1,4 +1,5 @@
 package dev.ridethrough.runtime.result;
+import java.util.Random;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,13 +76,16 @@ class ResultStreamerTest {
   }
 
   @Test
-  void rendersCachedVersionOnce() throws IOException {
+  void rendersCachedVersionOnceWithKeysAndOnceWithout() throws IOException {
     ServedResult result = new SampleResult(10, 20, 3).encodeResult(1);
 
     writeResult(output, result, Map.of());
-    writeResult(output, result, Map.of(0, List.of(new BigDecimal("1"))));
-
+    writeResult(output, result, Map.of());
     assertThat(loadedRecords).hasSize(1);
+
+    writeResult(output, result, Map.of(0, List.of(new BigDecimal("1"))));
+    writeResult(output, result, Map.of(0, List.of(new BigDecimal("2"))));
+    assertThat(loadedRecords).hasSize(2);
   }
 
   @Test
@@ -172,21 +176,42 @@ class ResultStreamerTest {
     assertThat(loadedRecords).hasSize(1);
   }
 
-  /** A stream writes its next version after this one, so the record loads measure that wait. */
   @Test
-  @ExpectedToFail(
-      value = "The key filter is applied after every group has been loaded and rendered",
-      withExceptions = AssertionError.class)
-  void skipsMostFragmentsOfLargeVersionWhenFilterSelectsOneGroup() throws IOException {
+  void rendersOnlyMatchingBlocksOfLargeVersionAndSharesItsIndex() throws IOException {
     SampleResult sample = new SampleResult(20_000, 1, 1_000);
     ServedResult result = sample.encodeResult(1);
 
     writeResult(output, result, Map.of(0, List.of(new BigDecimal("10000"))));
 
     checkOutput(sample.formatJson(1, IntStream.of(10_000)));
-    assertThat(loadedRecords.size())
-        .as("record loads for one group, with fragmentCount=%d", result.records().size())
-        .isLessThan(result.records().size() / 4);
+    assertThat(pool.getReservedBytes()).as("cached bytes of 21 MB of JSON").isLessThan(1 << 20);
+
+    output.reset();
+    loadedRecords.clear();
+    writeResult(output, result, Map.of(0, List.of(new BigDecimal("15000"))));
+
+    checkOutput(sample.formatJson(1, IntStream.of(15_000)));
+    assertThat(loadedRecords).hasSizeBetween(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"128,1,3", "129,1,3", "256,2,3", "9000,1,3", "8192,1,200", "300,40,150"})
+  void writesTheGroupsOfAnyFilter(int groupCount, int rowCount, int itemLength) throws IOException {
+    SampleResult sample = new SampleResult(groupCount, rowCount, itemLength);
+    ServedResult result = sample.encodeResult(1);
+    Random random = new Random(groupCount);
+
+    for (int keyCount : new int[] {1, 1, 1, 2, 3, 10, 100, 10_000}) {
+      int[] shops = random.ints(keyCount, -1, groupCount + 1).sorted().distinct().toArray();
+      output.reset();
+      writeResult(
+          output,
+          result,
+          Map.of(0, IntStream.of(shops).<Object>mapToObj(BigDecimal::valueOf).toList()));
+
+      checkOutput(
+          sample.formatJson(1, IntStream.of(shops).filter(shop -> shop >= 0 && shop < groupCount)));
+    }
   }
 
   private void writeResult(

@@ -51,6 +51,10 @@ public record SampleResult(int groupCount, int rowCount, int itemLength) {
             .mapToObj(shop -> List.<Object>of(BigDecimal.valueOf(shop)))
             .map(key -> new WindowResult.Group(key, ResultStatus.EXACT, rows))
             .toList();
+    return encodeGroups(version, groups);
+  }
+
+  static ServedResult encodeGroups(long version, List<WindowResult.Group> groups) {
     List<byte[]> records =
         new ResultRecordCodec(PLAN)
             .encodeCandidate(
