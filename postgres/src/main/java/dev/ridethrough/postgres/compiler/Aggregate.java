@@ -49,11 +49,6 @@ record Aggregate(
           "cume_dist dense_rank first_value lag last_value lead nth_value ntile percent_rank rank row_number"
               .split(" "));
 
-  /** A sum of numbers without a fixed scale adds up groups of this many digits separately. */
-  private static final int PART_DIGITS = 30;
-
-  private static final BigInteger PART_BASE = BigInteger.TEN.pow(PART_DIGITS);
-
   /** The values of WITHIN GROUP are the last argument. */
   Term compileCall() {
     Term term =
@@ -93,7 +88,7 @@ record Aggregate(
         compilation.mayRepeatLongText = true;
         yield formatCall(type.createArrayType(), name, first.sql());
       }
-      case "sum" -> findSum(first, 2);
+      case "sum" -> findSum(first, NumericParts.VALUES);
       case "avg" -> findAverage(first);
       case "median" -> formatCall(FLOAT8, name, coerceTerm(first, FLOAT8).sql());
       case "mode" -> type.hasSortKey() ? null : formatCall(type, name, first.sql());
@@ -201,8 +196,8 @@ record Aggregate(
     };
   }
 
-  /** A number without a fixed scale may have {@code fractionPartCount} parts after the point. */
-  private @Nullable Term findSum(Term term, int fractionPartCount) {
+  /** A number without a fixed scale is added up in {@code parts}. */
+  private @Nullable Term findSum(Term term, NumericParts parts) {
     DataType type = term.type();
     if (type.equals(INTERVAL)) {
       List<Term> sums = new ArrayList<>();
@@ -224,7 +219,7 @@ record Aggregate(
                   each.getLong(2)));
     }
     if (type.equals(NUMERIC)) {
-      return compileSumOfParts(term, fractionPartCount);
+      return compileSumOfParts(term, parts);
     }
     if (type.equals(INT8)) {
       return formatCall(DataType.createNumeric(0), "sum", term.sql());
@@ -234,47 +229,29 @@ record Aggregate(
         : null;
   }
 
-  private Term compileSumOfParts(Term term, int fractionPartCount) {
-    int maxScale = fractionPartCount * PART_DIGITS;
-    DataType whole = DataType.createNumeric(0);
+  private Term compileSumOfParts(Term term, NumericParts parts) {
     List<Term> sums = new ArrayList<>();
-    for (int index = 0; index <= fractionPartCount; index++) {
-      int shift = index * PART_DIGITS;
-      Term part =
-          compilation.callJava(
-              List.of("part", shift, maxScale),
-              whole,
-              List.of(term),
-              each -> {
-                BigDecimal number = each.getNumber(0);
-                if (number.scale() > maxScale
-                    || number.precision() - number.scale() > Engine.MAX_PRECISION) {
-                  throw SqlState.NUMBER_OUT_OF_RANGE.createError(
-                      "a sum takes at most %d digits before and %d digits after the point",
-                      Engine.MAX_PRECISION, maxScale);
-                }
-                BigInteger digits = number.movePointRight(shift).toBigInteger();
-                return new BigDecimal(shift == 0 ? digits : digits.remainder(PART_BASE));
-              });
-      sums.add(formatCall(whole, "sum", part.sql()));
+    for (Term part : compilation.splitNumber(term, parts)) {
+      sums.add(
+          formatCall(part.type(), sums.size() < parts.getScaleIndex() ? "sum" : "max", part.sql()));
     }
-    sums.add(formatCall(INT4, "max", "CAST(split_part(" + term.sql() + ", ' ', 2) AS INTEGER)"));
-    return compilation.callJava(
-        "sum",
-        NUMERIC,
-        sums,
-        each ->
-            IntStream.rangeClosed(0, fractionPartCount)
-                .mapToObj(index -> each.getNumber(index).movePointLeft(index * PART_DIGITS))
-                .reduce(BigDecimal.ZERO, BigDecimal::add)
-                .setScale((int) each.getLong(fractionPartCount + 1)));
+    return compilation.callJava(parts, NUMERIC, sums, each -> parts.joinParts(each::getNumber));
+  }
+
+  /** Counts the values that are not NULL. A part of a number is faster to get than its sort key. */
+  private Term compileCount(Term term) {
+    Term value =
+        term.type().equals(NUMERIC)
+            ? compilation.splitNumber(term, NumericParts.VALUES).getLast()
+            : term;
+    return formatCall(INT8, "count", value.sql());
   }
 
   private @Nullable Term findAverage(Term term) {
     if (term.type().isFloat()) {
       return formatCall(FLOAT8, "avg", term.sql());
     }
-    Term sum = findSum(term, 2);
+    Term sum = findSum(term, NumericParts.VALUES);
     return sum == null
         ? null
         : FunctionTable.FUNCTIONS.compileCall(
@@ -282,7 +259,7 @@ record Aggregate(
             "/",
             List.of(
                 sum.type().isInteger() ? coerceTerm(sum, NUMERIC) : sum,
-                formatCall(INT8, "count", term.sql())));
+                compileCount(term)));
   }
 
   private @Nullable Term findVariance(Term term) {
@@ -298,9 +275,9 @@ record Aggregate(
         call.name(),
         NUMERIC,
         List.of(
-            formatCall(INT8, "count", term.sql()),
-            Objects.requireNonNull(findSum(number, 2)),
-            Objects.requireNonNull(findSum(square, 4))),
+            compileCount(term),
+            Objects.requireNonNull(findSum(number, NumericParts.VALUES)),
+            Objects.requireNonNull(findSum(square, NumericParts.SQUARES))),
         each ->
             Numerics.computeVariance(
                 each.getLong(0),

@@ -49,8 +49,19 @@ final class Comparisons {
               text.startsWith("-") ? Long.MIN_VALUE : Long.MAX_VALUE, left.type()));
     }
     List<Term> operands = casts.alignTerms(List.of(left, right), "the operator " + operator + ":");
+    // Without a constant, the engine may use the comparison as the key of a join.
+    boolean isInlined =
+        OPERATORS.contains(operator)
+            && operands.stream().anyMatch(each -> each.constant() != null)
+            && operands.stream().anyMatch(each -> compilation.findInlinableCall(each) != null);
     Term result =
-        formatComparison(operands.getFirst(), operator, operands.getLast().formatSortKey());
+        isInlined
+            ? compilation.callJava(
+                operator,
+                BOOL,
+                operands,
+                each -> testOrder(operator, each.getValue(0), each.getValue(1)))
+            : formatComparison(operands.getFirst(), operator, operands.getLast().formatSortKey());
     if (right.constant() != null) {
       addRestriction(result, new Restriction(left, operator, operands.subList(1, 2)));
     } else if (left.constant() != null) {
@@ -214,6 +225,11 @@ final class Comparisons {
     return new Term("(" + left.formatSortKey() + " " + operator + " " + rightSql + ")", BOOL);
   }
 
+  private static boolean testOrder(String operator, Object left, Object right) {
+    int order = compareValues(left, right);
+    return operator.indexOf(order < 0 ? '<' : order > 0 ? '>' : '=') >= 0;
+  }
+
   private static @Nullable Boolean testElements(
       @Nullable Object value, String operator, boolean isAll, List<?> elements) {
     boolean hasNull = false;
@@ -222,8 +238,7 @@ final class Comparisons {
         hasNull = true;
         continue;
       }
-      int order = compareValues(value, element);
-      if (operator.contains(order < 0 ? "<" : order > 0 ? ">" : "=") != isAll) {
+      if (testOrder(operator, value, element) != isAll) {
         return !isAll;
       }
     }

@@ -1,4 +1,7 @@
 package dev.ridethrough.postgres.compiler;
+import java.util.function.Function;
+import java.util.BitSet;
+import java.math.BigDecimal;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.postgres.engine.Catalog;
@@ -33,9 +36,6 @@ final class Compilation {
 
   private static final long MAX_TOTAL_SQL_LENGTH = 16 << 20;
 
-  /** Equal calls must have equal SQL, so that the engine finds them in GROUP BY. */
-  private record CallKey(Object identity, DataType resultType, List<Object> arguments) {}
-
   final StatementContext context;
   final ZoneId zone;
   final List<Parameter> parameters;
@@ -50,7 +50,11 @@ final class Compilation {
 
   private final List<QueryPlan.Scan> scans = new ArrayList<>();
   private final List<ScalarFunction.Implementation> functions = new ArrayList<>();
-  private final Map<CallKey, Integer> numbersByCall = new HashMap<>();
+
+  /** Equal calls must have equal SQL, so that the engine finds them in GROUP BY. */
+  private final Map<List<Object>, Integer> numbersByCall = new HashMap<>();
+
+  private final Map<String, JavaCall> inlinableCallsBySql = new HashMap<>();
   private final Map<String, String> namesByAlias = new HashMap<>();
   private int catalogScanNumber;
   private long totalSqlLength;
@@ -69,14 +73,14 @@ final class Compilation {
   }
 
   /** Returns the argument with which the engine reads the scan. */
-  int addScan(List<Column> columns, Supplier<RowCursor> opener) {
+  int addScan(List<Column> columns, Function<BitSet, RowCursor> opener) {
     scans.add(new QueryPlan.Scan(columns, opener));
     return scans.size();
   }
 
   int getCatalogScanNumber() {
     if (catalogScanNumber == 0) {
-      catalogScanNumber = addScan(Catalog.DESCRIPTION_COLUMNS, context.catalog()::describeColumns);
+      catalogScanNumber = addScan(Catalog.DESCRIPTION_COLUMNS, _ -> context.catalog().describeColumns());
     }
     return catalogScanNumber;
   }
@@ -92,59 +96,59 @@ final class Compilation {
 
   /** The result is NULL if an argument is. Functions of equal {@code identity} must be equal. */
   Term callJava(Object identity, DataType resultType, List<Term> arguments, JavaFunction function) {
-    return callJavaWithNulls(
-        identity,
-        resultType,
-        arguments,
-        values -> {
-          for (int index = 0; index < values.countValues(); index++) {
-            if (values.findValue(index) == null) {
-              return null;
-            }
-          }
-          return function.computeValue(values);
-        });
+    return compileCall(JavaCall.createCall(this, identity, arguments, true, function), resultType);
   }
 
-  /** Returns a constant if all arguments are, unless the call fails: it may never be reached. */
   Term callJavaWithNulls(
       Object identity, DataType resultType, List<Term> arguments, JavaFunction function) {
-    @Nullable Object[] constants = arguments.stream().map(Term::findValue).toArray();
-    int[] variableIndexes =
-        IntStream.range(0, arguments.size())
-            .filter(index -> arguments.get(index).constant() == null)
-            .toArray();
-    if (variableIndexes.length == 0) {
+    return compileCall(JavaCall.createCall(this, identity, arguments, false, function), resultType);
+  }
+
+  /** Returns the call that computes {@code term}, if another call may include it. */
+  @Nullable JavaCall findInlinableCall(Term term) {
+    return term.type().hasSortKey() ? inlinableCallsBySql.get(term.sql()) : null;
+  }
+
+  /** Returns a constant if the call has no input, unless it fails: it may never be reached. */
+  private Term compileCall(JavaCall call, DataType resultType) {
+    if (call.inputs().isEmpty()) {
       try {
-        return Term.createConstant(computeValue(function, constants), resultType);
+        return Term.createConstant(computeValue(call, new Object[0]), resultType);
       } catch (PostgresException _) {
         // The engine repeats the call if a row needs it.
       }
     }
-    List<Term> variables = IntStream.of(variableIndexes).mapToObj(arguments::get).toList();
-    DataType[] types = variables.stream().map(Term::type).toArray(DataType[]::new);
-    CallKey key =
-        new CallKey(
-            identity,
-            resultType,
-            arguments.stream()
-                .<Object>map(each -> each.constant() == null ? each.type() : each.sql())
-                .toList());
-    if (numbersByCall.putIfAbsent(key, functions.size() + 1) == null) {
-      functions.add(
-          engineValues -> {
-            @Nullable Object[] values = constants.clone();
-            for (int index = 0; index < types.length; index++) {
-              values[variableIndexes[index]] =
-                  engineValues[index] instanceof Object value
-                      ? EngineValues.decodeValue(value, types[index])
-                      : null;
-            }
-            Object result = computeValue(function, values);
-            return result == null ? null : EngineValues.encodeResult(result, resultType);
-          });
+    int number = addFunction(call, resultType, result -> EngineValues.encodeResult(result, resultType));
+    String name =
+        ScalarFunction.formatName(
+            EngineValues.chooseValueType(resultType),
+            resultType.isFixedNumeric() ? resultType.scale() : 0);
+    Term term = formatCall(name + "(" + number, resultType, call.inputs());
+    if (resultType.hasSortKey() && !resultType.isArray()) {
+      inlinableCallsBySql.put(term.sql(), call);
     }
-    return formatCall(Objects.requireNonNull(numbersByCall.get(key)), resultType, variables);
+    return term;
+  }
+
+  /** Returns a term for each of the {@code parts} of {@code number}. */
+  List<Term> splitNumber(Term number, NumericParts parts) {
+    JavaCall call = JavaCall.fromArgument(this, number);
+    int functionNumber = addFunction(call, parts, value -> parts.splitNumber((BigDecimal) value));
+    return IntStream.rangeClosed(0, parts.getScaleIndex())
+        .mapToObj(index -> ScalarFunction.PART_NAME + "(" + functionNumber + ", " + index)
+        .map(start -> formatCall(start, DataType.createNumeric(0), call.inputs()))
+        .toList();
+  }
+
+  /** Returns the function's number. {@code encoding} identifies {@code encoder}. */
+  private int addFunction(JavaCall call, Object encoding, UnaryOperator<Object> encoder) {
+    return numbersByCall.computeIfAbsent(
+        List.of(call.identity(), encoding),
+        _ -> {
+          functions.add(
+              values -> computeValue(call, values) instanceof Object result ? encoder.apply(result) : null);
+          return functions.size();
+        });
   }
 
   /** Runs {@code work}, and gives Java's errors of range their SQLSTATE. */
@@ -167,13 +171,12 @@ final class Compilation {
     for (Relation.Output output : relation.outputs()) {
       Term term = output.term();
       DataType type = term.type();
-      ValueType valueType = EngineValues.chooseValueType(type);
       if (mayRepeatLongText && (type.base().isText() || type.isArray())) {
         term =
             callJava(
                 "identity", type, List.of(new Term(term.sql(), type)), each -> each.getValue(0));
       }
-      sql.add(type.isFixedNumeric() ? term.sql() : EngineValues.formatExport(term, valueType));
+      sql.add(EngineValues.formatExport(term));
       fields.add(new Field(output.name(), type.getWireType()));
       decoders.add(
           value -> Conversions.convertToWire(EngineValues.decodeValue(value, type), type.base()));
@@ -195,26 +198,15 @@ final class Compilation {
         : null;
   }
 
-  private @Nullable Object computeValue(JavaFunction function, @Nullable Object[] values) {
+  private static @Nullable Object computeValue(JavaCall call, @Nullable Object[] inputValues) {
     return Compilation.<@Nullable Object>translateErrors(
-        () -> function.computeValue(new Arguments(this, values)));
+        () -> call.evaluator().computeValue(inputValues, 0));
   }
 
-  private static Term formatCall(int number, DataType resultType, List<Term> variables) {
-    List<ValueType> valueTypes =
-        variables.stream()
-            .map(each -> EngineValues.chooseValueType(each.type()))
-            .distinct()
-            .toList();
-    ValueType argumentType = valueTypes.size() == 1 ? valueTypes.getFirst() : ValueType.VARCHAR;
-    StringJoiner call =
-        new StringJoiner(
-            ", ",
-            ScalarFunction.formatName(argumentType, EngineValues.chooseResultType(resultType))
-                + "(",
-            ")");
-    call.add(Integer.toString(number));
-    variables.forEach(each -> call.add(EngineValues.formatExport(each, argumentType)));
+  /** {@code start} is the SQL of the call before its inputs. */
+  private static Term formatCall(String start, DataType resultType, List<Term> inputs) {
+    StringJoiner call = new StringJoiner(", ", "", ")").add(start);
+    inputs.forEach(each -> call.add(EngineValues.formatExport(each)));
     return new Term(EngineValues.formatImport(call.toString(), resultType), resultType);
   }
 }

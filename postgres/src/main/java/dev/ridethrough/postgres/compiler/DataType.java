@@ -1,4 +1,5 @@
 package dev.ridethrough.postgres.compiler;
+import dev.ridethrough.postgres.engine.ScalarFunction;
 
 import dev.ridethrough.postgres.type.PostgresType;
 import dev.ridethrough.postgres.type.SqlState;
@@ -14,7 +15,7 @@ public record DataType(PostgresType base, int scale, boolean isArray) {
   static final int VARIABLE_SCALE = -1;
 
   /** A larger scale would leave the engine's decimals too few digits before the point. */
-  static final int MAX_FIXED_SCALE = 18;
+  static final int MAX_FIXED_SCALE = ScalarFunction.MAX_RESULT_SCALE;
 
   static final DataType BOOL = fromBase(PostgresType.BOOL);
   static final DataType INT2 = fromBase(PostgresType.INT2);

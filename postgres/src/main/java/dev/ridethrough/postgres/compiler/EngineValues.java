@@ -68,15 +68,19 @@ final class EngineValues {
     return switch (formatType(type)) {
       case "BOOLEAN", "SMALLINT", "INTEGER", "BIGINT" -> ValueType.BIGINT;
       case "DOUBLE" -> ValueType.DOUBLE;
-      default -> ValueType.VARCHAR;
+      default -> type.isFixedNumeric() ? ValueType.DECIMAL : ValueType.VARCHAR;
     };
   }
 
   /** Returns SQL for the input of {@link #decodeValue}. An array becomes JSON. */
-  static String formatExport(Term term, ValueType valueType) {
-    return term.type().isArray()
-        ? formatLimit("CAST(to_json(CAST(" + term.sql() + " AS VARCHAR[])) AS VARCHAR)")
-        : "CAST(" + term.sql() + " AS " + valueType + ")";
+  static String formatExport(Term term) {
+    DataType type = term.type();
+    if (type.isArray()) {
+      return formatLimit("CAST(to_json(CAST(" + term.sql() + " AS VARCHAR[])) AS VARCHAR)");
+    }
+    return type.isFixedNumeric()
+        ? formatCast(term.sql(), type)
+        : "CAST(" + term.sql() + " AS " + chooseValueType(type) + ")";
   }
 
   /** Cuts a text that is too long for the heap, so that {@link Texts#checkLength} refuses it. */
@@ -84,20 +88,8 @@ final class EngineValues {
     return "left(" + sql + ", " + (Texts.MAX_LENGTH + 1) + ")";
   }
 
-  /** The engine takes about 15 microseconds to parse a wide decimal, so it gets the digits. */
-  static ValueType chooseResultType(DataType type) {
-    return type.isFixedNumeric() ? ValueType.HUGEINT : chooseValueType(type);
-  }
-
   /** {@code sql} has the output of {@link #encodeResult}. */
   static String formatImport(String sql, DataType type) {
-    if (type.isFixedNumeric() && type.scale() > 0) {
-      return formatCast(
-          formatCast(sql, DataType.createNumeric(0))
-              + " * "
-              + BigDecimal.valueOf(1, type.scale()).toPlainString(),
-          type);
-    }
     return formatCast(type.isArray() ? "from_json(" + sql + ", '[\"VARCHAR\"]')" : sql, type);
   }
 
@@ -110,7 +102,7 @@ final class EngineValues {
       throw SqlState.NUMBER_OUT_OF_RANGE.createError(
           "a numeric with over %d digits is not supported here", Engine.MAX_PRECISION);
     }
-    return number.unscaledValue();
+    return number;
   }
 
   private static Object encodeValue(Object value, DataType type) {
@@ -131,6 +123,9 @@ final class EngineValues {
   }
 
   static Object decodeValue(Object value, DataType type) {
+    if (value instanceof BigDecimal unscaled) {
+      return type.scale() == 0 ? unscaled : unscaled.scaleByPowerOfTen(-type.scale());
+    }
     if (!(value instanceof String text)) {
       return type.base() == PostgresType.BOOL ? !value.equals(0L) : value;
     }

@@ -1,4 +1,5 @@
 package dev.ridethrough.postgres.compiler;
+import java.util.BitSet;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.postgres.engine.Catalog;
@@ -124,7 +125,7 @@ final class ResultScan {
     return hasPendingWindows;
   }
 
-  private RowCursor openCursor() {
+  private RowCursor openCursor(BitSet columnIndexes) {
     RowSelection selection =
         new RowSelection(
             fromEndMillis, toEndMillis, table.isLatestOnly(), new KeyFilter(valuesByKeyIndex));
@@ -133,6 +134,7 @@ final class ResultScan {
     hasPendingWindows |= catalog.hasPendingWindows(table, selection);
     RowCursor rows =
         catalog.openScan(table, selection, compilation.context.cancellation()::checkCancellation);
+    rows.selectColumns(columnIndexes);
     return () -> {
       @Nullable Object[] row = rows.readRow();
       hasReadInexactRow |= row != null && !"exact".equals(row[layout.getStatusIndex()]);

@@ -29,13 +29,13 @@ final class ChunkRows {
   }
 
   private final DuckDBChunkedResult result;
-  private final DuckDBReadableVector[] vectors;
+  private final VectorReader[] vectors;
   private long rowCount;
   private long nextRowIndex;
 
   /** Starts {@code statement}. The result is closed with its connection. */
   ChunkRows(PreparedStatement statement, int columnCount) throws SQLException {
-    vectors = new DuckDBReadableVector[columnCount];
+    vectors = new VectorReader[columnCount];
     result = statement.unwrap(DuckDBPreparedStatement.class).query();
   }
 
@@ -47,25 +47,17 @@ final class ChunkRows {
         return null;
       }
       DuckDBDataChunkReader chunk = result.chunk();
-      Arrays.setAll(vectors, chunk::vector);
+      Arrays.setAll(vectors, index -> new VectorReader(chunk.vector(index)));
       rowCount = chunk.rowCount();
       nextRowIndex = 0;
     }
     @Nullable Object[] row = new Object[vectors.length];
     for (int index = 0; index < row.length; index++) {
-      row[index] = vectors[index].isNull(nextRowIndex) ? null : readValue(vectors[index]);
+      vectors[index].advanceRow();
+      row[index] = vectors[index].getValue();
     }
     nextRowIndex++;
     return row;
-  }
-
-  private Object readValue(DuckDBReadableVector vector) {
-    return switch (vector.getType()) {
-      case BIGINT -> vector.getLong(nextRowIndex);
-      case DOUBLE -> vector.getDouble(nextRowIndex);
-      case DECIMAL -> vector.getBigDecimal(nextRowIndex);
-      default -> vector.getString(nextRowIndex);
-    };
   }
 
   private void checkError() throws SQLException {

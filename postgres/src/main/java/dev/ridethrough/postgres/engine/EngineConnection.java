@@ -1,4 +1,6 @@
 package dev.ridethrough.postgres.engine;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.ridethrough.postgres.type.PostgresException;
 import java.sql.Connection;
@@ -22,6 +24,8 @@ final class EngineConnection implements AutoCloseable {
   private static final ScopedValue<EngineConnection> CURRENT = ScopedValue.newInstance();
 
   private static final String FUNCTION_FAILURE_MESSAGE = Engine.NAME_PREFIX + "function_failure";
+
+  final Map<Long, PartFunction.Chunk> partChunksByNumber = new HashMap<>();
 
   private final QueryPlan plan;
   private final long[] textLengths;

@@ -1,4 +1,6 @@
 package dev.ridethrough.postgres.engine;
+import java.util.function.Function;
+import java.util.BitSet;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.postgres.type.Field;
@@ -24,6 +26,6 @@ public record QueryPlan(
     List<ScalarFunction.Implementation> functions,
     Map<String, String> namesByAlias,
     Supplier<@Nullable String> warningCheck) {
-  /** The engine may open it several times. */
-  public record Scan(List<Column> columns, Supplier<RowCursor> opener) {}
+  /** The engine may open it several times, with the indexes of the columns that it reads. */
+  public record Scan(List<Column> columns, Function<BitSet, RowCursor> opener) {}
 }

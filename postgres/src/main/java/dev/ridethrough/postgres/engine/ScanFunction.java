@@ -1,4 +1,6 @@
 package dev.ridethrough.postgres.engine;
+import java.util.stream.IntStream;
+import java.util.BitSet;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
@@ -85,7 +87,9 @@ final class ScanFunction
 
   private static int fillChunk(Scan scan, State state, DuckDBDataChunkWriter output) {
     if (state.cursor == null) {
-      state.cursor = scan.opener().get();
+      BitSet columnIndexes = new BitSet();
+      IntStream.of(state.columnIndexes).filter(index -> index >= 0).forEach(columnIndexes::set);
+      state.cursor = scan.opener().apply(columnIndexes);
     }
     @Nullable Object[][] rows = new Object[(int) output.capacity()][];
     int rowCount = 0;
@@ -127,10 +131,16 @@ final class ScanFunction
       vector.setStrings(0, texts);
       return;
     }
+    VectorMemory memory = VectorMemory.fromWritable(vector);
     for (int index = 0; index < rowCount; index++) {
       Object value = rows[index][columnIndex];
       if (value instanceof Instant instant) {
         vector.setLong(index, Timestamps.convertToMicros(instant));
+      } else if (value instanceof BigDecimal number
+          && column.type().kind() == ColumnType.Kind.DECIMAL
+          && number.scale() == column.type().scale()
+          && number.precision() <= Engine.MAX_PRECISION) {
+        memory.writeUnscaled(index, number);
       } else if (value instanceof Number number) {
         setNumber(vector, index, column, number);
       } else if (value instanceof Boolean flag) {

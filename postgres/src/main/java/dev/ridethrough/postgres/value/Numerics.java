@@ -21,6 +21,8 @@ public final class Numerics {
   /** PostgreSQL stores groups of this many digits, on which the scale of a quotient depends. */
   private static final int GROUP_DIGITS = 4;
 
+  private static final int GROUP_BASE = 10_000;
+
   private Numerics() {}
 
   /** Returns {@code number} with a scale that is not negative, unless it has too many digits. */
@@ -43,8 +45,7 @@ public final class Numerics {
     if (computeFirstGroup(dividend) <= computeFirstGroup(divisor)) {
       weight--;
     }
-    return dividend.divide(
-        divisor, chooseScale(weight * GROUP_DIGITS, dividend, divisor), RoundingMode.HALF_UP);
+    return LongQuotients.divideNumbers(dividend, divisor, chooseScale(weight * GROUP_DIGITS, dividend, divisor));
   }
 
   public static BigDecimal computeRemainder(BigDecimal dividend, BigDecimal divisor) {
@@ -145,6 +146,13 @@ public final class Numerics {
   }
 
   private static int computeFirstGroup(BigDecimal number) {
+    if (number.scale() == 0 && number.precision() <= LongQuotients.MAX_LONG_DIGITS) {
+      long group = LongQuotients.extractDigits(number);
+      while (group >= GROUP_BASE) {
+        group /= GROUP_BASE;
+      }
+      return (int) group;
+    }
     return number.abs().movePointLeft(GROUP_DIGITS * computeGroupWeight(number)).intValue();
   }
 

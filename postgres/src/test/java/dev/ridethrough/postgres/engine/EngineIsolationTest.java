@@ -55,7 +55,7 @@ class EngineIsolationTest {
   void hidesScanFromOtherConnections(@TempDir Path directory) throws IOException, SQLException {
     Engine engine = Engine.openEngine(directory, 64 << 20, 1);
     QueryPlan.Scan scan =
-        new QueryPlan.Scan(Catalog.DESCRIPTION_COLUMNS, () -> RowCursor.fromRows(List.of()));
+        new QueryPlan.Scan(Catalog.DESCRIPTION_COLUMNS, _ -> RowCursor.fromRows(List.of()));
     try (Connection _ = engine.root();
         EngineQuery owner = openFirstScan(engine, List.of(scan))) {
       assertThatThrownBy(() -> openFirstScan(engine, List.of()))

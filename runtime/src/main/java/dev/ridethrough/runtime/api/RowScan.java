@@ -1,4 +1,5 @@
 package dev.ridethrough.runtime.api;
+import java.util.BitSet;
 
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServedResult;
@@ -21,6 +22,7 @@ public final class RowScan implements RowCursor {
   private final Queue<ServedResult> versions = new ArrayDeque<>();
   private RowCursor rows = RowCursor.fromRows(List.of());
   private long nextEndMillis;
+  private @Nullable BitSet columnIndexes;
 
   /**
    * Reads the first page, so that a gateway that is not current fails before any output.
@@ -62,7 +64,15 @@ public final class RowScan implements RowCursor {
       }
       rows =
           decoder.openRows(layout, version, source.createRecordSource(version), selection.keys());
+      if (columnIndexes != null) {
+        rows.selectColumns(columnIndexes);
+      }
     }
+  }
+
+  @Override
+  public void selectColumns(BitSet indexes) {
+    columnIndexes = indexes;
   }
 
   private void addPage(ResultSource.Page page) {

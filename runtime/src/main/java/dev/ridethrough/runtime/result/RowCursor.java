@@ -1,4 +1,5 @@
 package dev.ridethrough.runtime.result;
+import java.util.BitSet;
 
 import java.util.Iterator;
 import java.util.List;
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public interface RowCursor extends AutoCloseable {
   /** Returns the next row's values, which the caller may keep, or null after the last row. */
   @Nullable Object @Nullable [] readRow();
+
+  /** Allows the cursor to leave the other columns NULL in later rows. */
+  default void selectColumns(BitSet columnIndexes) {}
 
   @Override
   default void close() {}

@@ -1,4 +1,5 @@
 package dev.ridethrough.runtime.result;
+import java.util.BitSet;
 import dev.ridethrough.core.result.codec.GroupCursor;
 
 import dev.ridethrough.core.result.ResultStatus;
@@ -30,6 +31,7 @@ public final class VersionRows implements RowCursor {
   private final @Nullable Object[] windowRow;
   private PayloadReader reader;
   private GroupCursor group = new GroupCursor();
+  private BitSet columnIndexes = new BitSet();
   private boolean isWindowRowPending;
 
   /** {@code index} is optional, and only saves time. */
@@ -46,6 +48,7 @@ public final class VersionRows implements RowCursor {
     this.index = index;
     this.reader = new PayloadReader(result, recordSource, null);
     this.windowRow = createWindowRow(layout, result);
+    columnIndexes.set(0, windowRow.length);
     this.isWindowRowPending = result.version().status() == ResultStatus.UNAVAILABLE;
   }
 
@@ -86,6 +89,11 @@ public final class VersionRows implements RowCursor {
     return row;
   }
 
+  @Override
+  public void selectColumns(BitSet indexes) {
+    columnIndexes = indexes;
+  }
+
   /** Returns false if no further block can match. Moves only at the start of a block. */
   private boolean seekMatchingBlock() {
     if (index == null || !KeyRangeIndex.isAtBlockEnd(reader)) {
@@ -101,7 +109,8 @@ public final class VersionRows implements RowCursor {
   private @Nullable Object[] createGroupRow() {
     @Nullable Object[] row = windowRow.clone();
     for (int keyIndex = 0; keyIndex < layout.keyCount(); keyIndex++) {
-      row[RowLayout.FIRST_KEY_INDEX + keyIndex] = group.getKey().decodeValue(keyIndex);
+      if (columnIndexes.get(RowLayout.FIRST_KEY_INDEX + keyIndex)) {
+      row[RowLayout.FIRST_KEY_INDEX + keyIndex] = group.getKey().decodeValue(keyIndex);}
     }
     row[layout.getStatusIndex()] = STATUS_NAMES.get(group.getStatus().ordinal());
     return row;
@@ -110,7 +119,8 @@ public final class VersionRows implements RowCursor {
   private void copyValues(GroupCursor source, @Nullable Object[] row) {
     int firstIndex = RowLayout.FIRST_KEY_INDEX + layout.keyCount();
     for (int valueIndex = 0; valueIndex < layout.rowColumnCount(); valueIndex++) {
-      row[firstIndex + valueIndex] = source.getRowValues().decodeValue(valueIndex);
+      if (columnIndexes.get(firstIndex + valueIndex)) {
+      row[firstIndex + valueIndex] = source.getRowValues().decodeValue(valueIndex);}
     }
     if (source.getRowBounds().isEmpty()) {
       return;
