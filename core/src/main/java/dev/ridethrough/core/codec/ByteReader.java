@@ -101,14 +101,18 @@ public final class ByteReader {
 
   public long readVarLong() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int nextByte = readByte();
+    // A local index keeps each byte from waiting for the store of the previous position.
+    int index = position;
+    for (int shift = 0; shift < Long.SIZE && index < endIndex; shift += 7) {
+      byte nextByte = buffer[index++];
       value |= (long) (nextByte & 0x7F) << shift;
-      if (nextByte < 0x80) {
+      if (nextByte >= 0) {
+        position = index;
         return value;
       }
     }
-    throw new FormatException("varint before position=%d exceeds 10 bytes".formatted(position));
+    throw new FormatException(
+        "varint at position=%d exceeds 10 bytes or length=%d".formatted(position, endIndex));
   }
 
   public long readSignedVarLong() {
