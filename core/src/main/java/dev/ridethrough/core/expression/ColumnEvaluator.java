@@ -61,6 +61,11 @@ public record ColumnEvaluator(
     if (operands.stream().anyMatch(operand -> operand.type().kind() == Kind.VARCHAR)) {
       return evaluateRows(call);
     }
+    if (InList.fromCall(call) instanceof InList list) {
+      return list.type().kind() == Kind.VARCHAR || list.type().scale() > LongColumn.MAX_SCALE
+          ? evaluateRows(call)
+          : list.testColumn(evaluateAs(list.value(), list.type()), rowCount);
+    }
     return switch (call.operator()) {
       case AND, OR -> evaluateConnective(call);
       case CASE, COALESCE -> evaluateAlternatives(call);

@@ -73,7 +73,12 @@ public final class ExpressionCompiler<R> {
     }
     return switch (call.operator()) {
       case AND -> row -> evaluateConnective(operands, false, row);
-      case OR -> row -> evaluateConnective(operands, true, row);
+      case OR -> {
+        CompiledExpression<R> connective = row -> evaluateConnective(operands, true, row);
+        yield InList.fromCall(call) instanceof InList list
+            ? list.compileTest(compileExpression(list.value()), connective)
+            : connective;
+      }
       case CASE -> row -> evaluateCase(operands, 0, row);
       case LOOKUP -> compileLookup(Objects.requireNonNull(Lookup.fromExpression(call)));
       case COALESCE -> row -> evaluateCoalesce(operands, row);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 public record LongColumn(long[] values, BitSet nullRows, BitSet unresolvedRows) {
   /** Beyond this scale, no value that a query computes fits a long. */
-  private static final int MAX_SCALE = 36;
+  static final int MAX_SCALE = 36;
 
   public LongColumn(long[] values) {
     this(values, new BitSet(), new BitSet());

@@ -62,6 +62,49 @@ class ColumnEvaluatorTest {
     assertThat(resolvedCount).isGreaterThan(10_000 * ROW_COUNT / 2);
   }
 
+  /** With the operands of each equality exchanged, the OR is evaluated term by term. */
+  @Test
+  void evaluatesInListLikeItsEqualities() {
+    for (int trial = 0; trial < 3_000; trial++) {
+      List<ColumnVector> columns = TYPES.stream().map(this::generateColumn).toList();
+      boolean isDouble = random.nextInt(3) == 0;
+      Expression value = generateNumber(random.nextInt(2), isDouble);
+      List<Expression> equalities = new ArrayList<>();
+      List<Expression> exchanged = new ArrayList<>();
+      for (int count = random.nextInt(1, 60); count > 0; count--) {
+        Expression literal = generateLiteral(isDouble);
+        equalities.add(createCall(Operator.EQUAL, BOOLEAN, value, literal));
+        exchanged.add(createCall(Operator.EQUAL, BOOLEAN, literal, value));
+      }
+      Expression.Call list = new Expression.Call(Operator.OR, equalities, BOOLEAN);
+      var mode = ExpressionCompiler.ErrorMode.RETURN_NULL;
+      var rows = VectorEvaluator.compileRows(list, mode);
+      var expectedRows =
+          VectorEvaluator.compileRows(new Expression.Call(Operator.OR, exchanged, BOOLEAN), mode);
+      VectorEvaluator.Cursor cursor = new VectorEvaluator.Cursor(columns::get);
+
+      ColumnVector vector =
+          new VectorEvaluator(list)
+              .computeVector(
+                  columns::get,
+                  ROW_COUNT,
+                  new BitSet(),
+                  row -> {
+                    cursor.row = row;
+                    return rows.evaluateRow(cursor);
+                  });
+
+      assertThat(InList.fromCall(list)).isNotNull();
+      for (cursor.row = 0; cursor.row < ROW_COUNT; cursor.row++) {
+        Object expected = expectedRows.evaluateRow(cursor);
+        assertThat(rows.evaluateRow(cursor)).as("trial=%d", trial).isEqualTo(expected);
+        assertThat(vector.getValue(cursor.row))
+            .as("trial=%d", trial)
+            .isEqualTo(expected == null ? null : Values.encodeLong(expected, BOOLEAN));
+      }
+    }
+  }
+
   @Test
   void splitsEveryDoubleIntoExactTerms() {
     for (int trial = 0; trial < 20_000; trial++) {
@@ -165,6 +208,17 @@ class ColumnEvaluatorTest {
               left,
               right);
     };
+  }
+
+  private Expression generateLiteral(boolean isDouble) {
+    int scale = isDouble ? 1 : chooseElement(List.of(0, 0, 2, 5));
+    long unscaledValue = random.nextInt(20) == 0 ? Long.MAX_VALUE : 5 * random.nextInt(-20, 20);
+    BigDecimal number = BigDecimal.valueOf(unscaledValue, scale);
+    return new Expression.Literal(
+        random.nextInt(80) == 0
+            ? null
+            : (isDouble ? Values.fromDouble(number.doubleValue()) : number).toString(),
+        isDouble ? DOUBLE : createDecimal(scale));
   }
 
   private Expression generateCondition(int depth) {
