@@ -35,15 +35,7 @@ spec:
         {{ $.Values.zoneLabel }}: {{ $zone | quote }}
       # A worker hands over its partitions for up to 60 s.
       terminationGracePeriodSeconds: 70
-      automountServiceAccountToken: false
-      # A node would take the variables of a service named ridethrough for options.
-      enableServiceLinks: false
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 10001
-        fsGroup: 10001
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: {type: RuntimeDefault}
+      {{- include "ridethrough.podSecurity" $ | nindent 6 }}
       containers:
         - name: {{ $role }}
           image: {{ required "image must name an image built from docker/Dockerfile" $.Values.image | quote }}
@@ -89,22 +81,14 @@ spec:
             timeoutSeconds: 7
           resources:
             {{- toYaml $values.resources | nindent 12 }}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
+          {{- include "ridethrough.containerSecurity" $ | nindent 10 }}
           volumeMounts:
             - {name: credentials, mountPath: /secrets, readOnly: true}
             - {name: temporary, mountPath: /tmp}
             {{- if ne $role "worker" }}
             - {name: data, mountPath: /data}
             {{- end }}
-      volumes:
-        - name: credentials
-          secret:
-            secretName: {{ required "credentialsSecret must name a Secret with the credentials directory" $.Values.credentialsSecret | quote }}
-            defaultMode: 0440
-        - {name: temporary, emptyDir: {}}
+      {{- include "ridethrough.volumes" $ | nindent 6 }}
   {{- if ne $role "worker" }}
   volumeClaimTemplates:
     - metadata: {name: data}

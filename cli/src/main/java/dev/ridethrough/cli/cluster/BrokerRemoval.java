@@ -65,7 +65,7 @@ final class BrokerRemoval {
     }
     try {
       ClientOptions options =
-          ClusterWarmUp.loadCredentials(cluster.settings())
+          ClusterWarmUp.loadCredentials(cluster.settings().credentialsDir())
               .createClientOptions(localUrls.isEmpty() ? otherUrls : localUrls);
       return new RidethroughClient(options.setRetryTimeout(RETRY_TIMEOUT));
     } catch (IOException | IllegalArgumentException cause) {

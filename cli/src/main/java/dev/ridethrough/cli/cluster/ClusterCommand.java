@@ -117,8 +117,36 @@ public final class ClusterCommand {
       throw new ConfigurationException("run `cluster warm-up` on a machine that has a gateway");
     }
     new ClusterLauncher(directory).awaitReady(cluster.nodes());
+    printWarmUpOutcome(ClusterWarmUp.warmUpCluster(cluster));
+  }
+
+  @Command(
+      name = "warm-up-remote",
+      description = "Like warm-up, for nodes that `cluster` did not start, such as pods.")
+  void warmUpRemoteCluster(
+      @Parameters(paramLabel = "URL", description = "A gateway.") URI gatewayUrl,
+      @Option(
+              names = "--credentials",
+              paramLabel = "DIR",
+              description = "Directory from `credentials create`.")
+          @Nullable String credentialsDirectory,
+      @Option(
+              names = "--nodes",
+              paramLabel = "N",
+              defaultValue = "0",
+              description = "Waits for up to 2 minutes until N gateways and workers are active.")
+          int nodeCount)
+      throws InterruptedException {
+    if (gatewayUrl.getHost() == null || !String.valueOf(gatewayUrl.getScheme()).matches("https?")) {
+      throw new ConfigurationException(
+          "URL=%s must be like https://HOST:PORT".formatted(gatewayUrl));
+    }
+    printWarmUpOutcome(ClusterWarmUp.warmUpCluster(gatewayUrl, credentialsDirectory, nodeCount));
+  }
+
+  private static void printWarmUpOutcome(boolean hasRun) {
     System.out.println(
-        ClusterWarmUp.warmUpCluster(cluster)
+        hasRun
             ? "The cluster is warmed up."
             : "Skipped the warm-up, because the cluster has a job or has no worker.");
   }

@@ -28,6 +28,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -37,6 +39,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class ClusterWarmUp {
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(35);
+  private static final Duration NODE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -74,9 +77,20 @@ final class ClusterWarmUp {
    */
   static boolean warmUpCluster(ClusterDescriptor cluster) throws InterruptedException {
     URI gatewayUrl = URI.create(cluster.listNodes(NodeRole.GATEWAY).getFirst().url());
+    return warmUpCluster(gatewayUrl, cluster.settings().credentialsDir(), 0);
+  }
+
+  /**
+   * First waits until the gateway answers, and {@code nodeCount} gateways and workers are active.
+   */
+  static boolean warmUpCluster(URI gatewayUrl, @Nullable String credentialsDirectory, int nodeCount)
+      throws InterruptedException {
     try {
-      ClusterWarmUp warmUp = new ClusterWarmUp(loadCredentials(cluster.settings()), gatewayUrl);
+      ClusterWarmUp warmUp = new ClusterWarmUp(loadCredentials(credentialsDirectory), gatewayUrl);
       try {
+        if (nodeCount > 0) {
+          warmUp.awaitNodes(nodeCount);
+        }
         return warmUp.runJob();
       } finally {
         warmUp.httpClient.shutdownNow();
@@ -84,6 +98,28 @@ final class ClusterWarmUp {
     } catch (IOException e) {
       throw new ConfigurationException(
           "the warm-up is incomplete, so the first results may be late: " + e, e);
+    }
+  }
+
+  private void awaitNodes(int nodeCount) throws IOException, InterruptedException {
+    AtomicReference<String> cause = new AtomicReference<>();
+    Polling.Condition condition =
+        () -> {
+          try {
+            JsonNode cluster = fetchJson(localGatewayUrl, "/v1/cluster");
+            int activeCount =
+                listNodeUrls(cluster, NodeRole.GATEWAY).size()
+                    + listNodeUrls(cluster, NodeRole.WORKER).size();
+            cause.set(
+                "only %d of %d gateways and workers are active".formatted(activeCount, nodeCount));
+            return activeCount >= nodeCount;
+          } catch (IOException e) {
+            cause.set(e.toString());
+            return false;
+          }
+        };
+    if (!Polling.waitUntil(NODE_TIMEOUT, condition)) {
+      throw new IOException("after %d s: %s".formatted(NODE_TIMEOUT.toSeconds(), cause.get()));
     }
   }
 
@@ -161,8 +197,7 @@ final class ClusterWarmUp {
         BATCH_INTERVAL_MILLIS);
   }
 
-  static Credentials loadCredentials(LaunchSettings settings) throws IOException {
-    String directory = settings.credentialsDir();
+  static Credentials loadCredentials(@Nullable String directory) throws IOException {
     if (directory == null) {
       return Credentials.NONE;
     }

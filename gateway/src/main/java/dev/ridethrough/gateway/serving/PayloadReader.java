@@ -1,16 +1,14 @@
 package dev.ridethrough.gateway.serving;
-import dev.ridethrough.core.result.codec.GroupCursor;
-import java.util.function.BiFunction;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.result.codec.GroupCursor;
 import dev.ridethrough.core.result.codec.GroupHeader;
 import dev.ridethrough.core.result.codec.ResultPayloadCodec;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import java.nio.ByteBuffer;
-import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +63,8 @@ public final class PayloadReader {
       rowCount = group == null ? 0 : group.rowCount();
       nextRowIndex = position.nextRowIndex();
     } else if (fragmentCount > 0) {
-      ResultPayloadCodec.Header header = readElement((_, bytes) -> ResultPayloadCodec.readHeader(bytes));
+      ResultPayloadCodec.Header header =
+          readElement((_, bytes) -> ResultPayloadCodec.readHeader(bytes));
       reason = header.reason();
       unreadGroupCount = header.groupCount();
     }
@@ -78,7 +77,11 @@ public final class PayloadReader {
 
   public Position getPosition() {
     return new Position(
-        fragmentIndex, reader.getRemainingBytes(), unreadGroupCount, hasNextRow() ? getCurrentGroup() : null, nextRowIndex);
+        fragmentIndex,
+        reader.getRemainingBytes(),
+        unreadGroupCount,
+        hasNextRow() ? getCurrentGroup() : null,
+        nextRowIndex);
   }
 
   public int getUnreadGroupCount() {

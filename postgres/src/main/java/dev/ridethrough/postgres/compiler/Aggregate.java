@@ -8,19 +8,15 @@ import static dev.ridethrough.postgres.compiler.DataType.INTERVAL;
 import static dev.ridethrough.postgres.compiler.DataType.NUMERIC;
 import static dev.ridethrough.postgres.compiler.DataType.TEXT;
 
-import dev.ridethrough.postgres.engine.Engine;
 import dev.ridethrough.postgres.syntax.Expression;
 import dev.ridethrough.postgres.type.Interval;
 import dev.ridethrough.postgres.type.SqlState;
 import dev.ridethrough.postgres.value.Numerics;
 import dev.ridethrough.postgres.value.Texts;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -257,9 +253,7 @@ record Aggregate(
         : FunctionTable.FUNCTIONS.compileCall(
             compilation,
             "/",
-            List.of(
-                sum.type().isInteger() ? coerceTerm(sum, NUMERIC) : sum,
-                compileCount(term)));
+            List.of(sum.type().isInteger() ? coerceTerm(sum, NUMERIC) : sum, compileCount(term)));
   }
 
   private @Nullable Term findVariance(Term term) {

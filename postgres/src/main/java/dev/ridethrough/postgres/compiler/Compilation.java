@@ -1,14 +1,10 @@
 package dev.ridethrough.postgres.compiler;
-import java.util.function.Function;
-import java.util.BitSet;
-import java.math.BigDecimal;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.postgres.engine.Catalog;
 import dev.ridethrough.postgres.engine.Engine;
 import dev.ridethrough.postgres.engine.QueryPlan;
 import dev.ridethrough.postgres.engine.ScalarFunction;
-import dev.ridethrough.postgres.engine.ScalarFunction.ValueType;
 import dev.ridethrough.postgres.engine.StatementContext;
 import dev.ridethrough.postgres.type.Field;
 import dev.ridethrough.postgres.type.Parameter;
@@ -16,14 +12,16 @@ import dev.ridethrough.postgres.type.PostgresException;
 import dev.ridethrough.postgres.type.SqlState;
 import dev.ridethrough.postgres.value.Conversions;
 import dev.ridethrough.runtime.result.RowCursor;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -80,7 +78,8 @@ final class Compilation {
 
   int getCatalogScanNumber() {
     if (catalogScanNumber == 0) {
-      catalogScanNumber = addScan(Catalog.DESCRIPTION_COLUMNS, _ -> context.catalog().describeColumns());
+      catalogScanNumber =
+          addScan(Catalog.DESCRIPTION_COLUMNS, _ -> context.catalog().describeColumns());
     }
     return catalogScanNumber;
   }
@@ -118,7 +117,8 @@ final class Compilation {
         // The engine repeats the call if a row needs it.
       }
     }
-    int number = addFunction(call, resultType, result -> EngineValues.encodeResult(result, resultType));
+    int number =
+        addFunction(call, resultType, result -> EngineValues.encodeResult(result, resultType));
     String name =
         ScalarFunction.formatName(
             EngineValues.chooseValueType(resultType),
@@ -146,7 +146,10 @@ final class Compilation {
         List.of(call.identity(), encoding),
         _ -> {
           functions.add(
-              values -> computeValue(call, values) instanceof Object result ? encoder.apply(result) : null);
+              values ->
+                  computeValue(call, values) instanceof Object result
+                      ? encoder.apply(result)
+                      : null);
           return functions.size();
         });
   }

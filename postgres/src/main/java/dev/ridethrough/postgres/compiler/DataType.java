@@ -1,6 +1,6 @@
 package dev.ridethrough.postgres.compiler;
-import dev.ridethrough.postgres.engine.ScalarFunction;
 
+import dev.ridethrough.postgres.engine.ScalarFunction;
 import dev.ridethrough.postgres.type.PostgresType;
 import dev.ridethrough.postgres.type.SqlState;
 import java.util.List;

@@ -42,7 +42,8 @@ record JavaCall(Object identity, List<Term> inputs, Evaluator evaluator) {
           @Nullable Object[] values = new Object[evaluators.length];
           boolean hasNull = false;
           for (int index = 0; index < values.length; index++) {
-            values[index] = evaluators[index].computeValue(inputValues, startIndex + offsets[index]);
+            values[index] =
+                evaluators[index].computeValue(inputValues, startIndex + offsets[index]);
             hasNull |= values[index] == null;
           }
           return hasNull && isStrict
@@ -65,6 +66,8 @@ record JavaCall(Object identity, List<Term> inputs, Evaluator evaluator) {
         type,
         List.of(argument),
         (inputValues, index) ->
-            inputValues[index] instanceof Object value ? EngineValues.decodeValue(value, type) : null);
+            inputValues[index] instanceof Object value
+                ? EngineValues.decodeValue(value, type)
+                : null);
   }
 }

@@ -1,12 +1,10 @@
 package dev.ridethrough.postgres.compiler;
-import java.util.function.IntFunction;
 
 import dev.ridethrough.postgres.engine.Engine;
 import dev.ridethrough.postgres.type.SqlState;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -40,7 +38,8 @@ record NumericParts(int maxScale) {
     BigInteger digits = number.unscaledValue();
     // Fewer than 127 bits are at most 38 digits, which are slower to count.
     if (number.scale() > maxScale
-        || (digits.bitLength() >= 2 * Long.SIZE - 1 && number.precision() - number.scale() > Engine.MAX_PRECISION)) {
+        || (digits.bitLength() >= 2 * Long.SIZE - 1
+            && number.precision() - number.scale() > Engine.MAX_PRECISION)) {
       throw SqlState.NUMBER_OUT_OF_RANGE.createError(
           "a sum takes at most %d digits before and %d digits after the point",
           Engine.MAX_PRECISION, maxScale);

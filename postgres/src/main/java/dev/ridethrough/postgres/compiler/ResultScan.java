@@ -1,5 +1,4 @@
 package dev.ridethrough.postgres.compiler;
-import java.util.BitSet;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.postgres.engine.Catalog;
@@ -13,6 +12,7 @@ import dev.ridethrough.runtime.result.RowCursor;
 import dev.ridethrough.runtime.result.RowLayout;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;

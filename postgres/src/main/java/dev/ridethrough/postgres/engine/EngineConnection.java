@@ -1,11 +1,11 @@
 package dev.ridethrough.postgres.engine;
-import java.util.HashMap;
-import java.util.Map;
 
 import dev.ridethrough.postgres.type.PostgresException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

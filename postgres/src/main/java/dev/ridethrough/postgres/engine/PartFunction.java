@@ -1,7 +1,7 @@
 package dev.ridethrough.postgres.engine;
-import java.nio.ByteBuffer;
-import dev.ridethrough.core.codec.ByteWriter;
 
+import dev.ridethrough.core.codec.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.duckdb.DuckDBColumnType;

@@ -1,12 +1,12 @@
 package dev.ridethrough.postgres.engine;
-import java.util.function.Function;
-import java.util.BitSet;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.postgres.type.Field;
 import dev.ridethrough.runtime.result.RowCursor;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

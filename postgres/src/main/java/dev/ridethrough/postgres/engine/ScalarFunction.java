@@ -1,20 +1,18 @@
 package dev.ridethrough.postgres.engine;
-import java.util.HashMap;
-import java.util.Map;
-import java.math.BigDecimal;
-import java.lang.reflect.Method;
-import java.lang.reflect.Field;
 
 import dev.ridethrough.postgres.type.SqlState;
-import java.math.BigInteger;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBLogicalType;
-import org.duckdb.DuckDBReadableVector;
 import org.duckdb.DuckDBScalarFunction;
 import org.duckdb.DuckDBWritableVector;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +133,8 @@ public sealed class ScalarFunction implements DuckDBScalarFunction permits PartF
     long number = input.vector(0).getLong(0);
     Implementation implementation = connection.getFunction(number);
     VectorReader[] vectors = new VectorReader[(int) input.columnCount() - firstArgumentIndex];
-    Arrays.setAll(vectors, index -> new VectorReader(input.vector((long) firstArgumentIndex + index)));
+    Arrays.setAll(
+        vectors, index -> new VectorReader(input.vector((long) firstArgumentIndex + index)));
     @Nullable Object[] results = new Object[(int) input.rowCount()];
     @Nullable Object[] arguments = new Object[vectors.length];
     Map<String, Object> resultsByText = new HashMap<>();
@@ -152,7 +151,9 @@ public sealed class ScalarFunction implements DuckDBScalarFunction permits PartF
         connection.checkFailure();
       }
       results[rowIndex] =
-          hasChanged ? computeResult(implementation, arguments, resultsByText) : results[rowIndex - 1];
+          hasChanged
+              ? computeResult(implementation, arguments, resultsByText)
+              : results[rowIndex - 1];
       textLength += results[rowIndex] instanceof String text ? text.length() : 0;
       if (textLength > maxTextLength) {
         throw SqlState.OUT_OF_MEMORY.createError(
@@ -166,7 +167,9 @@ public sealed class ScalarFunction implements DuckDBScalarFunction permits PartF
 
   /** A text is usually a key with few values, and its functions are slower than a lookup. */
   private static @Nullable Object computeResult(
-      Implementation implementation, @Nullable Object[] arguments, Map<String, Object> resultsByText) {
+      Implementation implementation,
+      @Nullable Object[] arguments,
+      Map<String, Object> resultsByText) {
     if (arguments.length != 1
         || !(arguments[0] instanceof String text)
         || text.length() > MAX_CACHED_TEXT_LENGTH) {

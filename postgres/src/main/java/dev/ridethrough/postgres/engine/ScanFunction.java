@@ -1,6 +1,4 @@
 package dev.ridethrough.postgres.engine;
-import java.util.stream.IntStream;
-import java.util.BitSet;
 
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
@@ -13,6 +11,8 @@ import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkWriter;

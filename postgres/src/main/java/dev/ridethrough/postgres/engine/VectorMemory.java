@@ -1,6 +1,4 @@
 package dev.ridethrough.postgres.engine;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,8 +8,10 @@ import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.duckdb.DuckDBReadableVector;
 import org.duckdb.DuckDBWritableVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of a vector, in the layouts of DuckDB's C API. The driver's accessors parse a text for
@@ -36,7 +36,8 @@ record VectorMemory(ByteBuffer data, @Nullable ByteBuffer validity) {
     static Fields openFields(Class<?> vectorClass) {
       try {
         Fields fields =
-            new Fields(vectorClass.getDeclaredField("data"), vectorClass.getDeclaredField("validity"));
+            new Fields(
+                vectorClass.getDeclaredField("data"), vectorClass.getDeclaredField("validity"));
         fields.data.setAccessible(true);
         fields.validity.setAccessible(true);
         return fields;
@@ -81,7 +82,8 @@ record VectorMemory(ByteBuffer data, @Nullable ByteBuffer validity) {
   /** Writes the digits of {@code number}, which must be at most 38, and ignores its scale. */
   void writeUnscaled(int rowIndex, BigDecimal number) {
     if (number.precision() <= MAX_LONG_DIGITS) {
-      long word = (number.scale() == 0 ? number : number.scaleByPowerOfTen(number.scale())).longValue();
+      long word =
+          (number.scale() == 0 ? number : number.scaleByPowerOfTen(number.scale())).longValue();
       writeWords(rowIndex, word, word >> (Long.SIZE - 1));
     } else {
       BigInteger digits = number.unscaledValue();
@@ -115,7 +117,8 @@ record VectorMemory(ByteBuffer data, @Nullable ByteBuffer validity) {
       data.get(offset + Integer.BYTES, target, targetIndex, length);
     } else {
       long address = data.getLong(offset + Long.BYTES);
-      MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, target, targetIndex, length);
+      MemorySegment.copy(
+          ADDRESS_SPACE, ValueLayout.JAVA_BYTE, address, target, targetIndex, length);
     }
   }
 

@@ -57,7 +57,8 @@ final class LongQuotients {
     if (highWord == 0 && lowWord >= 0) {
       return BigDecimal.valueOf(sign * lowWord, scale);
     }
-    byte[] magnitude = ByteBuffer.allocate(2 * Long.BYTES).putLong(highWord).putLong(lowWord).array();
+    byte[] magnitude =
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(highWord).putLong(lowWord).array();
     return new BigDecimal(new BigInteger(sign, magnitude), scale);
   }
 

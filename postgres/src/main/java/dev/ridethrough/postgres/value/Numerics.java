@@ -45,7 +45,8 @@ public final class Numerics {
     if (computeFirstGroup(dividend) <= computeFirstGroup(divisor)) {
       weight--;
     }
-    return LongQuotients.divideNumbers(dividend, divisor, chooseScale(weight * GROUP_DIGITS, dividend, divisor));
+    return LongQuotients.divideNumbers(
+        dividend, divisor, chooseScale(weight * GROUP_DIGITS, dividend, divisor));
   }
 
   public static BigDecimal computeRemainder(BigDecimal dividend, BigDecimal divisor) {

@@ -1,5 +1,4 @@
 package dev.ridethrough.runtime.api;
-import java.util.BitSet;
 
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ServedResult;
@@ -7,6 +6,7 @@ import dev.ridethrough.runtime.result.RowCursor;
 import dev.ridethrough.runtime.result.RowDecoder;
 import dev.ridethrough.runtime.result.RowLayout;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;

@@ -40,7 +40,8 @@ public final class KeyFilter {
       KeyRangeIndex.Range range = ranges.get(condition.keyIndex());
       Object candidate = range.minimum == null ? null : condition.values().ceiling(range.minimum);
       if (!(range.hasNull && condition.acceptsNull())
-          && (candidate == null || KeyRangeIndex.VALUE_ORDER.compare(candidate, range.maximum) > 0)) {
+          && (candidate == null
+              || KeyRangeIndex.VALUE_ORDER.compare(candidate, range.maximum) > 0)) {
         return false;
       }
     }

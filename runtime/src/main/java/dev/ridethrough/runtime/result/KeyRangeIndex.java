@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.result;
-import dev.ridethrough.core.result.codec.EncodedValues;
 
+import dev.ridethrough.core.result.codec.EncodedValues;
 import dev.ridethrough.gateway.serving.PayloadReader;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,7 +73,8 @@ public record KeyRangeIndex(
    */
   PayloadReader.@Nullable Position findMatchingBlock(int unreadGroupCount, KeyFilter filter) {
     int firstIndex =
-        countBlocks(blocks.getFirst().position().unreadGroupCount()) - countBlocks(unreadGroupCount);
+        countBlocks(blocks.getFirst().position().unreadGroupCount())
+            - countBlocks(unreadGroupCount);
     for (Block block : blocks.subList(firstIndex, blocks.size())) {
       if (filter.overlapsRanges(block.ranges())) {
         return block.position();
@@ -112,6 +113,7 @@ public record KeyRangeIndex(
       } while (!isAtBlockEnd(reader));
       retainedBytes += BLOCK_BYTES + ranges.stream().mapToLong(Range::estimateBytes).sum();
     }
-    return new KeyRangeIndex(blocks, reader.hasNextGroup() ? reader.getPosition() : null, retainedBytes);
+    return new KeyRangeIndex(
+        blocks, reader.hasNextGroup() ? reader.getPosition() : null, retainedBytes);
   }
 }

@@ -18,7 +18,8 @@ public record RenderedSegment(
     byte[] json,
     List<Span> spans,
     PayloadReader.@Nullable Position nextPosition,
-    long retainedBytes) implements CachedPart {
+    long retainedBytes)
+    implements CachedPart {
   private static final int TARGET_RETAINED_BYTES = 512 << 10;
   private static final int SPAN_BYTES = 96;
   private static final int KEY_VALUE_BYTES = 48;
@@ -35,8 +36,8 @@ public record RenderedSegment(
   /**
    * Renders the segment that starts at {@code position}, or the first if that is null.
    *
-   * @param keepsKeys false if no reader filters it, so that all its groups are one span.
-   *     Otherwise it ends at the latest with its block of the {@link KeyRangeIndex}.
+   * @param keepsKeys false if no reader filters it, so that all its groups are one span. Otherwise
+   *     it ends at the latest with its block of the {@link KeyRangeIndex}.
    */
   public static RenderedSegment renderSegment(
       ServedResult result,

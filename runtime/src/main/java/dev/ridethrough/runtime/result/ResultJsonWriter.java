@@ -1,6 +1,4 @@
 package dev.ridethrough.runtime.result;
-import dev.ridethrough.core.result.codec.EncodedValues;
-import dev.ridethrough.core.result.codec.GroupCursor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,16 +7,14 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ResultSchema;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.core.result.codec.GroupHeader;
+import dev.ridethrough.core.result.codec.EncodedValues;
+import dev.ridethrough.core.result.codec.GroupCursor;
 import dev.ridethrough.gateway.serving.ResultVersion;
 import dev.ridethrough.gateway.serving.ServedResult;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;

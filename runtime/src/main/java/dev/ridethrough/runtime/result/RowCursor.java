@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.result;
-import java.util.BitSet;
 
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

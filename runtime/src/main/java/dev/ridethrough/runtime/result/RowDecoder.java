@@ -33,7 +33,12 @@ public final class RowDecoder {
             result.version().version());
     KeyRangeIndex index = indexes.findValue(key);
     if (index == null) {
-      index = KeyRangeIndex.buildIndex(new PayloadReader(result, records, null), layout.keyCount(), Integer.MAX_VALUE, Integer.MAX_VALUE);
+      index =
+          KeyRangeIndex.buildIndex(
+              new PayloadReader(result, records, null),
+              layout.keyCount(),
+              Integer.MAX_VALUE,
+              Integer.MAX_VALUE);
       indexes.addValue(key, index);
     }
     return new VersionRows(layout, result, records, filter, index);

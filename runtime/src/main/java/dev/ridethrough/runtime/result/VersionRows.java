@@ -1,14 +1,13 @@
 package dev.ridethrough.runtime.result;
-import java.util.BitSet;
-import dev.ridethrough.core.result.codec.GroupCursor;
 
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.core.result.codec.GroupHeader;
+import dev.ridethrough.core.result.codec.GroupCursor;
 import dev.ridethrough.gateway.serving.PayloadReader;
 import dev.ridethrough.gateway.serving.ResultVersion;
 import dev.ridethrough.gateway.serving.ServedResult;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;
@@ -110,7 +109,8 @@ public final class VersionRows implements RowCursor {
     @Nullable Object[] row = windowRow.clone();
     for (int keyIndex = 0; keyIndex < layout.keyCount(); keyIndex++) {
       if (columnIndexes.get(RowLayout.FIRST_KEY_INDEX + keyIndex)) {
-      row[RowLayout.FIRST_KEY_INDEX + keyIndex] = group.getKey().decodeValue(keyIndex);}
+        row[RowLayout.FIRST_KEY_INDEX + keyIndex] = group.getKey().decodeValue(keyIndex);
+      }
     }
     row[layout.getStatusIndex()] = STATUS_NAMES.get(group.getStatus().ordinal());
     return row;
@@ -120,7 +120,8 @@ public final class VersionRows implements RowCursor {
     int firstIndex = RowLayout.FIRST_KEY_INDEX + layout.keyCount();
     for (int valueIndex = 0; valueIndex < layout.rowColumnCount(); valueIndex++) {
       if (columnIndexes.get(firstIndex + valueIndex)) {
-      row[firstIndex + valueIndex] = source.getRowValues().decodeValue(valueIndex);}
+        row[firstIndex + valueIndex] = source.getRowValues().decodeValue(valueIndex);
+      }
     }
     if (source.getRowBounds().isEmpty()) {
       return;

@@ -1,30 +1,32 @@
 package dev.ridethrough.runtime.result;
-import dev.ridethrough.gateway.serving.PayloadReader;
-import dev.ridethrough.core.result.WindowResult;
-import java.util.stream.IntStream;
-import java.math.BigDecimal;
-import java.util.ArrayList;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.gateway.serving.PayloadReader;
 import dev.ridethrough.gateway.serving.ResultVersion;
 import dev.ridethrough.gateway.serving.ServedResult;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ResultJsonWriterTest {
   @Test
   void writesEncodedValuesAsTheGeneratorDoes() {
-    List<Object> values = new ArrayList<>(List.of("", "a/b ~\u007f", "\"", "\\", "\n", "é😀", true));
+    List<Object> values =
+        new ArrayList<>(List.of("", "a/b ~\u007f", "\"", "\\", "\n", "é😀", true));
     for (long unscaled : new long[] {0, 7, -7, 120, -120, 98_765, Long.MIN_VALUE, Long.MAX_VALUE}) {
       IntStream.of(-2, 0, 1, 2, 3, 5, 18, 19, 20, 40)
           .forEach(scale -> values.add(BigDecimal.valueOf(unscaled, scale)));
     }
     values.add(new BigDecimal("123456789012345678901234567890.5"));
 
-    try (ResultJsonWriter writer = new ResultJsonWriter(new SampleResult(1, 1, 1).encodeResult(1))) {
+    try (ResultJsonWriter writer =
+        new ResultJsonWriter(new SampleResult(1, 1, 1).encodeResult(1))) {
       for (Object value : values) {
         ServedResult result =
             SampleResult.encodeGroups(

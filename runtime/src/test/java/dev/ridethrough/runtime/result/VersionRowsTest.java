@@ -56,7 +56,11 @@ class VersionRowsTest {
   void selectsSameRowsWithIndexAcrossBlocksAndFragments() throws IOException {
     ServedResult result = new SampleResult(60_000, 2, 3).encodeResult(7);
     KeyRangeIndex index =
-        KeyRangeIndex.buildIndex(new PayloadReader(result, result.records()::get, null), 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        KeyRangeIndex.buildIndex(
+            new PayloadReader(result, result.records()::get, null),
+            1,
+            Integer.MAX_VALUE,
+            Integer.MAX_VALUE);
     KeyFilter filter = createFilter(-1, 0, 127, 128, 384, 41_111, 59_999, 60_000);
 
     assertThat(result.records()).hasSizeGreaterThan(2);

@@ -68,7 +68,9 @@ public final class ResultPayloadCodec {
   }
 
   public static Header readHeader(ByteReader reader) {
-    return new Header(EncodedValues.readSingleValue(reader) instanceof String text ? text : null, reader.readVarInt());
+    return new Header(
+        EncodedValues.readSingleValue(reader) instanceof String text ? text : null,
+        reader.readVarInt());
   }
 
   /** Reads a whole payload. */
@@ -77,7 +79,10 @@ public final class ResultPayloadCodec {
     GroupCursor cursor = new GroupCursor();
     for (int count = readHeader(reader).groupCount(); count > 0; count--) {
       GroupHeader header = cursor.readGroupHeader(reader).decodeGroupHeader();
-      List<Row> rows = Stream.generate(() -> cursor.readRow(reader).decodeRow()).limit(header.rowCount()).toList();
+      List<Row> rows =
+          Stream.generate(() -> cursor.readRow(reader).decodeRow())
+              .limit(header.rowCount())
+              .toList();
       groups.add(new Group(header.key(), header.status(), rows));
     }
     return groups;

@@ -1,5 +1,4 @@
 package dev.ridethrough.core.result.codec;
-import java.util.function.Function;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
@@ -14,6 +13,7 @@ import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /** Encodes and decodes the records of a job's results topic. */
 public final class ResultRecordCodec {
@@ -155,7 +155,9 @@ public final class ResultRecordCodec {
       case FINALIZATION ->
           new ResultRecord.Finalization(reader.readList(() -> TimeRanges.readFrom(reader)));
       case PROGRESS, REVISABLE_PROGRESS -> readProgress(reader, kind == REVISABLE_PROGRESS);
-      case SNAPSHOT -> new ResultRecord.Snapshot(reader.readVarLong(), readFragment(reader, ByteReader::readBytes));
+      case SNAPSHOT ->
+          new ResultRecord.Snapshot(
+              reader.readVarLong(), readFragment(reader, ByteReader::readBytes));
       case BARRIER -> readBarrier(reader, Long.MAX_VALUE);
       case SINK_BARRIER -> readBarrier(reader, reader.readVarLong());
       case UNAVAILABLE_WINDOWS ->
@@ -214,7 +216,8 @@ public final class ResultRecordCodec {
     return new ResultRecord.Progress(finishedEnds, isRevisable);
   }
 
-  private static Fragment readFragment(ByteReader reader, Function<ByteReader, byte[]> payloadReader) {
+  private static Fragment readFragment(
+      ByteReader reader, Function<ByteReader, byte[]> payloadReader) {
     int index = reader.readVarInt();
     int count = reader.readVarInt();
     if (index >= count) {
