@@ -9,33 +9,45 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 
-/**
- * Gives the workers of each rack their own CPUs and steal time, like one virtual machine. The other
- * nodes and this process share the remaining CPUs.
- */
+/** Gives the workers of each rack their own CPUs and steal time, like one virtual machine. */
 final class SharedHosts implements AutoCloseable {
+  private final LocalCluster cluster;
+  private final CpuSet otherCpus;
+  private final Map<String, CpuSet> cpusByRack = new LinkedHashMap<>();
   private final Map<String, StealTime> stealTimesByRack = new LinkedHashMap<>();
 
-  SharedHosts(LocalCluster cluster, int rackCoreCount, Duration stealSlot, long seed) {
+  SharedHosts(LocalCluster cluster, int rackCoreCount) {
+    this.cluster = cluster;
     List<String> racks =
         cluster.listNodes(Role.WORKER).stream().map(Node::rack).distinct().toList();
     CpuSet allowedCpus = CpuSet.readAllowedCpus();
     CpuSet workerCpus = allowedCpus.selectLast(racks.size() * rackCoreCount);
-    CpuSet otherCpus = allowedCpus.removeCpus(workerCpus);
-    otherCpus.confineProcess(ProcessHandle.current().pid());
-    otherCpus.confineNodes(cluster.listNodes(Role.BROKER));
-    otherCpus.confineNodes(cluster.listNodes(Role.GATEWAY));
+    otherCpus = allowedCpus.removeCpus(workerCpus);
     for (int index = 0; index < racks.size(); index++) {
       CpuSet rackCpus = workerCpus.selectRange(index * rackCoreCount, rackCoreCount);
       rackCpus.confineNodes(cluster.listRackWorkers(racks.get(index)));
-      stealTimesByRack.put(
-          racks.get(index), new StealTime(rackCpus, stealSlot, seed * racks.size() + index));
+      cpusByRack.put(racks.get(index), rackCpus);
     }
   }
 
+  /**
+   * Moves the other nodes and this process to the remaining CPUs, which are too few for their JIT
+   * compilers during the warm-up.
+   */
+  void endWarmUp(Duration stealSlot, long seed) {
+    otherCpus.confineProcess(ProcessHandle.current().pid());
+    otherCpus.confineNodes(cluster.listNodes(Role.BROKER));
+    otherCpus.confineNodes(cluster.listNodes(Role.GATEWAY));
+    Random random = new Random(seed);
+    cpusByRack.forEach(
+        (rack, cpus) ->
+            stealTimesByRack.put(rack, new StealTime(cpus, stealSlot, random.nextLong())));
+  }
+
   List<String> listRacks() {
-    return List.copyOf(stealTimesByRack.keySet());
+    return List.copyOf(cpusByRack.keySet());
   }
 
   /** Gives {@code slowRacks} {@code slowPercent}, and all others {@code otherPercent}. */

@@ -38,14 +38,14 @@ final class SharedHostsScenario extends Scenario {
   private static final String JOB_NAME = "shared_hosts";
   private static final int METERS_PER_WORKER = 15_000;
   private static final int WORKERS_PER_LOG_PARTITION = 5;
-  private static final int WORKERS_PER_CORE = 5;
+  private static final int WORKERS_PER_CORE = 8;
   private static final int MIN_OTHER_CORE_COUNT = 2;
   private static final long LOSS_LEAD_MILLIS = 300;
 
   @Option(names = "--worker-rate", description = "Readings per second for each worker.")
   private long workerRate = 6_600;
 
-  @Option(names = "--rack-cores", description = "CPUs of a rack (default: 1 for 5 workers).")
+  @Option(names = "--rack-cores", description = "CPUs of a rack (default: 1 for 8 workers).")
   private int rackCoreCount;
 
   @Option(names = "--slow-steal-percent", description = "Steal time of the slow rack.")
@@ -72,9 +72,10 @@ final class SharedHostsScenario extends Scenario {
   private int lossCount = 3;
 
   SharedHostsScenario() {
-    options.workerCount = 120;
-    options.rackCount = 6;
-    options.gatewayCount = 3;
+    options.workerCount = 80;
+    options.rackCount = 5;
+    options.gatewayCount = 2;
+    options.workload.producerCount = 4;
     options.usesTls = true;
     options.skipsLauncherWarmUp = true;
     options.workerJavaOptions = "-Xmx96m";
@@ -119,11 +120,11 @@ final class SharedHostsScenario extends Scenario {
     // The first request to a worker loads its HTTP server's classes.
     CloseCosts.measureTotals(testbed.getCluster());
     testbed.submitJob(JOB_NAME);
-    try (SharedHosts hosts =
-            new SharedHosts(testbed.getCluster(), rackCoreCount, stealSlot, options.workload.seed);
+    try (SharedHosts hosts = new SharedHosts(testbed.getCluster(), rackCoreCount);
         CheckedRun run = startRun(testbed)) {
       Waits.sleepUntil(run.getWorkload().startMillis() + warmUp.toMillis());
       run.waitForCatchUp(Testbed.RECOVERY_TIMEOUT);
+      hosts.endWarmUp(stealSlot, options.workload.seed);
       run.ignoreDelaysThrough(waitForMidWindow(run));
       Progress.printLine("the warm-up has ended");
       List<Map<String, @Nullable Object>> phaseReports = new ArrayList<>();

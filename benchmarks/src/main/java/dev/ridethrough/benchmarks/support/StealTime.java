@@ -25,7 +25,7 @@ public final class StealTime implements AutoCloseable {
 
   /** Starts at 0%. */
   public StealTime(CpuSet cpuSet, Duration slot, long seed) {
-    this.seed = Population.mixBits(seed);
+    this.seed = seed;
     slotNanos = slot.toNanos();
     for (int cpu : cpuSet.cpus()) {
       CompletableFuture<Path> threadPath = new CompletableFuture<>();
