@@ -118,8 +118,9 @@ class HedgedTakeoverTest {
       workers.getFirst().pauseProcess(250);
       runJob(800);
     }
-    // Each of its two partitions has a burst of 3 hedges, one on credit, and one more every 4 s.
-    assertThat(sumMetric(WorkerMetrics::hedgeCount)).isBetween(8L, 2L * (4 + 80 / 4));
+    // The standbys of its two partitions learn that it answers after such a silence.
+    assertThat(sumMetric(WorkerMetrics::hedgeCount)).isBetween(2L, 16L);
+    assertResultsWithin(300);
   }
 
   @Test

@@ -37,6 +37,7 @@ public final class PeerMonitor {
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Peer {
+    final ResponseDelays delays = new ResponseDelays();
     long demandEndMillis;
     long fastDemandEndMillis;
 
@@ -83,6 +84,11 @@ public final class PeerMonitor {
    */
   public long getSilenceMillis(NodeIdentity node) {
     return node.equals(identity) ? 0 : computeSilenceMillis(requestProbes(node, ProbeRate.FAST));
+  }
+
+  /** Returns a silence after which {@code node} has repeatedly answered in recent closes, or 0. */
+  public long getUsualSilenceMillis(NodeIdentity node) {
+    return peers.get(node) instanceof Peer peer ? peer.delays.getRepeatedDelayMillis(nowMillis) : 0;
   }
 
   /** Returns for how long {@code node} had owed a live window's partial at its last response. */
@@ -143,6 +149,9 @@ public final class PeerMonitor {
     peers.forEach(
         (node, peer) -> {
           if (node.incarnation() == response.incarnation() && node.address().equals(address)) {
+            if (peer.hasResponded && nowMillis < peer.demandEndMillis) {
+              peer.delays.recordDelay(computeSilenceMillis(peer), nowMillis);
+            }
             peer.hasResponded = true;
             peer.disconnected = false;
             peer.unansweredSinceMillis = NEVER;

@@ -35,6 +35,48 @@ class PeerMonitorTest {
             "first@1010", "second@1130", "first@1200", "second@1200", "first@1600", "second@1600");
   }
 
+  @Test
+  void learnsOnlyRepeatedShortSilences() {
+    delayResponse(0);
+    delayResponse(160);
+    delayResponse(900);
+    assertThat(monitor.getUsualSilenceMillis(FIRST)).isZero();
+
+    delayResponse(200);
+    assertThat(monitor.getUsualSilenceMillis(FIRST)).isEqualTo(160);
+  }
+
+  @Test
+  void forgetsUsualSilence() {
+    delayResponse(0);
+    delayResponse(160);
+    delayResponse(160);
+
+    for (int count = 0; count < 1_000; count++) {
+      delayResponse(0);
+    }
+
+    assertThat(monitor.getUsualSilenceMillis(FIRST)).isZero();
+  }
+
+  /** Answers the next probe after {@code delayMillis}. */
+  private void delayResponse(long delayMillis) {
+    while (unansweredAddresses.isEmpty()) {
+      advanceClock();
+    }
+    for (long endMillis = nowMillis + delayMillis; nowMillis < endMillis; ) {
+      advanceClock();
+    }
+    unansweredAddresses.clear();
+    monitor.handleResponse(FIRST.address(), new Heartbeat(true, 1, 0, 0, 0));
+  }
+
+  private void advanceClock() {
+    nowMillis += 10;
+    monitor.sendProbes(nowMillis, nowMillis);
+    monitor.isSilent(FIRST);
+  }
+
   private void recordProbe(String address) {
     probes.add(address + "@" + nowMillis);
     unansweredAddresses.add(address);
