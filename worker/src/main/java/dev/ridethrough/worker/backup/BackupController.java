@@ -39,6 +39,20 @@ final class BackupController {
   /** An open-pane backup this shortly before the close is planned as the last one. */
   private static final long LAST_OPEN_PANE_BACKUP_LEAD_MILLIS = 600;
 
+  /**
+   * The time before a window's end in which a long catch-up is shortened by one backup. It precedes
+   * the close, which needs the same thread, and leaves the standby about a second of input.
+   */
+  private static final long MAX_PRE_CLOSE_LEAD_MILLIS = 1_100;
+
+  private static final long MIN_PRE_CLOSE_LEAD_MILLIS = 500;
+
+  /** That backup must save this multiple of the rows that are still to come. */
+  private static final double MIN_PRE_CLOSE_GAIN = 3;
+
+  /** An exact backup of this many keys takes about 100 KB. */
+  private static final long MAX_EXACT_PRE_CLOSE_KEY_COUNT = 32_768;
+
   /** Decoding a key and closing a window over it costs as much as aggregating this many rows. */
   private static final double RESTORE_ROWS_PER_KEY = 0.5;
 
@@ -133,7 +147,16 @@ final class BackupController {
         minLeadMillis > 0 && remainingMillis < 0 && remainingMillis > -watermarkDelayMillis;
     return isClosingEarly
         ? 0
-        : computeOpenPaneRisk(load, unbackedRows, remainingMillis, minLeadMillis);
+        : Math.max(computeOpenPaneRisk(load, unbackedRows, remainingMillis, minLeadMillis), computePreCloseRisk(load, unbackedRows, remainingMillis));
+  }
+
+  private static double computePreCloseRisk(Load load, long unbackedRows, long remainingMillis) {
+    double remainingRows = load.rowsPerMilli() * remainingMillis;
+    return remainingMillis >= MIN_PRE_CLOSE_LEAD_MILLIS
+            && remainingMillis <= MAX_PRE_CLOSE_LEAD_MILLIS
+            && unbackedRows >= MIN_PRE_CLOSE_GAIN * remainingRows
+        ? (unbackedRows + remainingRows) / load.conditions().maxCatchUpRows()
+        : 0;
   }
 
   /** {@code minLeadMillis} is the least time from a failure that matters to the close. */
@@ -182,7 +205,8 @@ final class BackupController {
   }
 
   boolean expectsOpenPaneBackups(Load load) {
-    return computePaneRisk(load) >= 1;
+    return computePaneRisk(load) >= 1
+ || load.rowsPerMilli() * paneMillis >= load.conditions().maxCatchUpRows();
   }
 
   /** Returns whether a loss without any open-pane backup would miss the target widely. */
@@ -260,6 +284,15 @@ final class BackupController {
         operator.window().sizeMillis(),
         load.conditions().isLimitedBackfill() ? null : gains,
         hints);
+  }
+
+  /**
+   * Returns whether an exact backup of the open pane is small beside the catch-up that it saves.
+   * The takeover then needs no replay, and the mergers no second merge, for a window of one pane.
+   */
+  boolean prefersExactOpenPane(Load load) {
+    return Double.isFinite(load.conditions().maxCatchUpRows())
+        && load.keyCount() <= MAX_EXACT_PRE_CLOSE_KEY_COUNT;
   }
 
   boolean allowsError(Load load) {

@@ -229,6 +229,10 @@ final class OperatorBackups {
     return state.listAggregations().get(getPlan().aggregationIndex());
   }
 
+  boolean prefersExactOpenPane(BackupPolicy policy) {
+    return policy.usesController() && controller.prefersExactOpenPane(load);
+  }
+
   boolean expectsBackups() {
     return controller.expectsBackups(load);
   }

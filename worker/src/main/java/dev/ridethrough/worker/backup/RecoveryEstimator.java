@@ -23,6 +23,15 @@ final class RecoveryEstimator {
    */
   private static final double CATCH_UP_EFFICIENCY = 0.4;
 
+  /**
+   * A result waits for the slowest standby of a lost rack. Of this many, one has a slow machine or
+   * a slow broker, and takes ten times the estimate. See journal/slow-workers.md.
+   */
+  private static final int MIN_WIDE_TAKEOVER_STANDBY_COUNT = 10;
+
+  /** Even that standby fetches this much within the watermark delay. */
+  private static final double MAX_WIDE_TAKEOVER_FETCH_BYTES = 3e6;
+
   private static final double PRIOR_BYTES_PER_ROW = 16;
   private static final long EVENT_SPEED_SAMPLE_MILLIS = 1_000;
 
@@ -134,7 +143,8 @@ final class RecoveryEstimator {
         job.getMergeTree().getRoot().level() + 1,
         layout.partitionCount(),
         job.isLive(),
-        job.isLive() ? earlyCloseLeadMillis : 0);
+        job.isLive() ? earlyCloseLeadMillis : 0,
+ job.isLive() && takeoverCounts.size() >= MIN_WIDE_TAKEOVER_STANDBY_COUNT ? MAX_WIDE_TAKEOVER_FETCH_BYTES / fetchedBytesPerRow : Double.POSITIVE_INFINITY);
   }
 
   /** The shorter lead of the last two panes counts. A pane without an early close has none. */

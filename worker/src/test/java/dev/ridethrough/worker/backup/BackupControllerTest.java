@@ -134,13 +134,36 @@ class BackupControllerTest {
   }
 
   @Test
+  void backsUpOpenPaneOnceBeforeCloseWhenCatchUpIsLimited() {
+    Load wide =
+        new Load(
+            ROWS_PER_MILLI,
+            1,
+            KEY_COUNT,
+            new RecoveryConditions(4e6, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true, 0, 1e5));
+    List<Long> leadsMillis = new ArrayList<>();
+    long unbackedRows = 0;
+
+    for (long leadMillis = PANE_MILLIS; leadMillis >= 0; leadMillis -= 200) {
+      assertThat(controller.computeOpenPaneRisk(load, unbackedRows, leadMillis)).isLessThan(1);
+      if (controller.computeOpenPaneRisk(wide, unbackedRows, leadMillis) >= 1) {
+        leadsMillis.add(leadMillis);
+        unbackedRows = 0;
+      }
+      unbackedRows += (long) (200 * ROWS_PER_MILLI);
+    }
+
+    assertThat(leadsMillis).containsExactly(1_000L);
+  }
+
+  @Test
   void needsNoLastOpenPaneBackupWhenEarlyPartialsPrecedeClose() {
     Load closesEarly =
         new Load(
             ROWS_PER_MILLI,
             1,
             KEY_COUNT,
-            new RecoveryConditions(4e6, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true, 300));
+            new RecoveryConditions(4e6, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true, 300, Double.POSITIVE_INFINITY));
 
     assertThat(controller.computeOpenPaneRisk(load, 1_000_000, 0)).isGreaterThan(1);
     assertThat(controller.computeOpenPaneRisk(closesEarly, 1_000_000, 0)).isLessThan(1);
@@ -190,7 +213,7 @@ class BackupControllerTest {
             ROWS_PER_MILLI,
             1,
             400_000,
-            new RecoveryConditions(2e6, 4e6, Double.POSITIVE_INFINITY, 1, 750, 1, 48, true, 0));
+            new RecoveryConditions(2e6, 4e6, Double.POSITIVE_INFINITY, 1, 750, 1, 48, true, 0, Double.POSITIVE_INFINITY));
 
     // The usual 750 ms, 100 ms for any takeover, and 33 ms to restore the keys.
     assertThat(controller.estimateDelayMillis(measured, 0, 1_000_000, 5_000)).isEqualTo(883);
@@ -214,7 +237,7 @@ class BackupControllerTest {
             ROWS_PER_MILLI,
             1,
             KEY_COUNT,
-            new RecoveryConditions(4e5, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true, 0));
+            new RecoveryConditions(4e5, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true, 0, Double.POSITIVE_INFINITY));
 
     assertThat(controller.computeOpenPaneRisk(load, 4_000_000, 3_000)).isLessThan(1);
     assertThat(controller.computeOpenPaneRisk(busyStandby, 4_000_000, 3_000)).isGreaterThan(1);
@@ -255,7 +278,7 @@ class BackupControllerTest {
             mergeLevels,
             fanIn,
             true,
-            0));
+            0, Double.POSITIVE_INFINITY));
   }
 
   private static Load createBackfillLoad(double replayRowsPerSecond) {
@@ -272,7 +295,7 @@ class BackupControllerTest {
             1,
             48,
             false,
-            0));
+            0, Double.POSITIVE_INFINITY));
   }
 
   private static BackupController createController(ErrorBudget budget) {
