@@ -36,18 +36,18 @@ final class HedgeComponent implements JobComponent {
   private long sealMillis;
 
   HedgeComponent(
-      JobContext context, ReplayComponent replay, PeerMonitor peers, WorkScheduler scheduler) {
-    this.scheduler = scheduler;
+      JobContext context, ReplayComponent replay, WorkerContext worker) {
+    scheduler = worker.scheduler();
     clock = context.environment().clock();
     applied = context.applied();
     counters = context.counters();
     standbyStore = context.standbyStore();
     host = context.host();
     this.replay = replay;
-    this.peers = peers;
+    peers = worker.peerMonitor();
     speed = context.speed();
     backups = context.backups();
-    hedges = new HedgePolicy(context.environment(), peers, context.speed());
+    hedges = new HedgePolicy(context.environment(), worker.controlClient().getState(), peers, context.speed());
     onTimeAtMillis = clock.getMonotonicMillis();
   }
 

@@ -70,7 +70,7 @@ final class JobRunner {
     live = new LiveComponent(context, merges, replay);
     ReportingComponent reports = new ReportingComponent(context, merges, worker.controlClient());
     CheckpointComponent checkpoints = new CheckpointComponent(context, worker.checkpoints());
-    hedges = new HedgeComponent(context, replay, worker.peerMonitor(), worker.scheduler());
+    hedges = new HedgeComponent(context, replay, worker);
     // Partitions start from the standby copies, and reports and replay read the partitions.
     components =
         List.of(
