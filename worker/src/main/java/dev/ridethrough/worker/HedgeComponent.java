@@ -35,8 +35,7 @@ final class HedgeComponent implements JobComponent {
   private long overdueMillis;
   private long sealMillis;
 
-  HedgeComponent(
-      JobContext context, ReplayComponent replay, WorkerContext worker) {
+  HedgeComponent(JobContext context, ReplayComponent replay, WorkerContext worker) {
     scheduler = worker.scheduler();
     clock = context.environment().clock();
     applied = context.applied();
@@ -47,7 +46,9 @@ final class HedgeComponent implements JobComponent {
     peers = worker.peerMonitor();
     speed = context.speed();
     backups = context.backups();
-    hedges = new HedgePolicy(context.environment(), worker.controlClient().getState(), peers, context.speed());
+    hedges =
+        new HedgePolicy(
+            context.environment(), worker.controlClient().getState(), peers, context.speed());
     onTimeAtMillis = clock.getMonotonicMillis();
   }
 

@@ -6,6 +6,8 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
 import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures by how much the event loop's idle waits exceed their timeouts, and publishes that share
@@ -13,6 +15,7 @@ import java.util.Arrays;
  * worker's roles, so moving a role does not move the signal. See {@code journal/slow-workers.md}.
  */
 final class StallReporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StallReporter.class);
   private static final long INTERVAL_MILLIS = 10_000;
 
   /** Most windows end at multiples of the interval. Roles then move between two closes. */
@@ -76,6 +79,7 @@ final class StallReporter {
     int reportedPpm = controlClient.getState().getStallPpm(environment.identity());
     if (Math.abs(stallPpm - reportedPpm) >= MIN_CHANGE_PPM
         && Math.max(stallPpm, reportedPpm) >= MIN_CHANGE_FACTOR * Math.min(stallPpm, reportedPpm)) {
+      LOGGER.info("Reporting stallPpm={} instead of {}", stallPpm, reportedPpm);
       controlClient.appendRecord(
           new ControlRecord.NodeStalled(environment.identity(), stallPpm),
           Callback.ignoreOutcome());

@@ -147,7 +147,9 @@ final class BackupController {
         minLeadMillis > 0 && remainingMillis < 0 && remainingMillis > -watermarkDelayMillis;
     return isClosingEarly
         ? 0
-        : Math.max(computeOpenPaneRisk(load, unbackedRows, remainingMillis, minLeadMillis), computePreCloseRisk(load, unbackedRows, remainingMillis));
+        : Math.max(
+            computeOpenPaneRisk(load, unbackedRows, remainingMillis, minLeadMillis),
+            computePreCloseRisk(load, unbackedRows, remainingMillis));
   }
 
   private static double computePreCloseRisk(Load load, long unbackedRows, long remainingMillis) {
@@ -206,7 +208,7 @@ final class BackupController {
 
   boolean expectsOpenPaneBackups(Load load) {
     return computePaneRisk(load) >= 1
- || load.rowsPerMilli() * paneMillis >= load.conditions().maxCatchUpRows();
+        || load.rowsPerMilli() * paneMillis >= load.conditions().maxCatchUpRows();
   }
 
   /** Returns whether a loss without any open-pane backup would miss the target widely. */

@@ -92,7 +92,9 @@ final class OpenPaneEncoder {
     for (OperatorBackups reader : readers) {
       Completeness choice =
           reader.chooseCompleteness(coveredMillis, pane.getLossCount() + 1, allowsOmission);
-      if (!policy.allowsRounding() || !choice.allowsError() || reader.prefersExactOpenPane(policy)) {
+      if (!policy.allowsRounding()
+          || !choice.allowsError()
+          || reader.prefersExactOpenPane(policy)) {
         return Completeness.EXACT;
       }
       strictest = strictest == null ? choice : strictest.restrictTo(choice);

@@ -12,7 +12,8 @@ package dev.ridethrough.worker.backup;
  * @param live whether windows close by the clock
  * @param earlyCloseLeadMillis how long before a close the mergers usually have the early partials,
  *     after which a failure needs no takeover; 0 if they do not
- * @param maxCatchUpRows the most rows of the open pane that a takeover at a close should read, or infinity
+ * @param maxCatchUpRows the most rows of the open pane that a takeover at a close should read, or
+ *     infinity
  */
 record RecoveryConditions(
     double spareRowsPerSecond,
@@ -23,7 +24,8 @@ record RecoveryConditions(
     int mergeLevels,
     int fanIn,
     boolean live,
-    long earlyCloseLeadMillis, double maxCatchUpRows) {
+    long earlyCloseLeadMillis,
+    double maxCatchUpRows) {
   double getReplayRowsPerSecond() {
     return Math.min(spareRowsPerSecond, replayLimitRowsPerSecond);
   }

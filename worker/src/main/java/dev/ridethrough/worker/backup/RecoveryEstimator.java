@@ -144,7 +144,9 @@ final class RecoveryEstimator {
         layout.partitionCount(),
         job.isLive(),
         job.isLive() ? earlyCloseLeadMillis : 0,
- job.isLive() && takeoverCounts.size() >= MIN_WIDE_TAKEOVER_STANDBY_COUNT ? MAX_WIDE_TAKEOVER_FETCH_BYTES / fetchedBytesPerRow : Double.POSITIVE_INFINITY);
+        job.isLive() && takeoverCounts.size() >= MIN_WIDE_TAKEOVER_STANDBY_COUNT
+            ? MAX_WIDE_TAKEOVER_FETCH_BYTES / fetchedBytesPerRow
+            : Double.POSITIVE_INFINITY);
   }
 
   /** The shorter lead of the last two panes counts. A pane without an early close has none. */

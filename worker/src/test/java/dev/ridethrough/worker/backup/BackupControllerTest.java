@@ -163,7 +163,17 @@ class BackupControllerTest {
             ROWS_PER_MILLI,
             1,
             KEY_COUNT,
-            new RecoveryConditions(4e6, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true, 300, Double.POSITIVE_INFINITY));
+            new RecoveryConditions(
+                4e6,
+                4e6,
+                Double.POSITIVE_INFINITY,
+                1,
+                0,
+                1,
+                48,
+                true,
+                300,
+                Double.POSITIVE_INFINITY));
 
     assertThat(controller.computeOpenPaneRisk(load, 1_000_000, 0)).isGreaterThan(1);
     assertThat(controller.computeOpenPaneRisk(closesEarly, 1_000_000, 0)).isLessThan(1);
@@ -213,7 +223,17 @@ class BackupControllerTest {
             ROWS_PER_MILLI,
             1,
             400_000,
-            new RecoveryConditions(2e6, 4e6, Double.POSITIVE_INFINITY, 1, 750, 1, 48, true, 0, Double.POSITIVE_INFINITY));
+            new RecoveryConditions(
+                2e6,
+                4e6,
+                Double.POSITIVE_INFINITY,
+                1,
+                750,
+                1,
+                48,
+                true,
+                0,
+                Double.POSITIVE_INFINITY));
 
     // The usual 750 ms, 100 ms for any takeover, and 33 ms to restore the keys.
     assertThat(controller.estimateDelayMillis(measured, 0, 1_000_000, 5_000)).isEqualTo(883);
@@ -237,7 +257,17 @@ class BackupControllerTest {
             ROWS_PER_MILLI,
             1,
             KEY_COUNT,
-            new RecoveryConditions(4e5, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true, 0, Double.POSITIVE_INFINITY));
+            new RecoveryConditions(
+                4e5,
+                4e6,
+                Double.POSITIVE_INFINITY,
+                1,
+                0,
+                1,
+                48,
+                true,
+                0,
+                Double.POSITIVE_INFINITY));
 
     assertThat(controller.computeOpenPaneRisk(load, 4_000_000, 3_000)).isLessThan(1);
     assertThat(controller.computeOpenPaneRisk(busyStandby, 4_000_000, 3_000)).isGreaterThan(1);
@@ -278,7 +308,8 @@ class BackupControllerTest {
             mergeLevels,
             fanIn,
             true,
-            0, Double.POSITIVE_INFINITY));
+            0,
+            Double.POSITIVE_INFINITY));
   }
 
   private static Load createBackfillLoad(double replayRowsPerSecond) {
@@ -295,7 +326,8 @@ class BackupControllerTest {
             1,
             48,
             false,
-            0, Double.POSITIVE_INFINITY));
+            0,
+            Double.POSITIVE_INFINITY));
   }
 
   private static BackupController createController(ErrorBudget budget) {
