@@ -11,6 +11,7 @@ import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.simulator.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +84,28 @@ class EarlyMergeTest {
     fixture.scheduleAtClose(endMillis, -20, () -> cutPowerExcept(root));
 
     assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(100);
+  }
+
+  @Test
+  void closesEarlyAlthoughTheRowsOfMostRecentPanesWereDelayed() {
+    long windowEndMillis = endMillis + 4 * LiveJobFixture.WINDOW_MILLIS;
+    for (long end = endMillis; end < windowEndMillis; end += LiveJobFixture.WINDOW_MILLIS) {
+      postRowsAtClose(end, -50, 64);
+    }
+    fixture.scheduleAtClose(windowEndMillis, -100, () -> cutPowerExcept(root));
+
+    assertThat(fixture.measureDelayMillis(windowEndMillis)).isLessThan(100);
+  }
+
+  /** One row leaves the other partitions of its log partition with a new block, but unchanged. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void mergesAgainAfterEachOfManyLateRequests(int rowCount) {
+    LongStream.of(-450, -380, -310, -240, -170)
+        .forEach(offsetMillis -> postRowsAtClose(endMillis, offsetMillis, rowCount));
+    fixture.scheduleAtClose(endMillis, -20, () -> cutPowerExcept(root));
+
+    assertThat(fixture.measureDelayMillis(endMillis, 64 + 5 * rowCount)).isLessThan(100);
   }
 
   /**
@@ -197,6 +220,13 @@ class EarlyMergeTest {
             .isLessThan(75);
       }
     }
+  }
+
+  private void postRowsAtClose(long windowEndMillis, long offsetMillis, int rowCount) {
+    fixture.scheduleAtClose(
+        windowEndMillis,
+        offsetMillis,
+        () -> CountingJob.postRows(fixture.gateway, fixture.job, windowEndMillis - 1, rowCount));
   }
 
   private List<MergeMessage.Delivery> recordDeliveries() {

@@ -13,6 +13,7 @@ final class ArrivalDelays {
 
   private final Deque<Long> samplesMillis = new ArrayDeque<>();
   private long estimateMillis;
+  private long minSampleMillis;
 
   void addSample(long delayMillis) {
     samplesMillis.addLast(delayMillis);
@@ -20,12 +21,19 @@ final class ArrivalDelays {
       samplesMillis.removeFirst();
     }
     List<Long> sorted = samplesMillis.stream().sorted().toList();
+    minSampleMillis = sorted.getFirst();
     estimateMillis =
         Math.min(sorted.getLast(), sorted.get((sorted.size() - 1) / 2) + MAX_JITTER_MILLIS);
   }
 
-  /** Returns half of {@code watermarkDelayMillis} before the first sample. */
+  /**
+   * Returns half of {@code watermarkDelayMillis} before the first sample. A later close would
+   * rarely be merged in time, so beyond that half it returns the earliest time that any sample
+   * supports.
+   */
   long estimateDelayMillis(long watermarkDelayMillis) {
-    return samplesMillis.isEmpty() ? watermarkDelayMillis / 2 : estimateMillis;
+    return samplesMillis.isEmpty()
+        ? watermarkDelayMillis / 2
+        : Math.min(estimateMillis, Math.max(minSampleMillis, watermarkDelayMillis / 2));
   }
 }
