@@ -54,9 +54,14 @@ public final class AdmissionTable {
   private final LedgerWriter writer;
   private final ConditionQueue conditions;
   private final RejectionRateLimit rejectionLimit;
+  private final EarlyDrain earlyDrain;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private long nextAttemptId;
   private int waitingCount;
+
+  /** At most the lowest event time of the waiting batches. */
+  private long minWaitingTimeMillis = Long.MAX_VALUE;
+
   private long idleTimeMillis = Long.MIN_VALUE;
   private long requiredSequence = 1;
 
@@ -72,6 +77,7 @@ public final class AdmissionTable {
     this.writer = writer;
     this.conditions = conditions;
     rejectionLimit = new RejectionRateLimit(environment.clock());
+    earlyDrain = new EarlyDrain(environment.clock(), reader, writer);
   }
 
   public void admitBatch(
@@ -86,6 +92,10 @@ public final class AdmissionTable {
     boolean hasRows = extent.minTimeMillis() <= extent.maxTimeMillis();
     if (hasRows) {
       idleTimeMillis = environment.clock().getMonotonicMillis() + IDLE_TIMEOUT_MILLIS;
+      if (findResponse(request) == null) {
+        earlyDrain.recordBatch(request.producer(), extent);
+      }
+      minWaitingTimeMillis = Math.min(minWaitingTimeMillis, extent.minTimeMillis());
     }
     waitingCount++;
 
@@ -94,16 +104,22 @@ public final class AdmissionTable {
         "the ledger, before anything was stored",
         () ->
             writer.getAppliedSequence() >= requiredSequence
-                && (!hasRows || isRegistered())
+                && (!hasRows || (isRegistered() && !earlyDrain.blocksBatch(extent)))
                 && (!needsBarrier(extent) || writer.getAppliedSequence() >= barrierSequence),
         () -> {
-          waitingCount--;
+          endWait();
           startAttempt(plan, request, extent, callback);
         },
         cause -> {
-          waitingCount--;
+          endWait();
           callback.handleFailure(cause);
         });
+  }
+
+  private void endWait() {
+    if (--waitingCount == 0) {
+      minWaitingTimeMillis = Long.MAX_VALUE;
+    }
   }
 
   void removeAttempt(long attemptId) {
@@ -138,16 +154,28 @@ public final class AdmissionTable {
    * hedges.
    */
   public LatePosition computeDrainedPosition() {
-    LatePosition drainedPosition = reader.getState().getPosition();
-    for (Attempt attempt : attempts.values()) {
-      if (attempt.holdPosition.isBefore(drainedPosition) && findResponse(attempt.request) == null) {
-        drainedPosition = attempt.holdPosition;
-      }
+    LatePosition position = reader.getState().getPosition();
+    LatePosition earlyPosition = LatePosition.fromTime(earlyDrain.computeTimeMillis());
+    if (position.isBefore(earlyPosition)
+        && minWaitingTimeMillis >= earlyPosition.timeMillis()
+        && limitByAttempts(earlyPosition).equals(earlyPosition)) {
+      return earlyPosition;
     }
+    LatePosition drainedPosition = limitByAttempts(position);
     return drainedPosition.timeMillis() >= reader.getState().getClosingMillis()
         ? drainedPosition
         : LatePosition.fromTime(
             reader.getState().getPlan().getLastCloseTime(drainedPosition.timeMillis()));
+  }
+
+  private LatePosition limitByAttempts(LatePosition position) {
+    LatePosition minPosition = position;
+    for (Attempt attempt : attempts.values()) {
+      if (attempt.holdPosition.isBefore(minPosition) && findResponse(attempt.request) == null) {
+        minPosition = attempt.holdPosition;
+      }
+    }
+    return minPosition;
   }
 
   public void checkSlowAttempts() {

@@ -64,11 +64,28 @@ final class EntrySchedule {
         || isDrainReportDue(replica.getState(), sinceSendMillis)
         || isProposalDue(replica.getPolicy(), isAnyGatewaySilent)
         || isTickDue(replica, isReachable)
-        || isCloseDue(replica, writer.estimateClockMillis(), isAnyGatewaySilent ? 0 : delayMillis)
+        || isCloseDue(
+            replica, writer.estimateClockMillis(), getCloseDelayMillis(isAnyGatewaySilent))
         || isClockCheckDue(replica, sinceSendMillis)
         || (isAnyGatewaySilent
             && admissions.isAdmitting()
             && sinceSendMillis >= COMMIT_INTERVAL_MILLIS);
+  }
+
+  /** The admitting gateways race, so that a slow one delays no close. */
+  private long getCloseDelayMillis(boolean isAnyGatewaySilent) {
+    return isAnyGatewaySilent || admissions.isAdmitting() ? 0 : delayMillis;
+  }
+
+  /** Returns the time until the clock closes a live window, at most {@code maxIntervalMillis}. */
+  long getIdleIntervalMillis(LedgerState state, long maxIntervalMillis) {
+    if (!state.getWatermark().isLive()) {
+      return maxIntervalMillis;
+    }
+    long watermarkMillis =
+        writer.estimateCloseClockMillis() - state.getPlan().source().watermarkDelayMillis();
+    long closeMillis = state.getPlan().getLastCloseTime(watermarkMillis + maxIntervalMillis);
+    return closeMillis > watermarkMillis ? closeMillis - watermarkMillis : maxIntervalMillis;
   }
 
   private boolean isCommitDue(long sinceSendMillis) {
@@ -82,9 +99,14 @@ final class EntrySchedule {
 
   private boolean isDrainReportDue(LedgerState state, long sinceSendMillis) {
     LatePosition reportedPosition = state.getWriters().getDrainedPosition(writer.getWriterId());
-    return reportedPosition.isBefore(state.getPosition())
-        && (sinceSendMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
-            || reportedPosition.isBefore(admissions.computeDrainedPosition()));
+    if (reportedPosition.isBefore(state.getPosition())) {
+      return sinceSendMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
+          || reportedPosition.isBefore(admissions.computeDrainedPosition());
+    }
+    // An early drain is reported or withdrawn at once.
+    return state.getWriters().isAdmitting(writer.getWriterId())
+        && !reportedPosition.equals(
+            admissions.computeDrainedPosition().selectLater(state.getPosition()));
   }
 
   /**

@@ -65,14 +65,13 @@ final class GatewayFailureDetector {
     return gatewayFailureDetector.stream().anyMatch(gateway -> gateway.incarnation() == writerId);
   }
 
-  /** Returns the silent writers for which the closing panes are waiting. */
-  List<Long> listBlockingWriters(LedgerState state) {
+  /** Returns the silent writers for which a close at {@code closeMillis} would wait. */
+  List<Long> listBlockingWriters(LedgerState state, long closeMillis) {
     return gatewayFailureDetector.stream()
         .filter(gateway -> peers.getSilenceMillis(gateway) >= REMOVAL_SILENCE_MILLIS)
         .map(NodeIdentity::incarnation)
         .filter(id -> !recentEntryTimesMillis.containsKey(id))
-        .filter(
-            id -> state.getWriters().getDrainedPosition(id).timeMillis() < state.getClosingMillis())
+        .filter(id -> state.getWriters().getDrainedPosition(id).timeMillis() < closeMillis)
         .toList();
   }
 }

@@ -80,6 +80,7 @@ public final class IngestService implements Agent {
   private long clusterVersion;
 
   private long catchUpDeadlineMillis = Long.MAX_VALUE;
+  private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private boolean ready;
   private BooleanSupplier isWarm = () -> true;
 
@@ -103,14 +104,21 @@ public final class IngestService implements Agent {
     List<NodeIdentity> gateways = new ArrayList<>(memberGateways);
     departures.forEach(departure -> gateways.add(departure.gateway));
     boolean isReachable = isWarm.getAsBoolean() && isReady();
+    idleIntervalMillis = IDLE_INTERVAL_MILLIS;
     int workCount = poller.pollJobs(jobs, job -> runStep(job, gateways, isReachable));
     ledgerMemory.measureIfDue(jobs.values());
     return workCount;
   }
 
+  @Override
+  public long getIdleIntervalMillis() {
+    return idleIntervalMillis;
+  }
+
   private int runStep(JobIngest job, List<NodeIdentity> gateways, boolean isReachable) {
     boolean wasCatchingUp = !job.isCaughtUp();
     int workCount = job.doWork(gateways, isReachable);
+    idleIntervalMillis = job.getIdleIntervalMillis(idleIntervalMillis);
     if (wasCatchingUp && workCount > 0) {
       catchUpDeadlineMillis =
           environment.clock().getMonotonicMillis() + CATCH_UP_STALL_TIMEOUT_MILLIS;

@@ -125,6 +125,10 @@ final class JobIngest implements LedgerReader.Listener {
     return workCount;
   }
 
+  long getIdleIntervalMillis(long maxIntervalMillis) {
+    return schedule.getIdleIntervalMillis(ledger.getState(), maxIntervalMillis);
+  }
+
   private void sendEntry(boolean isAdmitting) {
     // An old prefix of the ledger may have been written under the heuristics of another release.
     List<LedgerCommand> proposals =

@@ -103,6 +103,7 @@ public final class LedgerWriter {
   private long sendTimeMillis;
   private long retryTimeMillis;
   private boolean sentAdmitting;
+  private LatePosition sentDrainedPosition = LatePosition.ZERO;
 
   /** The ledger leader's wall clock, less this gateway's monotonic clock. */
   private long clockOffsetMillis;
@@ -162,6 +163,16 @@ public final class LedgerWriter {
     return sentAdmitting;
   }
 
+  /** Returns the drained position of the latest entry, applied or not. */
+  public LatePosition getSentDrainedPosition() {
+    return sentDrainedPosition;
+  }
+
+  /** Returns an estimate of the clock by which an entry that is sent now closes windows. */
+  public long estimateCloseClockMillis() {
+    return Math.min(estimateClockMillis(), environment.clock().getEpochMillis());
+  }
+
   /** Returns an estimate of the ledger leader's clock, valid once an own entry is applied. */
   public long estimateClockMillis() {
     return environment.clock().getMonotonicMillis() + clockOffsetMillis;
@@ -214,6 +225,7 @@ public final class LedgerWriter {
             queue.isEmpty() ? drainedPosition : LatePosition.ZERO,
             commands);
     sentAdmitting = isAdmitting;
+    sentDrainedPosition = entry.drainedPosition();
     sendTimeMillis = environment.clock().getMonotonicMillis();
     unappliedEntry =
         new SentEntry(entry.sequence(), LedgerCodec.encodeRecord(entry), renewalCount, submissions);

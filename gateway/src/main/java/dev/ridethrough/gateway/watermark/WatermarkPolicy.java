@@ -98,6 +98,12 @@ public final class WatermarkPolicy {
     return roundWatermark(watermark.computeWatermark(clockMillis)) > decidedMillis;
   }
 
+  /** Returns the closing time that an entry at {@code clockMillis} would propose. */
+  public long computeDueCloseMillis(long clockMillis) {
+    long dueMillis = watermark.isLive() ? watermark.computeWatermark(clockMillis) : 0;
+    return planSupplier.get().getLastCloseTime(Math.max(decidedMillis, dueMillis));
+  }
+
   /** Returns whether a timeout is running, so that the active time must keep advancing. */
   public boolean hasRunningTimeout() {
     return producers.getActiveCount() > 0

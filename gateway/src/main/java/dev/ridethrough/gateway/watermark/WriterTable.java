@@ -13,7 +13,8 @@ import java.util.TreeMap;
 
 /**
  * The gateways that write to the ledger. A close waits until each admitting gateway has committed
- * its requests in flight, so that only a failed gateway's requests lose the race with it.
+ * its requests in flight, so that only a failed gateway's requests lose the race with it. A gateway
+ * may report that <em>early</em>, for a time that is not closing yet.
  */
 public final class WriterTable {
   /** A gateway that a close is waiting for must write an entry within this active time. */
@@ -110,6 +111,10 @@ public final class WriterTable {
     // A writer that starts admitting applies this entry first, so it admits nothing that is
     // closing.
     LatePosition drainedPosition = author.isAdmitting ? entry.drainedPosition() : position;
+    if (entry.version() >= 7) {
+      // An early drain holds only until the writer's next entry, unless the close has begun.
+      author.drainedPosition = author.drainedPosition.selectEarlier(position);
+    }
     if (author.drainedPosition.isBefore(drainedPosition)) {
       author.drainedPosition = drainedPosition;
       author.progressActiveMillis = activeMillis;

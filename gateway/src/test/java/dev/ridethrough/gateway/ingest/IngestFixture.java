@@ -86,6 +86,11 @@ final class IngestFixture {
     public int doWork() {
       return member.doWork() + service.doWork();
     }
+
+    @Override
+    public long getIdleIntervalMillis() {
+      return service.getIdleIntervalMillis();
+    }
   }
 
   /** The rows have the keys from {@code firstKey} on. */

@@ -153,6 +153,30 @@ class LiveClosingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void sealsOnTimeWhileDrainedGatewayIsPaused(int pausedIndex) {
+    startAdmittingHeldBatches();
+    runUntilAndGetSealed(WINDOW_END_MILLIS + 480);
+    fixture.getGateway(pausedIndex).pauseProcess(100);
+
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 515)).isEqualTo(WINDOW_END_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {290, 298, 300, 302, 304, 306, 400, 490})
+  void waitsForSlowRequestThatFollowsEarlyDrain(int offsetMillis) {
+    startAdmittingHeldBatches();
+    runUntilAndGetSealed(WINDOW_END_MILLIS + offsetMillis);
+    fixture.scheduler.scheduleMillis(
+        400, fixture.cluster.getBroker().addOutage(p -> p.topic().contains("input")));
+    IngestFixture.Batch batch = fixture.createBatch(null, WINDOW_END_MILLIS - 1);
+
+    assertThat(fixture.postBatch(1, batch).acceptedCount()).isEqualTo(1);
+    assertThat(fixture.runAndGetSealed(400)).isEqualTo(WINDOW_END_MILLIS);
+    assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
+  }
+
   @Test
   void countsSilenceDuringALedgerFailoverAgainstTheFrozenGatewayOnly() {
     fixture.startGateway(2);
@@ -219,6 +243,19 @@ class LiveClosingTest {
     StoredPartition ledger =
         fixture.cluster.getBroker().findPartition(Topics.getLedger(IngestFixture.JOB_ID));
     assertThat(ledger.getOffsetRange().endOffset()).isLessThan(2 * 12 * 25);
+  }
+
+  /** Leaves both gateways admitting, after batches that their producer's watermark covered. */
+  private void startAdmittingHeldBatches() {
+    long timeMillis = WINDOW_END_MILLIS - 2_000;
+    runUntilAndGetSealed(timeMillis);
+    fixture.postHeartbeat("a", timeMillis);
+    fixture.scheduler.runFor(100);
+    for (int index = 0; index < 2; index++) {
+      ProducerHeaders headers = new ProducerHeaders("a", (long) index, timeMillis);
+      fixture.postBatch(index, fixture.createBatch(headers, timeMillis, timeMillis));
+    }
+    fixture.postHeartbeat("a", WINDOW_END_MILLIS);
   }
 
   private static void startAdmitting(IngestFixture run, int gatewayCount) {
