@@ -48,6 +48,11 @@ public final class AppendGroup {
     byteCount += addedBytes;
   }
 
+  /** Ends the wait of the present appends. */
+  void markUrgent() {
+    deadlineMillis = Long.MIN_VALUE;
+  }
+
   /** Runs the appends if they are due or {@code isUrgent}, and returns how many it ran. */
   public int runDueAppends(boolean isUrgent) {
     if (appends.isEmpty()) {

@@ -19,6 +19,7 @@ final class EntrySchedule {
   /** The interval of group commits while further requests are about to join them. */
   private static final long COMMIT_INTERVAL_MILLIS = 50;
 
+  private static final long URGENT_COMMIT_INTERVAL_MILLIS = 10;
   private static final long DRAIN_HEARTBEAT_INTERVAL_MILLIS = 200;
 
   /** The interval of entries that only advance the active time or renew producers. */
@@ -77,10 +78,13 @@ final class EntrySchedule {
     return isAnyGatewaySilent || admissions.isAdmitting() ? 0 : delayMillis;
   }
 
-  /** Returns the time until the clock closes a live window, at most {@code maxIntervalMillis}. */
+  /** Returns the time until an urgent entry may be due, at most {@code maxIntervalMillis}. */
   long getIdleIntervalMillis(LedgerState state, long maxIntervalMillis) {
     if (!state.getWatermark().isLive()) {
       return maxIntervalMillis;
+    }
+    if (writer.isUrgent() && !writer.hasUnappliedEntry()) {
+      return 1;
     }
     long watermarkMillis =
         writer.estimateCloseClockMillis() - state.getPlan().source().watermarkDelayMillis();
@@ -91,7 +95,8 @@ final class EntrySchedule {
   private boolean isCommitDue(long sinceSendMillis) {
     if (writer.hasCommands() || admissions.hasWaitingBatches()) {
       return admissions.getAttemptCount() == 0
-          || sinceSendMillis >= COMMIT_INTERVAL_MILLIS
+          || sinceSendMillis
+              >= (writer.isUrgent() ? URGENT_COMMIT_INTERVAL_MILLIS : COMMIT_INTERVAL_MILLIS)
           || writer.hasSourceReport();
     }
     return writer.hasRenewals() && sinceSendMillis >= TICK_INTERVAL_MILLIS;

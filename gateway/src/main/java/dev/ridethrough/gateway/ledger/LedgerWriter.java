@@ -103,6 +103,7 @@ public final class LedgerWriter {
   private long sendTimeMillis;
   private long retryTimeMillis;
   private boolean sentAdmitting;
+  private boolean isUrgent;
   private LatePosition sentDrainedPosition = LatePosition.ZERO;
 
   /** The ledger leader's wall clock, less this gateway's monotonic clock. */
@@ -146,6 +147,15 @@ public final class LedgerWriter {
             submission ->
                 submission.command.findCommit() instanceof LedgerCommand.Commit commit
                     && commit.storedPanes().hasAny());
+  }
+
+  /** Shortens the next entry's wait for further commits. */
+  public void markUrgent() {
+    isUrgent = true;
+  }
+
+  public boolean isUrgent() {
+    return isUrgent && !queue.isEmpty();
   }
 
   /** Returns whether a report of the Kafka source is queued, for which a close may be waiting. */
@@ -225,6 +235,7 @@ public final class LedgerWriter {
             queue.isEmpty() ? drainedPosition : LatePosition.ZERO,
             commands);
     sentAdmitting = isAdmitting;
+    isUrgent = false;
     sentDrainedPosition = entry.drainedPosition();
     sendTimeMillis = environment.clock().getMonotonicMillis();
     unappliedEntry =

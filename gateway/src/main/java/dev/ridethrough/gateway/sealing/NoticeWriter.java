@@ -25,10 +25,7 @@ public final class NoticeWriter {
 
   private static final long MAX_DELAY_MILLIS = 250;
 
-  /**
-   * Rows of a pane that ended this recently are announced at once, so that workers can close it
-   * early.
-   */
+  /** Rows of a pane that ended this recently wait for no batching, so that it can close early. */
   private static final long CLOSING_PANE_MILLIS = 1_000;
 
   /** Bounds the size of a notice; the manifest lists the series that are left out. */
@@ -51,9 +48,14 @@ public final class NoticeWriter {
         .forEach(
             (series, ranges) -> {
               ranges.keySet().forEach(index -> addChange(index, series));
-              long ageMillis = environment.clock().getEpochMillis() - series.endMillis();
-              isUrgent |= ageMillis >= 0 && ageMillis < CLOSING_PANE_MILLIS;
+              isUrgent |= isUrgentPane(series.endMillis());
             });
+  }
+
+  /** Returns whether the workers are waiting for the last rows of the pane with that end. */
+  public boolean isUrgentPane(long paneEndMillis) {
+    long ageMillis = environment.clock().getEpochMillis() - paneEndMillis;
+    return ageMillis >= 0 && ageMillis < CLOSING_PANE_MILLIS;
   }
 
   /** {@code precedesBatch} tells that a batch's blocks are appended in the same step. */

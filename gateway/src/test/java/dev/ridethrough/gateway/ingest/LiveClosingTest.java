@@ -178,6 +178,29 @@ class LiveClosingTest {
   }
 
   @Test
+  void commitsRowsOfEndedPaneWithoutWaitingForOtherRequests() {
+    startAdmitting(fixture, 2);
+    runUntilAndGetSealed(WINDOW_END_MILLIS + 100);
+    fixture.postRows(null, WINDOW_END_MILLIS);
+    fixture.scheduler.runFor(10);
+    IngestService service = fixture.getGateway(0).getAgent().service();
+    BatchExtent extent = new BatchExtent(WINDOW_END_MILLIS, WINDOW_END_MILLIS);
+    fixture.<Admission>awaitResult(
+        fixture.callGateway(
+            0,
+            (_, callback) -> {
+              var _ = service.registerRequest(JOB_ID, null, true);
+              service.admitBatch(JOB_ID, fixture.plan, new BatchRequest(null, 1), extent, callback);
+            }));
+    CompletableFuture<IngestReply> reply =
+        fixture.sendBatch(0, fixture.createBatch(null, WINDOW_END_MILLIS - 1));
+
+    fixture.scheduler.runFor(14);
+
+    assertThat(reply).isCompleted();
+  }
+
+  @Test
   void countsSilenceDuringALedgerFailoverAgainstTheFrozenGatewayOnly() {
     fixture.startGateway(2);
     startAdmitting(fixture, 3);
