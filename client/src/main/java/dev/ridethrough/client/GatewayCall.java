@@ -80,7 +80,7 @@ final class GatewayCall {
       openAttempts.add(startAttempt());
       isRetryDue = false;
     }
-    long remainingMillis = hedges.getDelayMillis() - hedges.getSilenceMillis(getNewestAttempt());
+    long remainingMillis = hedges.getDelayMillis() - getNewestAttempt().getElapsedMillis();
     nextAttemptDelayMillis =
         request.hedged()
             ? Math.max(

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * journal/ingest-waits.md.
  */
 final class HedgePolicy {
-  /** A gateway that responds to other requests gets this multiple of the hedge delay. */
+  /** A gateway that responds only to earlier requests gets this multiple of the hedge delay. */
   private static final int RESPONSIVE_DELAY_FACTOR = 5;
 
   private static final int LATENCY_FACTOR = 2;
@@ -45,7 +45,7 @@ final class HedgePolicy {
   /**
    * Returns for how long the gateway has responded to neither {@code attempt} nor another request.
    */
-  synchronized long getSilenceMillis(Attempt<?> attempt) {
+  private long getSilenceMillis(Attempt<?> attempt) {
     long silenceNanos = System.nanoTime() - responseTimesNanos[attempt.getGatewayIndex()];
     return Math.min(attempt.getElapsedMillis(), TimeUnit.NANOSECONDS.toMillis(silenceNanos));
   }
@@ -63,12 +63,13 @@ final class HedgePolicy {
   /** Returns whether {@code attempt} gets a hedge now, and charges the budget for it. */
   synchronized boolean requestHedge(Attempt<?> attempt) {
     boolean isSilent = isSilent(attempt);
-    if (isSilent && newestCompletedStartNanos - attempt.getStartNanos() > 0) {
-      // A later request has been completed, so neither the link nor the cluster is overloaded.
+    // A completed later request shows that neither the link nor the cluster is overloaded.
+    boolean hasLaterCompletion = newestCompletedStartNanos - attempt.getStartNanos() > 0;
+    if (isSilent && hasLaterCompletion) {
       return true;
     }
-    boolean isDue =
-        isSilent || attempt.getElapsedMillis() / RESPONSIVE_DELAY_FACTOR >= getDelayMillis();
+    int delayFactor = hasLaterCompletion ? 1 : RESPONSIVE_DELAY_FACTOR;
+    boolean isDue = isSilent || attempt.getElapsedMillis() / delayFactor >= getDelayMillis();
     if (!isDue || budget < HEDGE_COST) {
       return false;
     }

@@ -17,14 +17,15 @@
  *
  * <ul>
  *   <li>{@code setHedgeDelay}: 200 ms; A batch or heartbeat also goes to a second gateway once the
- *       first has answered nothing for this long, or for twice the mean latency if that is longer.
+ *       first has answered nothing, or only later requests, for this long, or for twice the mean
+ *       latency if that is longer.
  *   <li>{@code setMaxRetryAfter}: 1 minute; The longest {@code Retry-After} that is honored.
  * </ul>
  *
  * <p>The first answer to a hedged request wins, and later requests avoid the silent gateway. A
- * gateway that answers other requests gets five times the delay. While all gateways are slow, the
- * client hedges at most one request in ten. A gateway whose answers to batches have all taken
- * longer than the configured delay for 0.7 s comes last for 15 s.
+ * gateway that answers only earlier requests gets five times the delay. While all gateways are
+ * slow, the client hedges at most one request in ten. A gateway whose answers to batches have all
+ * taken longer than the configured delay for 0.7 s comes last for 15 s.
  *
  * <p>A subscriber's timeout of 250 ms doubles while streams keep failing, up to 6 s, and is 6 s
  * with one gateway.

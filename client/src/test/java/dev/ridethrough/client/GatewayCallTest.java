@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -104,6 +108,29 @@ class GatewayCallTest {
 
       assertThat(reply.get().statusCode()).isEqualTo(200);
     }
+  }
+
+  @Test
+  void hedgesOvertakenRequestAfterOneDelayAlthoughItsGatewayResponds() throws Exception {
+    HedgePolicy policy = new HedgePolicy(Duration.ofMillis(100), 2);
+    Attempt<Response> stalled = createAttempt();
+    Thread.sleep(100);
+    policy.recordResponse(
+        createAttempt(),
+        new Response(200, HttpHeaders.of(Map.of(), (name, value) -> true), "", false));
+
+    assertThat(policy.requestHedge(stalled)).isTrue();
+  }
+
+  private static Attempt<Response> createAttempt() {
+    URI url = URI.create("http://localhost");
+    return new Attempt<>(
+        0,
+        new Attempt.Timeouts(1_000, 1_000),
+        new TransferProgress(),
+        new LivenessProbe(HttpClient.newHttpClient(), HttpRequest.newBuilder(url).build()),
+        new CompletableFuture<>(),
+        new CompletableFuture<>());
   }
 
   @Test
