@@ -25,7 +25,8 @@
  * <p>The first answer to a hedged request wins, and later requests avoid the silent gateway. A
  * gateway that answers only earlier requests gets five times the delay. While all gateways are
  * slow, the client hedges at most one request in ten. A gateway whose answers to batches have all
- * taken longer than the configured delay for 0.7 s comes last for 15 s.
+ * taken longer than the configured delay for 0.7 s comes last for 15 s. One whose mean latency is
+ * 1.5 times another's, plus an eighth of that delay, comes last for up to 30 s.
  *
  * <p>A subscriber's timeout of 250 ms doubles while streams keep failing, up to 6 s, and is 6 s
  * with one gateway.

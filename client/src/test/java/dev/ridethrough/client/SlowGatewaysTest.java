@@ -31,6 +31,21 @@ class SlowGatewaysTest {
     assertThat(isSlow(0, 1_000)).isFalse();
   }
 
+  @Test
+  void avoidsGatewayThatIsMuchSlowerThanAnother() {
+    recordLatency(120, 0);
+    assertThat(isSlow(0, 0)).isFalse();
+
+    gateways.recordLatency(1, 45, 0);
+    gateways.recordLatency(2, 85, 0);
+    gateways.recordLatency(1, 45, TimeUnit.SECONDS.toNanos(29));
+
+    assertThat(isSlow(0, 29_000)).isTrue();
+    assertThat(isSlow(1, 29_000)).isFalse();
+    assertThat(isSlow(2, 29_000)).isFalse();
+    assertThat(isSlow(0, 30_000)).isFalse();
+  }
+
   private void recordLatency(long latencyMillis, long timeMillis) {
     gateways.recordLatency(0, latencyMillis, TimeUnit.MILLISECONDS.toNanos(timeMillis));
   }
