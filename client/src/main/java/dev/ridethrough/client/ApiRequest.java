@@ -23,6 +23,7 @@ record ApiRequest(
     Supplier<Map<String, String>> headers,
     byte[] body,
     boolean hedged) {
+  static final String PRODUCER_INSTANCE = "Producer-Instance";
   static final String REJECTION_RANGES = "rejection-ranges";
 
   ApiRequest(String method, String path, Map<String, String> headers, byte[] body) {
@@ -35,6 +36,12 @@ record ApiRequest(
 
   static ApiRequest createPost(String path, String contentType, String body) {
     return new ApiRequest("POST", path, Map.of("Content-Type", contentType), body.getBytes(UTF_8));
+  }
+
+  static ApiRequest createProducerRequest(
+      String job, Supplier<Map<String, String>> headers, byte[] body, @Nullable String instance) {
+    return new ApiRequest("POST", formatRecordsPath(job), headers, body, true)
+        .withHeader(PRODUCER_INSTANCE, instance);
   }
 
   /** Returns a request that no later job of the same name accepts. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Sends one request, on the calling thread, until a gateway responds to it definitively. */
 final class GatewayCall {
@@ -73,6 +74,16 @@ final class GatewayCall {
       }
       RetrySchedule.sleepMillis(nextAttemptDelayMillis);
     }
+  }
+
+  /** Starts one attempt, whose outcome does not matter, and returns nothing. */
+  Optional<Response> sendWithoutWaiting() {
+    Attempt<Response> attempt = startAttempt();
+    hedges.recordAbandonedAttempt();
+    CompletableFuture.delayedExecutor(
+            HedgePolicy.ABANDONED_ATTEMPT_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(attempt::cancelIfPending);
+    return Optional.empty();
   }
 
   private void addAttemptIfDue() {

@@ -21,7 +21,7 @@ final class HedgePolicy {
   private static final int MAX_BUDGET = 10 * HEDGE_COST;
 
   /** A running gateway commits or drops an abandoned attempt within this time. */
-  private static final long ABANDONED_ATTEMPT_MILLIS = 500;
+  static final long ABANDONED_ATTEMPT_MILLIS = 500;
 
   private final long minDelayMillis;
   private final long[] responseTimesNanos;

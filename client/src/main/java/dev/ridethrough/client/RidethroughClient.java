@@ -1,7 +1,9 @@
 package dev.ridethrough.client;
 
+import static dev.ridethrough.client.ApiRequest.PRODUCER_INSTANCE;
 import static dev.ridethrough.client.ApiRequest.REJECTION_RANGES;
 import static dev.ridethrough.client.ApiRequest.createProducerHeaders;
+import static dev.ridethrough.client.ApiRequest.createProducerRequest;
 import static dev.ridethrough.client.ApiRequest.formatBrokerPath;
 import static dev.ridethrough.client.ApiRequest.formatRecordsPath;
 
@@ -27,7 +29,6 @@ import tools.jackson.databind.JsonNode;
  */
 public final class RidethroughClient {
   private static final int PAGE_SIZE = 50;
-  private static final String PRODUCER_INSTANCE = "Producer-Instance";
   private static final int MAX_CACHED_JOB_IDS = 10_000;
 
   private final GatewayPool gateways;
@@ -242,14 +243,15 @@ public final class RidethroughClient {
    */
   public BatchReply sendBatch(
       String job, EncodedBatch batch, Supplier<@Nullable Instant> watermarks) {
-    Supplier<Map<String, String>> headerSupplier =
-        () -> {
-          Map<String, String> headers = createProducerHeaders(batch.producerId(), watermarks.get());
-          headers.put("Producer-Sequence", Long.toString(batch.sequence()));
-          headers.put("Content-Type", batch.contentType());
-          return headers;
-        };
-    return BatchReply.fromResponse(sendProducerRequest(job, headerSupplier, batch.body()));
+    BatchHeaders headers = new BatchHeaders(batch, watermarks);
+    BatchReply reply = BatchReply.fromResponse(sendProducerRequest(job, headers, batch.body()));
+    Map<String, String> heartbeat = headers.createHeartbeatIfDue();
+    if (heartbeat != null) {
+      ApiRequest request =
+          createProducerRequest(job, () -> heartbeat, new byte[0], producerInstance);
+      sendToJob(job, request, GatewayCall::sendWithoutWaiting);
+    }
+    return reply;
   }
 
   /**
@@ -407,9 +409,7 @@ public final class RidethroughClient {
 
   private Response sendProducerRequest(
       String job, Supplier<Map<String, String>> headers, byte[] body) {
-    ApiRequest request =
-        new ApiRequest("POST", formatRecordsPath(job), headers, body, true)
-            .withHeader(PRODUCER_INSTANCE, producerInstance);
+    ApiRequest request = createProducerRequest(job, headers, body, producerInstance);
     return sendToJob(job, request, call -> Optional.of(call.sendUntilDefinite())).orElseThrow();
   }
 

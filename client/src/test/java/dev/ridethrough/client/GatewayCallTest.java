@@ -19,8 +19,10 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -131,6 +133,28 @@ class GatewayCallTest {
         new LivenessProbe(HttpClient.newHttpClient(), HttpRequest.newBuilder(url).build()),
         new CompletableFuture<>(),
         new CompletableFuture<>());
+  }
+
+  @Test
+  void sendsHeartbeatOnceBatchStopsHoldingBackLiveWatermark() throws Exception {
+    Instant start = Instant.now();
+    AtomicReference<Instant> watermark = new AtomicReference<>(start);
+    CountDownLatch arrivals = new CountDownLatch(2);
+    try (FakeGateway gateway =
+        new FakeGateway(
+            (request, exchange) -> {
+              watermark.set(start.plusSeconds(1));
+              arrivals.countDown();
+              FakeGateway.acceptRecords(request, exchange);
+            })) {
+      gateway.createClient().sendBatch("job", BATCH, watermark::get);
+
+      assertThat(arrivals.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(gateway.requests)
+          .extracting(request -> request.getHeader("Producer-Watermark"))
+          .containsExactly(start.toString(), start.plusSeconds(1).toString());
+      assertThat(gateway.requests.get(1).body()).isEmpty();
+    }
   }
 
   @Test
