@@ -20,6 +20,11 @@ final class OrderedCursor implements LogCursor {
 
   private static final long HEDGE_DELAY_MILLIS = 50;
 
+  /** With so few readers, one at the topic's end polls all voters at once, and the first wins. */
+  private static final int MAX_PARALLEL_READER_COUNT = 16;
+
+  private static final int PARALLEL_FETCH_BYTES = 256 << 10;
+
   /** Further readers of a topic delay the hedge, which bounds the voters' load. */
   private static final int READERS_PER_HEDGE_MILLI = 5;
 
@@ -48,6 +53,7 @@ final class OrderedCursor implements LogCursor {
   private long knownEndOffset;
   private long bufferedBytes;
   private long hedgeDelayMillis = HEDGE_DELAY_MILLIS;
+  private int hedgeFetchBytes = HEDGE_FETCH_BYTES;
   private long offerDelayMillis = MIN_OFFER_DELAY_MILLIS;
   private long retryDelayMillis;
   private long hedgeMillis;
@@ -161,7 +167,7 @@ final class OrderedCursor implements LogCursor {
       hedgeMillis = Long.MAX_VALUE;
       link.sendMessage(
           view.listVoters().stream().filter(address -> !address.equals(sourceAddress)).toList(),
-          new Message.Fetch(cursorId, topic, nextOffset, HEDGE_FETCH_BYTES));
+          new Message.Fetch(cursorId, topic, nextOffset, hedgeFetchBytes));
     }
   }
 
@@ -191,7 +197,7 @@ final class OrderedCursor implements LogCursor {
         offerAddresses.add(address);
       }
     } else if (reply.firstOffset() + reply.records().size() > nextOffset) {
-      if (reply.records().getFirst().measureInlineBytes() > HEDGE_FETCH_BYTES) {
+      if (reply.records().getFirst().measureInlineBytes() > hedgeFetchBytes) {
         // A large record from a former source shows that the switch was premature.
         long delayMillis =
             address.equals(sourceAddress) ? offerDelayMillis * 7 / 8 : 2 * offerDelayMillis;
@@ -204,11 +210,17 @@ final class OrderedCursor implements LogCursor {
       }
       sourceAddress = address;
       hasSourceAnswered = true;
-      hedgeDelayMillis = HEDGE_DELAY_MILLIS + reply.readerCount() / READERS_PER_HEDGE_MILLI;
+      configureHedge(reply.readerCount());
       offerAddresses.clear();
       isFetching = false;
       startFetch();
     }
+  }
+
+  private void configureHedge(int readerCount) {
+    boolean isParallel = readerCount <= MAX_PARALLEL_READER_COUNT && nextOffset >= knownEndOffset;
+    hedgeDelayMillis = isParallel ? 0 : HEDGE_DELAY_MILLIS + readerCount / READERS_PER_HEDGE_MILLI;
+    hedgeFetchBytes = isParallel ? PARALLEL_FETCH_BYTES : HEDGE_FETCH_BYTES;
   }
 
   /** No fetch is beyond {@code nextOffset}, so a later first offset means that a trim passed it. */

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulated time from an append until it is acknowledged and read, through one fault. */
 class OrderedLatencyTest {
@@ -44,6 +45,22 @@ class OrderedLatencyTest {
           .as("large records, seed=%d", seed)
           .isLessThan(fault.limitMillis + 300);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 200_000})
+  void readsWithoutDelayWhileAFollowerIsPaused(int byteCount) {
+    OrderedCluster cluster = new OrderedCluster(1, 3);
+    List<CheckingClient> clients = cluster.startClients(new TopicHistory("ledger"));
+    clients.getFirst().startAppends(20, byteCount);
+    cluster.scheduler.runFor(2_000);
+    clients.getFirst().maxLatencyMillis = 0;
+    for (OrderedCluster.Machine follower : cluster.listFollowers()) {
+      follower.process.pauseProcess(100);
+      cluster.scheduler.runFor(500);
+    }
+
+    assertThat(clients.getFirst().maxLatencyMillis).isLessThan(40);
   }
 
   /** Returns the maximum for small records and that for large ones. */
