@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.broker.ordered.OrderedCluster.Machine;
 import dev.ridethrough.simulator.SimulatedDisk;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,16 +19,22 @@ class DiscardedDiskTest extends OrderedScenario {
   void uncommittedEntryOfAHigherTermOverwritesNothing(long seed) {
     startCluster(seed, 3);
     List<SimulatedDisk> backups = stopAndBackUpBrokers();
+    // The power must be cut before a follower syncs the term's first entry.
+    cluster.machines.forEach(machine -> machine.disk.setExtraLatencyMillis(20));
     Machine leader = null;
+    Set<Long> commitIndexes = new HashSet<>();
     for (int count = 0; count < 5; count++) {
       cluster.machines.forEach(cluster::startBroker);
       cluster.waitUntil("an election", () -> cluster.machines.stream().anyMatch(this::isElected));
       leader = cluster.machines.stream().filter(this::isElected).findFirst().orElseThrow();
       cluster.machines.stream().filter(machine -> !isElected(machine)).forEach(cluster::cutPower);
       cluster.scheduler.runFor(100);
+      commitIndexes.add(leader.getStatus().commitIndex());
       cluster.cutPower(leader);
     }
+    assertThat(commitIndexes).as("the commit indexes of the discarded terms").hasSize(1);
     SimulatedDisk discardedDisk = leader.disk;
+    discardedDisk.setExtraLatencyMillis(0);
     restoreAndAppend(backups);
 
     rebootAllWithDisk(leader, discardedDisk);
