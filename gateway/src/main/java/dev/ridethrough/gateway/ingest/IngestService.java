@@ -12,12 +12,9 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
-import dev.ridethrough.core.time.TimeRanges;
-import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.gateway.batch.BatchRequest;
-import dev.ridethrough.gateway.batch.BlockRanges;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.PreparedBatch;
@@ -189,21 +186,7 @@ public final class IngestService implements Agent {
 
   /** Counts a sequence as completed, because its body was malformed. Best effort. */
   public void skipSequence(UUID jobId, ProducerKey producer, long sequence) {
-    ProducerHeaders headers =
-        new ProducerHeaders(producer.id(), sequence, null, producer.instanceHash());
-    LedgerCommand command =
-        new LedgerCommand.Commit(
-            null,
-            AcceptedRange.ALL,
-            TimeRanges.EMPTY,
-            null,
-            headers,
-            false,
-            new BlockRanges(),
-            0,
-            0,
-            null,
-            null);
+    LedgerCommand command = ProducerLeases.createEmptyCommit(producer, sequence);
     findJob(jobId).ifPresent(job -> job.applyCommand(command, Callback.ignoreOutcome()));
   }
 

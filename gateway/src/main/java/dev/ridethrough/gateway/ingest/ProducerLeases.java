@@ -2,7 +2,10 @@ package dev.ridethrough.gateway.ingest;
 
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.BlockRanges;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.batch.ProducerKey;
@@ -83,6 +86,24 @@ final class ProducerLeases {
       ledger.submitCommand(
           new LedgerCommand.AnnounceSequence(headers.getKey(), sequence), _ -> {}, _ -> {});
     }
+  }
+
+  /** Returns the commit that completes a sequence without rows. */
+  static LedgerCommand createEmptyCommit(ProducerKey producer, long sequence) {
+    ProducerHeaders headers =
+        new ProducerHeaders(producer.id(), sequence, null, producer.instanceHash());
+    return new LedgerCommand.Commit(
+        null,
+        AcceptedRange.ALL,
+        TimeRanges.EMPTY,
+        null,
+        headers,
+        false,
+        new BlockRanges(),
+        0,
+        0,
+        null,
+        null);
   }
 
   <T> Callback<T> renewOnFailure(BatchRequest request, Callback<T> callback) {
