@@ -62,7 +62,8 @@ final class BatchBuilder {
                       .allMatch(epoch -> epoch.roundedColumns().contains(column.name()))
                   ? ValueParser.Rounding.ALWAYS
                   : ValueParser.Rounding.BY_ROW,
-              () -> new TimestampParser(source.textFormat(), equivalenceTest));
+              () -> new TimestampParser(source.textFormat(), equivalenceTest),
+              source.formatSetting(""));
     }
   }
 
@@ -264,8 +265,8 @@ final class BatchBuilder {
         continue;
       }
       String message =
-          "the header lacks the column %s; add it, or list it in source.optional_columns"
-              .formatted(name);
+          "the header lacks the column %s; add it, or list it in %s"
+              .formatted(name, source.formatSetting("optional_columns"));
       for (int row = 0; row < rowCount; row++) {
         if (!rejectedRows.get(row) && findRules(row).requiresColumn(column, name)) {
           rejectRow(row, message);

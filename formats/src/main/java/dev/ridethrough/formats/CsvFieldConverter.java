@@ -121,8 +121,11 @@ final class CsvFieldConverter {
     }
     String converted = number.replace(',', '.').strip();
     if (number.contains(".") || !(converted.isEmpty() || NumberConverter.isNumber(converted))) {
-      return "%s=%s is not a number with source.csv_decimal_separator ','; omit grouping and units"
-          .formatted(source.columns().get(column).name(), Utf8.quoteText(text));
+      return "%s=%s is not a number with %s ','; omit grouping and units"
+          .formatted(
+              source.columns().get(column).name(),
+              Utf8.quoteText(text),
+              source.formatSetting("csv_decimal_separator"));
     }
     return appendValue(column, converted);
   }

@@ -119,8 +119,8 @@ final class CsvParser {
           && header.contains(separator)
           && Arrays.stream(header.split(Pattern.quote(separator)))
               .anyMatch(name -> names.findColumn(name) != ColumnNames.UNDECLARED)) {
-        return "its separator appears to be \"%1$s\", not \"%2$s\": set source.csv_separator to \"%1$s\""
-            .formatted(separator, declared)
+        return "its separator appears to be \"%1$s\", not \"%2$s\": set %3$s to \"%1$s\""
+            .formatted(separator, declared, source.formatSetting("csv_separator"))
             .replace("\t", "\\t");
       }
     }
@@ -292,11 +292,11 @@ final class CsvParser {
     String text =
         Utf8.decodeText(fields.getValueBytes(), fields.getValueStart(), fields.getValueEnd());
     if (text.codePoints().noneMatch(Character::isDigit)) {
-      error += "; if it means NULL, list it in source.csv_null_values";
+      error += "; if it means NULL, list it in " + source.formatSetting("csv_null_values");
     } else if (source.textFormat().currencySymbol() == null
         && text.codePoints()
             .anyMatch(point -> Character.getType(point) == Character.CURRENCY_SYMBOL)) {
-      error += "; for an amount, set source.csv_currency_symbol";
+      error += "; for an amount, set " + source.formatSetting("csv_currency_symbol");
     }
   }
 
@@ -309,7 +309,8 @@ final class CsvParser {
             ? "; quote each value that contains the separator"
             : "; write an empty field for NULL")
         + (fieldCount == fieldColumns.length + 1 && !source.textFormat().hasRowNames()
-            ? ", or if each record starts with a row name, set source.csv_row_names"
+            ? ", or if each record starts with a row name, set "
+                + source.formatSetting("csv_row_names")
             : "");
   }
 }

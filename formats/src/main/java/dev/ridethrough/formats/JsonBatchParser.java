@@ -47,7 +47,8 @@ final class JsonBatchParser {
       throw new MalformedBatchException(
           "an application/json body must be a UTF-8 array of objects; enclose the records in [ ],"
               + " or send one object on each line as application/x-ndjson. If the array is"
-              + " inside an object, set source.json_records_key");
+              + " inside an object, set "
+              + builder.getSource().formatSetting("json_records_key"));
     }
     position = parseElements(position);
     if (skipWhitespace(position + 1) != body.length) {

@@ -35,8 +35,11 @@ public final class JsonEnvelope {
     }
     if (arrayCount != 1) {
       throw new MalformedBatchException(
-          "the JSON object has %d arrays under source.json_records_key=%s, and needs 1"
-              .formatted(arrayCount, Utf8.quoteText(recordsKey)));
+          "the JSON object has %d arrays under %s=%s, and needs 1"
+              .formatted(
+                  arrayCount,
+                  source.formatSetting("json_records_key"),
+                  Utf8.quoteText(recordsKey)));
     }
   }
 }

@@ -230,7 +230,9 @@ public final class MessageParser {
   private PayloadParser createParser(SchemaId schemaId) {
     if (registry == null) {
       return (_, _, _) ->
-          rejectMessage("the message starts with a schema ID; set source.kafka.schema_registry");
+          rejectMessage(
+              "the message starts with a schema ID; set "
+                  + builder.getSource().formatSetting("kafka.schema_registry"));
     }
     return switch (registry.findSchema(schemaId)) {
       case null -> (_, _, _) -> rejectMessage("the registry has no schema with " + schemaId);

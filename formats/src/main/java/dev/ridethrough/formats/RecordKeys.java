@@ -38,7 +38,10 @@ record RecordKeys(
             .formatted(
                 name,
                 candidates,
-                mayBeNull ? ", send null, or list the column in source.optional_columns" : "");
+                mayBeNull
+                    ? ", send null, or list the column in "
+                        + source.formatSetting("optional_columns")
+                    : "");
       }
     }
     return null;

@@ -22,6 +22,7 @@ final class ValueParser {
 
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
   private static final int MAX_LONG_SCALE = 18;
+  private static final String SOURCE_PREFIX = "source.";
 
   /** Whether a DECIMAL's excess digits are rounded. BY_ROW notes the row in {@link RoundedRows}. */
   enum Rounding {
@@ -36,6 +37,7 @@ final class ValueParser {
 
   private final Column column;
   private final Kind kind;
+  private final String settingPrefix;
   private final NumberConverter numbers;
 
   /** Null unless the caller decides for each row whether it may be rounded. */
@@ -59,11 +61,20 @@ final class ValueParser {
     this(
         column,
         format.roundedColumns().contains(column.name()) ? Rounding.ALWAYS : Rounding.NEVER,
-        () -> new TimestampParser(format));
+        () -> new TimestampParser(format),
+        SOURCE_PREFIX);
   }
 
-  /** Calls {@code timestampParserFactory} only for a TIMESTAMP column. */
-  ValueParser(Column column, Rounding rounding, Supplier<TimestampParser> timestampParserFactory) {
+  /**
+   * Calls {@code timestampParserFactory} only for a TIMESTAMP column. {@code settingPrefix} starts
+   * the path of the settings that errors name.
+   */
+  ValueParser(
+      Column column,
+      Rounding rounding,
+      Supplier<TimestampParser> timestampParserFactory,
+      String settingPrefix) {
+    this.settingPrefix = settingPrefix;
     this.column = column;
     kind = column.type().kind();
     NumberConverter exactConverter = NumberConverter.forType(column.type());
@@ -229,9 +240,17 @@ final class ValueParser {
     appendText(target, text.getBytes(US_ASCII), 0, text.length());
   }
 
-  /** Returns an error whose message is the column's name, the value, then {@code problem}. */
+  /**
+   * Returns an error whose message is the column's name, the value, then {@code problem}. That
+   * quotes no input, and names settings as those of a source.
+   */
   InvalidRecordException describeError(String value, String problem) {
-    return new InvalidRecordException(column.name() + "=" + Utf8.quoteText(value) + " " + problem);
+    return new InvalidRecordException(
+        column.name()
+            + "="
+            + Utf8.quoteText(value)
+            + " "
+            + problem.replace(SOURCE_PREFIX, settingPrefix));
   }
 
   private boolean tryAppendScanned(ColumnVector target, byte[] bytes, int start, int end) {

@@ -339,10 +339,8 @@ public final class FileLoader {
   /** Concurrent uploads share the link, so on a slow one they would all exceed their timeout. */
   private List<BatchReply> sendBatches(List<PreparedInput.Batch> batches) {
     long firstMillis = batches.getFirst().records().getFirst().timeMillis();
-    // An earlier run without watermarks may have filled the job, which then refuses batches.
-    if (!hasSentBatch
-        && progress.nextSequence() > 0
-        && findWatermark(0, firstMillis) instanceof Instant watermark) {
+    // Earlier loads without watermarks may have filled the job, which then refuses batches.
+    if (!hasSentBatch && findWatermark(0, firstMillis) instanceof Instant watermark) {
       client.sendHeartbeat(job, producerId, watermark);
     }
     hasSentBatch = true;

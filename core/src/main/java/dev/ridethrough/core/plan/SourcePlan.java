@@ -152,4 +152,9 @@ public record SourcePlan(
         selected.stream().map(Column::name).filter(optionalColumns::contains).toList(),
         allowsNullKey);
   }
+
+  /** Returns the path of a setting in the job file. A table's rows are parsed as a source too. */
+  public String formatSetting(String key) {
+    return (eventTimeIndex == TablePlan.NO_EVENT_TIME ? "tables." + name : "source") + "." + key;
+  }
 }

@@ -1,7 +1,5 @@
 package dev.ridethrough.runtime.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.ridethrough.gateway.entry.TableKeyLayout;
 import dev.ridethrough.runtime.ingest.TableKeyEncodings.Encoding;
 import java.util.Arrays;
@@ -45,12 +43,16 @@ final class PartitionerCheck {
     if (key == null || message.keyEncoding == Encoding.UNRELATED) {
       return false;
     }
-    checksum.reset();
-    checksum.update(key);
-    boolean isMurmur2 =
-        Utils.toPositive(Utils.murmur2(key)) % partitionCount == message.partitionIndex;
-    boolean isCrc32 = checksum.getValue() % partitionCount == message.partitionIndex;
-    partitionerBits &= (isMurmur2 ? MURMUR2_BIT : 0) | (isCrc32 ? CRC32_BIT : 0);
+    if ((partitionerBits & MURMUR2_BIT) != 0
+        && Utils.toPositive(Utils.murmur2(key)) % partitionCount != message.partitionIndex) {
+      partitionerBits &= ~MURMUR2_BIT;
+    }
+    if ((partitionerBits & CRC32_BIT) != 0) {
+      checksum.reset();
+      checksum.update(key);
+      partitionerBits &=
+          checksum.getValue() % partitionCount == message.partitionIndex ? ~0 : ~CRC32_BIT;
+    }
     int messageShapeHash = hashShape(message, key) | 1 << 30;
     shapeHash = shapeHash == 0 ? messageShapeHash : shapeHash;
     return partitionerBits != 0 && shapeHash == messageShapeHash;
@@ -72,11 +74,18 @@ final class PartitionerCheck {
     if (message.keyEncoding == Encoding.BINARY) {
       return -key.length;
     }
-    String text = new String(key, UTF_8);
-    String primaryKey = String.valueOf(message.primaryKey);
-    int index = text.lastIndexOf(primaryKey);
-    return index < 0
-        ? key.length
-        : (text.substring(0, index) + text.substring(index + primaryKey.length())).hashCode();
+    byte[] text = message.formatPrimaryKey();
+    int start = key.length - text.length;
+    while (start >= 0 && !Arrays.equals(key, start, start + text.length, text, 0, text.length)) {
+      start--;
+    }
+    if (start < 0) {
+      return key.length;
+    }
+    int hash = 0;
+    for (int index = 0; index < key.length - text.length; index++) {
+      hash = 31 * hash + key[index < start ? index : index + text.length];
+    }
+    return hash;
   }
 }

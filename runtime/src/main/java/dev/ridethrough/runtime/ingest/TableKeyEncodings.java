@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.ingest;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.plan.ColumnType;
@@ -8,6 +7,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -35,10 +35,7 @@ final class TableKeyEncodings {
   private static final Pattern STRUCT_PATTERN =
       Pattern.compile("Struct\\{[^=]+=(.*)}", Pattern.DOTALL);
 
-  /** A JSON object of one integer or unescaped ASCII string, which needs no parser. */
-  private static final Pattern PLAIN_RECORD_PATTERN =
-      Pattern.compile("\\{\"\\w+\": ?(?:(0|-?[1-9]\\d*)|\"([ !#-\\[\\]-~]*)\")}");
-
+  private static final int MIN_RECORD_BYTES = "{'k':}".length();
   private static final byte[] STRUCT_PREFIX = "Struct{".getBytes(UTF_8);
 
   private final ColumnType keyType;
@@ -57,27 +54,56 @@ final class TableKeyEncodings {
   }
 
   /**
-   * Returns the encoding in which {@code key} plainly is {@code primaryKey}, which is in its stored
-   * form. After null, the caller must parse it as {@link #classifyFirstByte} says.
+   * Returns the encoding in which {@code key} plainly is the primary key of {@code message}. After
+   * null, the caller must parse it as {@link #classifyFirstByte} says.
    */
-  @Nullable Encoding matchKey(byte[] key, Object primaryKey) {
+  @Nullable Encoding matchKey(byte[] key, TableMessage message) {
+    Object primaryKey = Objects.requireNonNull(message.primaryKey);
     if (mayBeBinary(key) && primaryKey.equals(new BigInteger(key).longValue())) {
       return Encoding.BINARY;
     }
-    if (!(primaryKey instanceof String) && !(isExactNumber() && keyType.scale() == 0)) {
+    boolean isText = primaryKey instanceof String;
+    if (!isText && !(isExactNumber() && keyType.scale() == 0)) {
       return null;
     }
-    if (Arrays.equals(key, primaryKey.toString().getBytes(UTF_8))) {
+    byte[] text = message.formatPrimaryKey();
+    if (Arrays.equals(key, text)) {
       return Encoding.TEXT;
     }
-    if (key.length == 0 || key[0] != '{') {
-      return null;
+    return isPlainRecord(key, text, isText) ? Encoding.JSON : null;
+  }
+
+  /**
+   * Returns whether {@code key} is a JSON object whose only value is {@code text}, in ASCII without
+   * escapes. Such a key needs no parser, and a regular expression took a third of a load's time.
+   */
+  private static boolean isPlainRecord(byte[] key, byte[] text, boolean needsQuotes) {
+    if (key.length < MIN_RECORD_BYTES + text.length
+        || key[0] != '{'
+        || key[1] != '"'
+        || key[key.length - 1] != '}') {
+      return false;
     }
-    Matcher record = PLAIN_RECORD_PATTERN.matcher(new String(key, US_ASCII));
-    return record.matches()
-            && primaryKey.toString().equals(record.group(record.start(1) < 0 ? 2 : 1))
-        ? Encoding.JSON
-        : null;
+    int quoteCount = key[key.length - 2] == '"' ? 1 : 0;
+    int textEnd = key.length - 1 - quoteCount;
+    int textStart = textEnd - text.length;
+    int colonIndex = textStart - quoteCount - (key[textStart - quoteCount - 1] == ' ' ? 2 : 1);
+    return (quoteCount == 0 ? !needsQuotes : key[textStart - 1] == '"')
+        && colonIndex > 2
+        && key[colonIndex] == ':'
+        && key[colonIndex - 1] == '"'
+        && Arrays.equals(key, textStart, textEnd, text, 0, text.length)
+        && isUnescaped(key, 2, colonIndex - 1)
+        && isUnescaped(key, textStart, textEnd);
+  }
+
+  private static boolean isUnescaped(byte[] bytes, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (bytes[index] < ' ' || bytes[index] == '"' || bytes[index] == '\\') {
+        return false;
+      }
+    }
+    return true;
   }
 
   void recordEncoding(Encoding encoding) {

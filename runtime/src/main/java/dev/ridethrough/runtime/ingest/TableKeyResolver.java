@@ -62,8 +62,7 @@ final class TableKeyResolver {
       if (key == null || encodings.isObserved(Encoding.UNRELATED)) {
         message.keyEncoding = key == null ? Encoding.ABSENT : Encoding.UNRELATED;
       } else if (message.keyFrame == null
-          && encodings.matchKey(key, Objects.requireNonNull(message.primaryKey))
-              instanceof Encoding match) {
+          && encodings.matchKey(key, message) instanceof Encoding match) {
         message.keyEncoding = match;
       } else {
         message.keyEncoding =

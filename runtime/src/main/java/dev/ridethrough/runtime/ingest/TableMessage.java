@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.gateway.entry.TableFailure;
 import java.util.Objects;
@@ -31,6 +33,8 @@ final class TableMessage {
   TableKeyEncodings.Encoding keyEncoding = TableKeyEncodings.Encoding.ABSENT;
   @Nullable TableFailure failure;
 
+  private byte @Nullable [] primaryKeyText;
+
   TableMessage(
       int partitionIndex,
       long offset,
@@ -55,6 +59,14 @@ final class TableMessage {
     return key == null
         ? Hashing.xxh3_64().hashLongIntToLong(offset, partitionIndex)
         : Hashing.xxh3_64().hashBytesToLong(key);
+  }
+
+  /** Requires a primary key, which is the same in each attempt at resolving the message. */
+  byte[] formatPrimaryKey() {
+    if (primaryKeyText == null) {
+      primaryKeyText = Objects.requireNonNull(primaryKey).toString().getBytes(UTF_8);
+    }
+    return primaryKeyText;
   }
 
   /** Requires a primary key. */

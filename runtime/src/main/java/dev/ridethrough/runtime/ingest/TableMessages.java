@@ -41,7 +41,7 @@ final class TableMessages implements AutoCloseable {
   private static final int COPY_COUNT = 4;
 
   /** A {@link TableMessage}, divided by {@link #COPY_COUNT}. */
-  private static final int MESSAGE_BYTES = 32;
+  private static final int MESSAGE_BYTES = 40;
 
   private static final Pattern ENVELOPE_KEY_PATH =
       Pattern.compile("((?:payload\\.)?)after(\\..+)", Pattern.CASE_INSENSITIVE);

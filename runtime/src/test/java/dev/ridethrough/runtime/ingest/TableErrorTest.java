@@ -9,7 +9,6 @@ import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableErrorTest {
   private static final String JOB_FILE =
@@ -27,15 +26,14 @@ class TableErrorTest {
       """;
 
   @Test
-  @ExpectedToFail(
-      value = "the parsers' messages name the source's settings",
-      withExceptions = AssertionError.class)
   void namesTheSettingOfTheTable() {
     var table = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)).tables().getFirst();
-    byte[] body = "meter_id,installed\n1,2027-01-06 18:00:00\n".getBytes(UTF_8);
+    byte[] body = "meter_id,installed\n1,2027-01-06 18:00:00\n2,source.time_zone\n".getBytes(UTF_8);
 
     var rows = BatchParser.parseBatch(InputFormat.CSV, body, InputSchema.fromTable(table, false));
 
-    assertThat(rows.listRejections().getFirst().toString()).contains("tables.meters.time_zone");
+    assertThat(rows.listRejections().getFirst().message()).contains("tables.meters.time_zone");
+    assertThat(rows.listRejections().getLast().message())
+        .contains("'source.time_zone'", "tables.meters.timestamp_format");
   }
 }

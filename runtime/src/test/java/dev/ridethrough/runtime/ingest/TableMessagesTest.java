@@ -246,6 +246,11 @@ class TableMessagesTest {
     "VARCHAR, 1",
     "BIGINT, '{\"meter_id\":1}'",
     "BIGINT, '{\"meter_id\":2,\"feeder_id\":1}'",
+    "BIGINT, '{\"meter_id\":12}'",
+    "BIGINT, '{\"meter_id\":-2}'",
+    "BIGINT, '{\"feeder_id\":1,\"meter_id\":2}'",
+    "VARCHAR, '{\"meter_id\":\"12\"}'",
+    "VARCHAR, '{\"a\":\"1\",\"meter_id\":\"2\"}'",
     "DOUBLE, 1.5"
   })
   void refusesATombstoneInATopicWithAnotherKey(String keyType, String messageKey) {

@@ -30,6 +30,9 @@ final class BlockJoiner {
   /** A table's text is copied for each row that joins it, so larger blocks are joined in slices. */
   private static final long MAX_SLICE_TEXT_BYTES = 1 << 20;
 
+  /** Where the longest texts would give shorter slices, the rows' own texts are counted. */
+  private static final int MIN_UNCOUNTED_SLICE_ROW_COUNT = 4_096;
+
   /** Finds the state of a table for the rows of a partition. */
   interface TableFinder {
     VersionedTable findTable(int tableIndex, int partition);
@@ -58,7 +61,7 @@ final class BlockJoiner {
   @SuppressWarnings("ArrayRecordComponent")
   private record Matches(VersionedTable table, int[] references) {}
 
-  private record TextLookup(Node<Matches> matches, int column) {}
+  private record TextLookup(Node<Matches> matches, int tableIndex, int column) {}
 
   /** In {@code textLookups}, a lookup follows those that its key reads. */
   private record Output(
@@ -113,7 +116,12 @@ final class BlockJoiner {
     }
     partition = blockPartition;
     view = overlay.createView(block, partition);
-    long textBytes = countTextBytes(block);
+    long maxRowBytes = sumMaxTextBytes(block);
+    // A count finds the rows of the whole block, and its slices then find them again.
+    long textBytes =
+        maxRowBytes * Math.min(rowCount, MIN_UNCOUNTED_SLICE_ROW_COUNT) <= MAX_SLICE_TEXT_BYTES
+            ? maxRowBytes * rowCount
+            : countTextBytes(block);
     if (textBytes > MAX_SLICE_TEXT_BYTES && rowCount > 1) {
       clearValues();
       int sliceRowCount = (int) Math.max(1, rowCount * MAX_SLICE_TEXT_BYTES / textBytes);
@@ -137,6 +145,19 @@ final class BlockJoiner {
 
   private void clearValues() {
     nodes.forEach(node -> node.value = null);
+  }
+
+  private long sumMaxTextBytes(Block block) {
+    long byteCount = 0;
+    for (Output output : outputs) {
+      for (TextLookup lookup : output.textLookups) {
+        if (output.appliesTo(block)) {
+          byteCount +=
+              tables.findTable(lookup.tableIndex, partition).getMaxTextBytes(lookup.column);
+        }
+      }
+    }
+    return byteCount;
   }
 
   /** Stops above the limit, before a further lookup could copy that text as its key. */
@@ -169,6 +190,7 @@ final class BlockJoiner {
             lookup ->
                 new TextLookup(
                     compileMatches(new JoinKey(lookup.tableIndex(), lookup.key())),
+                    lookup.tableIndex(),
                     lookup.columnIndex()))
         .toList()
         .reversed();
