@@ -216,7 +216,10 @@ record SegmentFile(long number, long marker, int version) {
     return new Content(rows, byteCount, corruptRangeCount);
   }
 
-  /** Returns whether it succeeded. The index is expendable, so it is not synced either. */
+  /**
+   * Returns whether it succeeded. The index is expendable, but a start after a power loss would
+   * rewrite each segment whose index was not synced, before it serves any reader.
+   */
   boolean writeIndex(Disk disk, Content content) {
     ByteBuffer target =
         ByteBuffer.allocate(
@@ -226,7 +229,7 @@ record SegmentFile(long number, long marker, int version) {
     target.putInt(Entry.computeChecksum(target.slice(0, target.position())));
     try {
       disk.deleteFile(formatName("index"));
-      disk.writeBytes(formatName("index"), 0, target.flip());
+      disk.writeAndSync(formatName("index"), 0, List.of(target.flip()));
       return true;
     } catch (IOException _) {
       return false;

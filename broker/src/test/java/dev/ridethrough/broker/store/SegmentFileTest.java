@@ -9,6 +9,8 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Disk;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.simulator.Scheduler;
+import dev.ridethrough.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -58,6 +60,23 @@ final class SegmentFileTest {
         .allSatisfy(
             name ->
                 assertThat(directory.resolve(name)).hasSameBinaryContentAs(SAMPLE.resolve(name)));
+  }
+
+  /** A start scans and rewrites each segment that has no index. */
+  @Test
+  void keepsIndexThroughPowerLoss() throws IOException {
+    List<Entry> entries = readEntries();
+    for (int seed = 0; seed < 20; seed++) {
+      SimulatedDisk simulatedDisk = new SimulatedDisk(new Scheduler(seed));
+      file.writeEntries(simulatedDisk, 0, entries);
+      SegmentFile.Content content = file.loadContent(simulatedDisk);
+
+      simulatedDisk.cutPower();
+
+      int byteCount = (int) simulatedDisk.getFileSize(file.getName());
+      simulatedDisk.writeBytes(file.getName(), 0, ByteBuffer.allocate(byteCount));
+      assertThat(file.loadContent(simulatedDisk)).as("seed=%d", seed).isEqualTo(content);
+    }
   }
 
   @Test
