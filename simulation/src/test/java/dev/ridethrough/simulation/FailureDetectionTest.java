@@ -138,6 +138,44 @@ class FailureDetectionTest {
     assertThat(fleet.countChangedNodes(startMillis)).isZero();
   }
 
+  /** The members of a slow machine need seconds to replace the connections that have timed out. */
+  @Test
+  void evictsNobodyWhileMembersResumeFromLongPause() {
+    MemberFleet fleet = new MemberFleet(4, 9, 3);
+    long startMillis = fleet.scheduler.getEpochMillis();
+    fleet.members.forEach(member -> member.pauseProcess(130_000));
+    fleet.listRack("rack-0").forEach(member -> member.pauseProcess(137_000));
+
+    fleet.scheduler.runFor(160_000);
+
+    assertThat(fleet.countChangedNodes(startMillis)).isZero();
+  }
+
+  @Test
+  void evictsMemberThatDoesNotResumeFromLongPause() {
+    MemberFleet fleet = new MemberFleet(4, 9, 3);
+    List<SimulatedProcess<ClusterMember>> rack = fleet.listRack("rack-0");
+    fleet.members.forEach(member -> member.pauseProcess(130_000));
+    fleet.scheduler.runFor(60_000);
+    rack.forEach(SimulatedProcess::killProcess);
+    fleet.scheduler.runFor(70_000);
+
+    assertThat(fleet.waitUntil(() -> fleet.countMembers(rack) == 0, 8_200)).isGreaterThan(7_000);
+  }
+
+  @Test
+  void appendsFewTicksAfterLongPause() {
+    MemberFleet fleet = new MemberFleet(4, 60, 3);
+    var topic = fleet.cluster.getBroker().findPartition(Topics.CONTROL);
+    fleet.members.forEach(member -> member.pauseProcess(130_000));
+    fleet.scheduler.runFor(129_000);
+    long endOffset = topic.getOffsetRange().endOffset();
+
+    fleet.scheduler.runFor(3_500);
+
+    assertThat(topic.getOffsetRange().endOffset() - endOffset).isBetween(1L, 4L);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void evictsOnlyIsolatedMembersUntilPartitionHeals(int isolatedCount) {

@@ -34,6 +34,10 @@ public final class ClusterMember implements Agent {
   private boolean draining;
   private long lastTickOffset;
   private long lastTickMillis;
+  private boolean hasResumed;
+
+  /** The end of the latest long pause, after which a tick would be due on all members at once. */
+  private long resumeMillis = Long.MIN_VALUE;
 
   public ClusterMember(NodeEnvironment environment) {
     this.environment = environment;
@@ -105,6 +109,9 @@ public final class ClusterMember implements Agent {
     }
     long nowMillis = environment.clock().getMonotonicMillis();
     readState(nowMillis);
+    boolean hadResumed = hasResumed;
+    hasResumed = getPeerMonitor().hasResumedRecently();
+    resumeMillis = hasResumed && !hadResumed ? nowMillis : resumeMillis;
     ControlRecord request = membershipAppend.isDue() ? findMembershipRequest(nowMillis) : null;
     if (request != null) {
       client.appendRecord(request, membershipAppend.startAttempt(_ -> {}));
@@ -180,7 +187,7 @@ public final class ClusterMember implements Agent {
             ? REBALANCE_TICK_INTERVAL_MILLIS
             : TICK_INTERVAL_MILLIS;
     return ownState != null
-        && nowMillis - lastTickMillis >= intervalMillis + ringPosition * TICK_STAGGER_MILLIS
+        && nowMillis - Math.max(lastTickMillis, resumeMillis) >= intervalMillis + ringPosition * TICK_STAGGER_MILLIS
         && tickAppend.isDue();
   }
 }

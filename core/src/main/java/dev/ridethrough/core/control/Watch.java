@@ -110,10 +110,15 @@ final class Watch {
     disconnected = timeoutMillis <= MAX_TIMEOUT_FOR_DISCONNECT_MILLIS;
   }
 
-  /** Returns the report or refutation that is due, which the caller must append. */
-  @Nullable ControlRecord pollRecord(long appliedOffset, long nowMillis) {
+  /**
+   * Returns the report or refutation that is due, which the caller must append.
+   *
+   * @param hasResumed whether the watcher has recently resumed from a long pause. Its connections
+   *     have then timed out, and the target may be replacing all of its own.
+   */
+  @Nullable ControlRecord pollRecord(long appliedOffset, boolean hasResumed, long nowMillis) {
     String targetId = target.identity().id();
-    if (!isFailing(nowMillis)) {
+    if (!isFailing(hasResumed, nowMillis)) {
       // Only a response after the report refutes it: watchers notice a failure at different times.
       boolean refuted = Math.min(lastResponseMillis, expectedSinceMillis) > suspectedSinceMillis;
       return refuted ? new SuspicionRefuted(targetId, appliedOffset) : null;
@@ -137,10 +142,11 @@ final class Watch {
     return new NodeSuspected(targetId, watcher, appliedOffset, false);
   }
 
-  private boolean isFailing(long nowMillis) {
-    return disconnected
-        || nowMillis - lastResponseMillis > timeoutMillis
+  private boolean isFailing(boolean hasResumed, long nowMillis) {
+    long limitMillis = Math.max(timeoutMillis, hasResumed ? COLD_FIRST_RESPONSE_MILLIS : 0);
+    return (disconnected && !hasResumed)
+        || nowMillis - lastResponseMillis > limitMillis
         || nowMillis - expectedSinceMillis - outageMillis
-            > Math.max(timeoutMillis, MAX_APPLY_LAG_MILLIS);
+            > Math.max(limitMillis, MAX_APPLY_LAG_MILLIS);
   }
 }
