@@ -3,6 +3,7 @@ package dev.ridethrough.worker;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.worker.backup.BackupScheduler;
 import dev.ridethrough.worker.backup.StandbyStore;
@@ -15,6 +16,7 @@ import java.util.function.IntSupplier;
 /** What the components of one job on one worker share. */
 record JobContext(
     NodeEnvironment environment,
+    PeerMonitor peerMonitor,
     AppliedJob applied,
     JobMemory memory,
     WorkerSpeed speed,
@@ -68,6 +70,7 @@ record JobContext(
         new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
     return new JobContext(
         environment,
+        worker.peerMonitor(),
         applied,
         memory,
         speed,

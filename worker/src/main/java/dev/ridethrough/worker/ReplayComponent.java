@@ -15,6 +15,7 @@ final class ReplayComponent implements JobComponent {
   private final ReplayScheduler replay;
   private final PartitionHost host;
   private final ReplayPolicy replayPolicy;
+  private final ResumePolicy resumePolicy;
   private final RevisionScheduler revisions;
 
   ReplayComponent(JobContext context, MergeComponent merges) {
@@ -25,6 +26,7 @@ final class ReplayComponent implements JobComponent {
     host = context.host();
     Clock clock = context.environment().clock();
     replayPolicy = new ReplayPolicy(clock, applied.getPlan(), host, context.live(), replay);
+    resumePolicy = new ResumePolicy(context, merges);
     revisions = new RevisionScheduler(clock, host, context.mergeService(), context.memory());
   }
 
@@ -35,13 +37,16 @@ final class ReplayComponent implements JobComponent {
 
   @Override
   public void handleJobChange() {
+    if (resumePolicy.isAwaitingCloses()) {
+      updatePolicies();
+    }
     revisions.handleJobChange(applied.getJob(), applied.listOperators());
   }
 
   @Override
   public void runMaintenance() {
     replay.setIdleIntervalFactor(host.hasHedges() ? 1 : context.pollingRate().getIntervalFactor());
-    replayPolicy.updateState(applied.getJob(), applied.getFinished());
+    updatePolicies();
     if (revisions.admitRounds(applied.getJob())) {
       handleJobChange();
     }
@@ -108,5 +113,10 @@ final class ReplayComponent implements JobComponent {
           merges.findLivePauseTimeMillis() == Long.MAX_VALUE);
     }
     return replay.isActive() ? context.measureAggregation(false, replay::readRecords) : 0;
+  }
+
+  private void updatePolicies() {
+    resumePolicy.updateState();
+    replayPolicy.updateState(applied.getJob(), applied.getFinished(), resumePolicy.isFleetResuming());
   }
 }

@@ -69,10 +69,10 @@ final class ReplayPolicy {
   }
 
   /** Must be called a few times a second. */
-  void updateState(JobState job, FinishedWindows finished) {
+  void updateState(JobState job, FinishedWindows finished, boolean isFleetResuming) {
     long nowMillis = clock.getMonotonicMillis();
     deferral.updateState(
-        job.isLive() && !host.listPartitions().isEmpty() && MassRecovery.isInProgress(job),
+        job.isLive() && !host.listPartitions().isEmpty() && (isFleetResuming || MassRecovery.isInProgress(job)),
         job.getPlan().paneMillis(),
         job.getClosedTimeMillis(),
         finished.endsByOperator(),

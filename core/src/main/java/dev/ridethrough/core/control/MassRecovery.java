@@ -11,6 +11,11 @@ public final class MassRecovery {
 
   private MassRecovery() {}
 
+  /** Returns whether this node has recently resumed from a long pause. */
+  public static boolean hasNodeResumed(PeerMonitor peers) {
+    return peers.hasResumedRecently();
+  }
+
   /** A resumed fleet's partitions are still ready, so a worker can judge only by its own pause. */
   public static boolean mayBeResuming(JobState job, PeerMonitor peers) {
     return job.getPartitionCount() >= MIN_PARTITION_COUNT && peers.hasResumedRecently();
