@@ -117,6 +117,7 @@ final class ReplayComponent implements JobComponent {
 
   private void updatePolicies() {
     resumePolicy.updateState();
-    replayPolicy.updateState(applied.getJob(), applied.getFinished(), resumePolicy.isFleetResuming());
+    replayPolicy.updateState(
+        applied.getJob(), applied.getFinished(), resumePolicy.isFleetResuming());
   }
 }

@@ -72,7 +72,9 @@ final class ReplayPolicy {
   void updateState(JobState job, FinishedWindows finished, boolean isFleetResuming) {
     long nowMillis = clock.getMonotonicMillis();
     deferral.updateState(
-        job.isLive() && !host.listPartitions().isEmpty() && (isFleetResuming || MassRecovery.isInProgress(job)),
+        job.isLive()
+            && !host.listPartitions().isEmpty()
+            && (isFleetResuming || MassRecovery.isInProgress(job)),
         job.getPlan().paneMillis(),
         job.getClosedTimeMillis(),
         finished.endsByOperator(),

@@ -187,7 +187,8 @@ public final class ClusterMember implements Agent {
             ? REBALANCE_TICK_INTERVAL_MILLIS
             : TICK_INTERVAL_MILLIS;
     return ownState != null
-        && nowMillis - Math.max(lastTickMillis, resumeMillis) >= intervalMillis + ringPosition * TICK_STAGGER_MILLIS
+        && nowMillis - Math.max(lastTickMillis, resumeMillis)
+            >= intervalMillis + ringPosition * TICK_STAGGER_MILLIS
         && tickAppend.isDue();
   }
 }

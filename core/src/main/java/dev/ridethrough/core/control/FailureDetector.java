@@ -242,7 +242,10 @@ final class FailureDetector implements Agent, Transport.Handler {
     for (Entry entry : entries) {
       ControlRecord record =
           entry.append().isDue()
-              ? entry.watch().pollRecord(client.getNextOffset(), peerMonitor.hasResumedRecently(), runningMillis)
+              ? entry
+                  .watch()
+                  .pollRecord(
+                      client.getNextOffset(), peerMonitor.hasResumedRecently(), runningMillis)
               : null;
       if (record != null) {
         client.appendRecord(record, entry.append().startAttempt(_ -> {}));

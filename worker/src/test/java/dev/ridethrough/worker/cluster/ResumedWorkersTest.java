@@ -67,7 +67,8 @@ class ResumedWorkersTest extends WorkerFixture {
     ingestFor(job, endMillis - leadMillis - PAUSE_MILLIS - scheduler.getEpochMillis());
     workers.forEach(worker -> worker.pauseProcess(PAUSE_MILLIS));
     workers.forEach(
-        worker -> worker.setInputRecordNanos(20_000_000 / job.getPlan().layout().logPartitionCount()));
+        worker ->
+            worker.setInputRecordNanos(20_000_000 / job.getPlan().layout().logPartitionCount()));
     ingestFor(job, PAUSE_MILLIS);
     return endMillis;
   }
