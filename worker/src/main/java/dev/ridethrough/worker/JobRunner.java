@@ -247,6 +247,13 @@ final class JobRunner {
     return isIdle;
   }
 
+  /** Returns whether it {@link #isIdle}, and no live window ends within {@code durationMillis}. */
+  boolean isIdleFor(long durationMillis) {
+    return isIdle
+        && (!applied.getJob().isLive()
+            || clock.getEpochMillis() + durationMillis < applied.getFirstUnfinishedEndMillis());
+  }
+
   boolean isSealing() {
     return context.live().isSealing();
   }

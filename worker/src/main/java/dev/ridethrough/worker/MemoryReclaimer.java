@@ -11,6 +11,9 @@ import java.util.List;
 
 /** Takes memory from the largest jobs of a worker until the pool holds what the others require. */
 final class MemoryReclaimer {
+  /** Covers a full collection of a small heap on a slow machine, and the probes before a close. */
+  private static final long MAX_PAUSE_MILLIS = 1_500;
+
   private record Demand(JobHost job, long deniedBytes) {
     long getRequiredBytes() {
       return job.findRunner() == null ? 0 : job.getReservedBytes() + deniedBytes;
@@ -27,6 +30,7 @@ final class MemoryReclaimer {
 
   void reclaimMemory(Collection<JobHost> jobs) {
     heapGuard.updateReservation();
+    heapGuard.collectIfIdle(() -> jobs.stream().allMatch(MemoryReclaimer::allowsPause));
     if (pool.getReservedBytes() <= pool.getCapacityBytes() && !hasDenial(jobs)) {
       return;
     }
@@ -48,6 +52,10 @@ final class MemoryReclaimer {
         heapGuard.releaseReservation();
       }
     }
+  }
+
+  private static boolean allowsPause(JobHost job) {
+    return !(job.findRunner() instanceof JobRunner runner) || runner.isIdleFor(MAX_PAUSE_MILLIS);
   }
 
   private static boolean hasDenial(Collection<JobHost> jobs) {

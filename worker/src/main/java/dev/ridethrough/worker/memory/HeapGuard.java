@@ -1,6 +1,7 @@
 package dev.ridethrough.worker.memory;
 
 import dev.ridethrough.core.node.MemoryPool;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,10 +22,14 @@ public final class HeapGuard {
   /** Likewise for live objects and garbage. The difference keeps full collections rare. */
   private static final double FULL_COLLECTION_SHARE = 0.6;
 
+  /** Leaves the other half of the old generation's free space to a close or a takeover. */
+  private static final double IDLE_COLLECTION_SHARE = 0.5;
+
   private final MemoryPool pool;
   private final HeapMonitor heap;
   private final MemoryPool.Reservation reservation;
   private long collectionCount;
+  private boolean isIdleCollectionDue;
 
   public HeapGuard(MemoryPool pool, HeapMonitor heap) {
     this.pool = pool;
@@ -44,6 +49,7 @@ public final class HeapGuard {
       heap.runFullCollection();
       collectionCount = heap.getCollectionCount();
     }
+    isIdleCollectionDue = heap.getPromotedShare() >= IDLE_COLLECTION_SHARE;
     long usedBytes = heap.getUsedBytes();
     long excessBytes = usedBytes - computeLimitBytes(LIVE_LIMIT_SHARE);
     long accountedBytes = pool.getReservedBytes() - getReservedBytes();
@@ -56,6 +62,20 @@ public final class HeapGuard {
       reservation.forceResize(missingBytes);
     } else if (missingBytes < getReservedBytes()) {
       reservation.forceResize(missingBytes);
+    }
+  }
+
+  /**
+   * Runs a full collection if {@code isIdle} and a later close might need one. A merger allocates
+   * almost only during closes, so every such pause would otherwise delay a result.
+   */
+  public void collectIfIdle(BooleanSupplier isIdle) {
+    if (isIdleCollectionDue && isIdle.getAsBoolean()) {
+      isIdleCollectionDue = false;
+      // Another worker of this process may have collected meanwhile.
+      if (heap.getPromotedShare() >= IDLE_COLLECTION_SHARE) {
+        heap.runFullCollection();
+      }
     }
   }
 

@@ -32,5 +32,13 @@ public interface HeapMonitor {
 
   long getMaxBytes();
 
+  /**
+   * Returns which share of the old generation's free space has been filled since the latest full
+   * collection, or 0 if the collector frees that generation concurrently.
+   */
+  default double getPromotedShare() {
+    return 0;
+  }
+
   void runFullCollection();
 }

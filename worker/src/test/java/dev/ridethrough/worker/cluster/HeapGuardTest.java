@@ -20,6 +20,7 @@ class HeapGuardTest extends WorkerFixture {
     long garbageBytes;
     long collectionCount;
     int fullCollectionCount;
+    double promotedShare;
 
     @Override
     public long getCollectionCount() {
@@ -37,7 +38,13 @@ class HeapGuardTest extends WorkerFixture {
     }
 
     @Override
+    public double getPromotedShare() {
+      return promotedShare;
+    }
+
+    @Override
     public void runFullCollection() {
+      promotedShare = 0;
       garbageBytes = 0;
       collectionCount++;
       fullCollectionCount++;
@@ -94,6 +101,22 @@ class HeapGuardTest extends WorkerFixture {
 
     assertThat(heap.fullCollectionCount).isZero();
     assertThat(fetchStatus(largeJob).suspensionReason()).isNull();
+  }
+
+  @Test
+  void runsFullCollectionOnlyAfterNearClose() {
+    JobState liveJob =
+        submitJob(formatJob("live", 2, "", formatQuery("", "COUNT(*) AS n", "'10' SECOND")));
+    long endMillis = (scheduler.getEpochMillis() / 10_000 + 3) * 10_000;
+    ingestCurrentRows(liveJob, endMillis - 1_200);
+
+    heap.promotedShare = 0.6;
+    heap.collectionCount++;
+    ingestCurrentRows(liveJob, endMillis + 400);
+    assertThat(heap.fullCollectionCount).isZero();
+
+    ingestCurrentRows(liveJob, endMillis + 8_000);
+    assertThat(heap.fullCollectionCount).isOne();
   }
 
   private void finishCollection(long liveBytes, long garbageBytes) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,10 +18,7 @@ class HedgeLeadTest extends WorkerFixture {
     JobState job =
         submitJob(formatJob("job", 3, "", formatQuery("", "COUNT(*) AS n", "'10' SECOND")));
     long endMillis = (scheduler.getEpochMillis() / 10_000 + 3) * 10_000;
-    while (scheduler.getEpochMillis() < endMillis - 1_800) {
-      ingestRows(job, 100, id -> List.of(id, 1L, scheduler.getEpochMillis()));
-      scheduler.runFor(100);
-    }
+    ingestCurrentRows(job, endMillis - 1_800);
     Assignment assignment = job.getAssignment(0);
 
     getWorker(assignment.primary()).cutPower();

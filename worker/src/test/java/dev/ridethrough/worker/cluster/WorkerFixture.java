@@ -124,6 +124,14 @@ abstract class WorkerFixture {
                 .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, callback));
   }
 
+  /** Ingests rows of the current time every 100 ms, until {@code epochMillis}. */
+  void ingestCurrentRows(JobState job, long epochMillis) {
+    while (scheduler.getEpochMillis() < epochMillis) {
+      ingestRows(job, 100, id -> List.of(id, 1L, scheduler.getEpochMillis()));
+      scheduler.runFor(100);
+    }
+  }
+
   void closeWindows(JobState job, long timeMillis) {
     this.<IngestStatus>callGateway(
         callback -> gateway.getIngestService().closeWindows(job.getId(), timeMillis, callback));
