@@ -148,6 +148,11 @@ public class BrokerLog implements Log, Agent {
   }
 
   @Override
+  public int getFaultTolerance() {
+    return orderedClient.getMetadata().faultTolerance().target();
+  }
+
+  @Override
   public int getFetchLimitBytes() {
     return BlockClient.FETCH_LIMIT_BYTES;
   }

@@ -25,6 +25,7 @@ public final class SimulatedBroker {
   private double staleReadProbability;
   private double partialAppendProbability;
   private boolean replayBlocked;
+  private int faultTolerance = 1;
   private long usableBytes = Long.MAX_VALUE;
 
   SimulatedBroker(Scheduler scheduler) {
@@ -59,6 +60,15 @@ public final class SimulatedBroker {
   /** Stalls the replay of every worker, so that restored state stays in use. */
   public void setReplayBlocked(boolean blocked) {
     replayBlocked = blocked;
+  }
+
+  /** Sets the fault tolerance that is reported. The model loses no record regardless. */
+  public void setFaultTolerance(int rackCount) {
+    faultTolerance = rackCount;
+  }
+
+  int getFaultTolerance() {
+    return faultTolerance;
   }
 
   /** Sets the free disk space that is reported. Appends succeed regardless. */

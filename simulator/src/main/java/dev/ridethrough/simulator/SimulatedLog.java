@@ -200,6 +200,11 @@ public final class SimulatedLog implements Log {
   }
 
   @Override
+  public int getFaultTolerance() {
+    return broker.getFaultTolerance();
+  }
+
+  @Override
   public int getFetchLimitBytes() {
     return 4 << 20;
   }

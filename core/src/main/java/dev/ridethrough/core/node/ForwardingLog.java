@@ -93,6 +93,11 @@ public abstract class ForwardingLog implements Log {
   }
 
   @Override
+  public int getFaultTolerance() {
+    return log.getFaultTolerance();
+  }
+
+  @Override
   public int getFetchLimitBytes() {
     return log.getFetchLimitBytes();
   }

@@ -112,6 +112,11 @@ public interface Log {
   /** Returns the bytes that one cursor fetches ahead of its reader, in one or two round trips. */
   int getFetchLimitBytes();
 
+  /** Returns how many racks the cluster is configured to lose at the same time. */
+  default int getFaultTolerance() {
+    return 1;
+  }
+
   /**
    * Returns false while the brokers are known to serve {@code topic} to no node, or none answers. A
    * node that cannot read it then has not failed.

@@ -200,10 +200,17 @@ final class BackupController {
 
   /** Returns whether a backup would ever be due, also after a surge. */
   boolean expectsBackups(Load load) {
-    Load surge =
-        new Load(load.rowsPerMilli() * SURGE_FACTOR, 1, load.keyCount(), load.conditions());
+    return expectsSliceBackups(load) || expectsOpenPaneBackups(createSurgeLoad(load));
+  }
+
+  /** As {@link #expectsBackups}, for sealed panes only. */
+  boolean expectsSliceBackups(Load load) {
     long sealedMillis = operator.window().sizeMillis() - paneMillis;
-    return computeWindowRisk(surge, sealedMillis, paneMillis) >= 1 || expectsOpenPaneBackups(surge);
+    return computeWindowRisk(createSurgeLoad(load), sealedMillis, paneMillis) >= 1;
+  }
+
+  private static Load createSurgeLoad(Load load) {
+    return new Load(load.rowsPerMilli() * SURGE_FACTOR, 1, load.keyCount(), load.conditions());
   }
 
   boolean expectsOpenPaneBackups(Load load) {

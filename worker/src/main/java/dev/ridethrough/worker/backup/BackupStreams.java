@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A primary sends to its standby, and to the reserve while that is silent.
+ *   <li>At a fault tolerance of 2, the reserve is a <em>second standby</em> at all other times. It gets sealed panes, but no open ones.
  *   <li>A standby that hedges for a silent primary sends to the reserve.
  *   <li>A successor, or else the primary, sends to the next standby.
  * </ul>
@@ -38,6 +39,7 @@ final class BackupStreams {
   private final Map<NodeIdentity, Long> newUntilMillis = new HashMap<>();
 
   private @Nullable NodeIdentity standby;
+  private @Nullable NodeIdentity secondStandby;
   private boolean isStandbySilent;
 
   BackupStreams(NodeEnvironment environment, PartitionState state, IntSupplier sessionNumbers) {
@@ -58,9 +60,13 @@ final class BackupStreams {
     return streams.get(standby);
   }
 
-  /** Returns the stream to the present standby, unless that is {@code stream}. */
+  /** Returns the stream to the present standby, if {@code stream} is to replace it. */
   @Nullable BackupStream findReplacedStream(BackupStream stream) {
-    return stream.getStandby().equals(standby) ? null : findStandbyStream();
+    return stream.getStandby().equals(standby) || isSecondStandby(stream) ? null : findStandbyStream();
+  }
+
+  boolean isSecondStandby(BackupStream stream) {
+    return stream.getStandby().equals(secondStandby);
   }
 
   boolean isNewStandby(BackupStream stream) {
@@ -98,18 +104,25 @@ final class BackupStreams {
       receivers.add(assignment.nextStandby());
     }
     newUntilMillis.keySet().retainAll(receivers);
+    long durationMillis = job.getClosedTimeMillis() > 0 ? NEW_STANDBY_MILLIS : 0;
+    for (NodeIdentity receiver : receivers) {
+      newUntilMillis.putIfAbsent(
+          receiver, environment.clock().getMonotonicMillis() + durationMillis);
+    }
+    secondStandby =
+        environment.log().getFaultTolerance() > 1
+                && identity.equals(assignment.primary())
+                && !receivers.contains(assignment.reserve())
+            ? assignment.reserve()
+            : null;
+    if (secondStandby != null) {
+      receivers.add(secondStandby);
+    }
     streams
         .values()
         .removeIf(
             stream -> !receivers.contains(stream.getStandby()) || !stream.hasCurrentDictionary());
-    for (NodeIdentity receiver : receivers) {
-      if (!streams.containsKey(receiver)) {
-        long durationMillis = job.getClosedTimeMillis() > 0 ? NEW_STANDBY_MILLIS : 0;
-        newUntilMillis.putIfAbsent(
-            receiver, environment.clock().getMonotonicMillis() + durationMillis);
-        streams.put(receiver, openStream(job, receiver));
-      }
-    }
+    receivers.forEach(receiver -> streams.computeIfAbsent(receiver, _ -> openStream(job, receiver)));
     isStandbySilent = standby != null && isSilent.test(standby);
   }
 

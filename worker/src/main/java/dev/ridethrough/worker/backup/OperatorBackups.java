@@ -233,6 +233,10 @@ final class OperatorBackups {
     return policy.usesController() && controller.prefersExactOpenPane(load);
   }
 
+  boolean expectsSliceBackups() {
+    return controller.expectsSliceBackups(load);
+  }
+
   boolean expectsBackups() {
     return controller.expectsBackups(load);
   }

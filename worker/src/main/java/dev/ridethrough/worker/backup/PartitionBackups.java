@@ -38,6 +38,9 @@ final class PartitionBackups {
   /** A result waits for every partition, so one's keys precede the others' open-pane backups. */
   private static final double NEEDED_KEYS_RISK = Double.MAX_VALUE;
 
+  /** The loss of one rack is likelier than that of two, so these follow all else that is due. */
+  private static final double SECOND_STANDBY_KEYS_RISK = 1;
+
   /** Keys without which a later backup would be impossible. Any others are optional. */
   private static final double EXPECTED_KEYS_RISK = 0.5;
 
@@ -240,7 +243,8 @@ final class PartitionBackups {
       isComplete &= planOperatorTasks(target, operator, isSurge, tasks);
     }
     boolean awaitsResults = awaitsResults(job, OPEN_PANE_BACKUP_GRACE_MILLIS);
-    if (hasKeys && canBackUpOpenPane() && !awaitsResults) {
+    boolean receivesOpenPanes = hasKeys && !streams.isSecondStandby(target);
+    if (receivesOpenPanes && canBackUpOpenPane() && !awaitsResults) {
       double risk = 0;
       for (OperatorBackups operator : operators) {
         risk = Math.max(risk, operator.computeOpenPaneRisk(target, eventTimeMillis));
@@ -256,7 +260,7 @@ final class PartitionBackups {
     }
     if (!isComplete || awaitsResults) {
       quietMillis = 0;
-    } else if (hasKeys) {
+    } else if (receivesOpenPanes) {
       for (OperatorBackups operator : operators) {
         quietMillis = operator.findOpenPaneDelayMillis(target, eventTimeMillis, quietMillis);
       }
@@ -273,9 +277,11 @@ final class PartitionBackups {
     // In a surge, the keys would take the bytes with which all standbys can be protected at once.
     boolean isSelfContained =
         unheldCount > maxUnheldKeyCount / 4 && operator.expectsSelfContainedBackups(policy);
+    boolean isSecond = streams.isSecondStandby(target);
     boolean needsKeys =
-        (risk >= 1 && !(isSurge && isSelfContained))
-            || operator.dependsOnOpenPaneBackups(isSelfContained, isSurge);
+        (risk >= 1 && !((isSurge || isSecond) && isSelfContained))
+            || (!isSecond && operator.dependsOnOpenPaneBackups(isSelfContained, isSurge));
+    boolean expectsKeys = isSecond ? !isSelfContained && operator.expectsSliceBackups() : operator.expectsBackups();
     if (hasKeys(target, operator)) {
       if (risk >= 1) {
         isComplete =
@@ -304,11 +310,12 @@ final class PartitionBackups {
               && !(streams.findReplacedStream(target) instanceof BackupStream replaced
                   && hasKeys(replaced, operator));
     }
-    if (unheldCount > maxUnheldKeyCount / 4 && (needsKeys || operator.expectsBackups())) {
+    if (unheldCount > maxUnheldKeyCount / 4 && (needsKeys || expectsKeys)) {
       double spareRisk = isSelfContained ? 0 : EXPECTED_KEYS_RISK;
+      double neededRisk = isSecond ? SECOND_STANDBY_KEYS_RISK : NEEDED_KEYS_RISK;
       BackupTask task =
           createTask(
-                  needsKeys ? NEEDED_KEYS_RISK : spareRisk, target, () -> addKeys(target, operator))
+                  needsKeys ? neededRisk : spareRisk, target, () -> addKeys(target, operator))
               .withUncapped(needsKeys && streams.isNewStandby(target));
       tasks.addAll(
           Collections.nCopies(

@@ -1,5 +1,7 @@
 package dev.ridethrough.worker.cluster;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.Assignment;
@@ -27,10 +29,15 @@ class RecoveryWithoutBackupTest extends WorkerFixture {
   @Test
   @ExpectedToFail(value = REASON, withExceptions = AssertionError.class)
   void servesResultWithinTwoSecondsAfterLossOfPrimaryAndStandby() {
-    assertResultWithinTwoSeconds(
-        assignment ->
-            List.of(getWorker(assignment.primary()), getWorker(assignment.standby()))
-                .forEach(SimulatedProcess::killProcess));
+    assertResultAfterLossOfPrimaryAndStandby(SimulatedProcess::killProcess);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesResultWithinTwoSecondsAfterLossOfTwoRacksAtToleranceOfTwo(boolean isSilent) {
+    cluster.getBroker().setFaultTolerance(2);
+    assertResultAfterLossOfPrimaryAndStandby(
+        isSilent ? SimulatedProcess::cutPower : SimulatedProcess::killProcess);
   }
 
   @Test
@@ -41,6 +48,13 @@ class RecoveryWithoutBackupTest extends WorkerFixture {
           workers.forEach(SimulatedProcess::killProcess);
           addWorkers(5, 1 << 30);
         });
+  }
+
+  private void assertResultAfterLossOfPrimaryAndStandby(Consumer<SimulatedProcess<?>> fault) {
+    assertResultWithinTwoSeconds(
+        assignment ->
+            List.of(getWorker(assignment.primary()), getWorker(assignment.standby()))
+                .forEach(fault));
   }
 
   /** {@code fault} gets the assignment of the job's only partition. */
