@@ -39,7 +39,7 @@ final class SlowPrimaryPolicy {
     this.speed = speed;
   }
 
-  /** No duplicate starts while {@code isNearClose}, because its catch-up would delay that close. */
+  /** No duplicate starts while {@code isNearClose}, because its catch-up would delay that close, nor before a pending rebalance, which may replace this standby. */
   boolean duplicatesPrimary(JobState job, NodeIdentity primary, boolean isNearClose) {
     if (state.getWorkerCount() < MIN_WORKER_COUNT
         || job.getPlan().recovery().maxReplayRowsPerSecond() != null
@@ -52,6 +52,7 @@ final class SlowPrimaryPolicy {
     boolean mayStart =
         (!isNearClose || job.getPlan().paneMillis() < MIN_DEFERRING_PANE_MILLIS)
             && speed.getLiveUtilization() <= MAX_UTILIZATION_AT_START
+            && !state.isRebalancePending()
             && !state.isSlow(environment.identity());
     if (state.isSlow(primary) && (mayStart || endMillisByPrimary.containsKey(primary))) {
       endMillisByPrimary.put(primary, nowMillis + LINGER_MILLIS);

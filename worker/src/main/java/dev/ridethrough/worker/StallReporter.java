@@ -18,8 +18,8 @@ final class StallReporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(StallReporter.class);
   private static final long INTERVAL_MILLIS = 10_000;
 
-  /** Most windows end at multiples of the interval. Roles then move between two closes. */
-  private static final long PHASE_MILLIS = 3_000;
+  /** Most windows end at multiples of the interval. Roles then move long before the next close. */
+  private static final long PHASE_MILLIS = 1_300;
 
   /** The resolution of the event loop's timer. */
   private static final long TOLERANCE_NANOS = 2_000_000;

@@ -283,7 +283,7 @@ public final class ClusterState {
     return lastTickOffset;
   }
 
-  boolean isRebalancePending() {
+  public boolean isRebalancePending() {
     return schedule.isPending();
   }
 
