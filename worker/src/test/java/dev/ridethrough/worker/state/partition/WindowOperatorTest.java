@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.state.partition;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.ridethrough.worker.state.operator.OperatorFixtures.LOCAL_COUNT;
 import static dev.ridethrough.worker.state.operator.OperatorFixtures.MEMBER_SUMS;
 import static dev.ridethrough.worker.state.operator.OperatorFixtures.TIME;
@@ -150,6 +151,35 @@ class WindowOperatorTest {
             standby.operator.restoreSlice(
                 0, TimeRanges.of(0, 4_000), standby.createPane(0).getSegment(0), 1))
         .isTrue();
+  }
+
+  @Test
+  void backsUpCumulativeWindowWithEightUnfinishedSteps() {
+    assertBackupCoversUnfinishedSteps(8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the steps are merged, and a standby could not emit them again from one backup",
+      withExceptions = AssertionError.class)
+  void backsUpCumulativeWindowWithMoreUnfinishedSteps() {
+    assertBackupCoversUnfinishedSteps(12);
+  }
+
+  private void assertBackupCoversUnfinishedSteps(int stepCount) {
+    LongStream.range(0, stepCount).forEach(index -> generatePane(index * PANE_MILLIS, 10));
+    long endMillis = stepCount * PANE_MILLIS;
+    Instance primary = new Instance(DAY_BY_SECOND);
+
+    primary.readPanes(0, endMillis);
+
+    assertThat(
+            TimeRanges.computeUnion(
+                primary
+                    .operator
+                    .streamUnheldSlices(endMillis, TimeRanges.EMPTY)
+                    .map(SliceContent::panes)))
+        .isEqualTo(TimeRanges.of(0, endMillis));
   }
 
   @Test
