@@ -2,6 +2,7 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.merge.MergeMessage;
@@ -76,6 +77,10 @@ class HedgedMergingTest {
 
   @Test
   void stopsHedgingWhileRootStallsAtEveryCloseAndResumesAfterwards() {
+    // With its reports, the stalling worker would stop being the root.
+    getWorker(tree.getRoot())
+        .getLog()
+        .setDroppedControlRecords(ControlRecord.NodeStalled.class::isInstance);
     long normalBytes = measureMergeBytes(5, 0);
 
     assertThat(measureMergeBytes(5, 400)).isGreaterThan(normalBytes * 11 / 10);

@@ -1,5 +1,6 @@
 package dev.ridethrough.simulator;
 
+import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
@@ -32,6 +33,7 @@ public final class SimulatedLog implements Log {
   private final Set<ReadClass> blockedReadClasses = EnumSet.noneOf(ReadClass.class);
   private Set<LogPartition> blockedReadPartitions = Set.of();
   private Predicate<LogPartition> isUnreachable = _ -> false;
+  private @Nullable Predicate<ControlRecord> dropsControlRecord;
   private boolean requestsBlocked;
   private boolean hidesInputTrims;
   private boolean hasDeposedInputLeader;
@@ -63,6 +65,11 @@ public final class SimulatedLog implements Log {
     blockedReadPartitions = Set.copyOf(partitions);
   }
 
+  /** Drops the appends of matching control records, without a response. */
+  public void setDroppedControlRecords(Predicate<ControlRecord> isDropped) {
+    dropsControlRecord = isDropped;
+  }
+
   @Override
   public void appendRecord(
       LogPartition partition,
@@ -73,6 +80,11 @@ public final class SimulatedLog implements Log {
     if (value.length > MAX_RECORD_BYTES || timestampMillis < 0) {
       throw new IllegalArgumentException(
           "record has length=%d and timestampMillis=%d".formatted(value.length, timestampMillis));
+    }
+    if (dropsControlRecord != null
+        && partition.equals(Topics.CONTROL)
+        && dropsControlRecord.test(ControlRecord.decodeRecord(value))) {
+      return;
     }
     Supplier<@Nullable Long> append =
         () -> {

@@ -39,7 +39,10 @@ final class SlowPrimaryPolicy {
     this.speed = speed;
   }
 
-  /** No duplicate starts while {@code isNearClose}, because its catch-up would delay that close, nor before a pending rebalance, which may replace this standby. */
+  /**
+   * No duplicate starts while {@code isNearClose}, because its catch-up would delay that close, nor
+   * before a pending rebalance, which may replace this standby.
+   */
   boolean duplicatesPrimary(JobState job, NodeIdentity primary, boolean isNearClose) {
     if (state.getWorkerCount() < MIN_WORKER_COUNT
         || job.getPlan().recovery().maxReplayRowsPerSecond() != null

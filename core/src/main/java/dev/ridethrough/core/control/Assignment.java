@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     ControlRecord.PartitionsReady}; it may also be the standby
  * @param epoch the control offset at which the primary last changed
  * @param reserve a worker in a third rack. It receives backups while the primary or the standby is
- *     silent, or always at a fault tolerance of 2, and becomes the standby as soon as either is evicted.
+ *     silent, or always at a fault tolerance of 2, and becomes the standby as soon as either is
+ *     evicted.
  * @param nextStandby receives the backups of {@link #findOwner}, and becomes the standby once its
  *     copy is complete. Until then the standby keeps its own copy.
  */

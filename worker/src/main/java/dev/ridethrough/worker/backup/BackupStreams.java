@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A primary sends to its standby, and to the reserve while that is silent.
- *   <li>At a fault tolerance of 2, the reserve is a <em>second standby</em> at all other times. It gets sealed panes, but no open ones.
+ *   <li>At a fault tolerance of 2, the reserve is a <em>second standby</em> at all other times. It
+ *       gets sealed panes, but no open ones.
  *   <li>A standby that hedges for a silent primary sends to the reserve.
  *   <li>A successor, or else the primary, sends to the next standby.
  * </ul>
@@ -62,7 +63,9 @@ final class BackupStreams {
 
   /** Returns the stream to the present standby, if {@code stream} is to replace it. */
   @Nullable BackupStream findReplacedStream(BackupStream stream) {
-    return stream.getStandby().equals(standby) || isSecondStandby(stream) ? null : findStandbyStream();
+    return stream.getStandby().equals(standby) || isSecondStandby(stream)
+        ? null
+        : findStandbyStream();
   }
 
   boolean isSecondStandby(BackupStream stream) {
@@ -122,7 +125,8 @@ final class BackupStreams {
         .values()
         .removeIf(
             stream -> !receivers.contains(stream.getStandby()) || !stream.hasCurrentDictionary());
-    receivers.forEach(receiver -> streams.computeIfAbsent(receiver, _ -> openStream(job, receiver)));
+    receivers.forEach(
+        receiver -> streams.computeIfAbsent(receiver, _ -> openStream(job, receiver)));
     isStandbySilent = standby != null && isSilent.test(standby);
   }
 

@@ -281,7 +281,8 @@ final class PartitionBackups {
     boolean needsKeys =
         (risk >= 1 && !((isSurge || isSecond) && isSelfContained))
             || (!isSecond && operator.dependsOnOpenPaneBackups(isSelfContained, isSurge));
-    boolean expectsKeys = isSecond ? !isSelfContained && operator.expectsSliceBackups() : operator.expectsBackups();
+    boolean expectsKeys =
+        isSecond ? !isSelfContained && operator.expectsSliceBackups() : operator.expectsBackups();
     if (hasKeys(target, operator)) {
       if (risk >= 1) {
         isComplete =
@@ -314,8 +315,7 @@ final class PartitionBackups {
       double spareRisk = isSelfContained ? 0 : EXPECTED_KEYS_RISK;
       double neededRisk = isSecond ? SECOND_STANDBY_KEYS_RISK : NEEDED_KEYS_RISK;
       BackupTask task =
-          createTask(
-                  needsKeys ? neededRisk : spareRisk, target, () -> addKeys(target, operator))
+          createTask(needsKeys ? neededRisk : spareRisk, target, () -> addKeys(target, operator))
               .withUncapped(needsKeys && streams.isNewStandby(target));
       tasks.addAll(
           Collections.nCopies(

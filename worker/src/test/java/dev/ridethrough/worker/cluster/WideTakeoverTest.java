@@ -67,7 +67,8 @@ class WideTakeoverTest extends WorkerFixture {
           job,
           ROWS_PER_REQUEST,
           _ -> List.of(random.nextLong(100_000) << 32, random.nextLong(1L << 40), timeMillis));
-      scheduler.runFor(REQUEST_INTERVAL_MILLIS - scheduler.getEpochMillis() % REQUEST_INTERVAL_MILLIS);
+      scheduler.runFor(
+          REQUEST_INTERVAL_MILLIS - scheduler.getEpochMillis() % REQUEST_INTERVAL_MILLIS);
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.state.partition;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.ridethrough.worker.state.operator.OperatorFixtures.LOCAL_COUNT;
 import static dev.ridethrough.worker.state.operator.OperatorFixtures.MEMBER_SUMS;
 import static dev.ridethrough.worker.state.operator.OperatorFixtures.TIME;
@@ -38,6 +37,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WindowOperatorTest {
   private static final PaneTerm TERM = new PaneTerm(0, 1);
