@@ -75,6 +75,7 @@ final class MergeHedger {
   private long nextKeepAliveMillis = Long.MIN_VALUE;
   private long suspensionEndMillis = Long.MIN_VALUE;
   private boolean isMassRecovery;
+  private boolean hasReplicatedMergers;
 
   MergeHedger(NodeEnvironment environment, ClusterState state, PeerMonitor peers) {
     this.environment = environment;
@@ -90,6 +91,9 @@ final class MergeHedger {
             : Long.MAX_VALUE;
     Set<NodeIdentity> previousWorkers = Set.copyOf(connectedWorkers);
     updateDownstreamWorkers(job, finished);
+    hasReplicatedMergers =
+        finished.listRunningOperators().stream()
+            .allMatch(operator -> EarlyMergeTree.carriesSeals(job, operator));
     isMassRecovery = MassRecovery.isInProgress(job);
     if (!updateSuspension(job) && !previousWorkers.containsAll(connectedWorkers)) {
       nextKeepAliveMillis = Long.MIN_VALUE;
@@ -101,7 +105,10 @@ final class MergeHedger {
     updateSuspension(job);
     long untilCloseMillis = nextCloseEpochMillis - environment.clock().getEpochMillis();
     if (untilCloseMillis <= PROBE_LEAD_MILLIS && !isSuspended()) {
-      downstreamWorkers.forEach(peers::isSilent);
+      // A large fleet rarely loses both replicas of a merger, and its probes delay the merges.
+      boolean probesSlowly = hasReplicatedMergers && peers.getIntervalFactor() > 1;
+      downstreamWorkers.forEach(
+          (worker, rate) -> peers.isSilent(worker, probesSlowly ? ProbeRate.SLOW : rate));
     }
     // Handshakes compete with a close, so they keep a distance from it.
     if (nowMillis >= nextKeepAliveMillis
