@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HintChannel {
   private static final long INTERVAL_MILLIS = 9_000;
+  private static final long DEFERRAL_MILLIS = 100;
 
   /** The peak memory of encoding or decoding hints, as a multiple of their size. */
   private static final long CODEC_EXPANSION_FACTOR = 4;
@@ -38,6 +40,8 @@ final class HintChannel {
 
   private final Map<Integer, ScaleHints> receivedHints = new HashMap<>();
   private final Map<Integer, Long> nextSendMillis = new HashMap<>();
+  private final Map<Integer, MergedBatch> deferredBatches = new TreeMap<>();
+  private long deferralEndMillis;
   private JobPlan plan;
   private List<OperatorPlan> operators;
   private long sentBytes;
@@ -72,6 +76,7 @@ final class HintChannel {
   boolean dropHints() {
     boolean hasHints = !receivedHints.isEmpty();
     receivedHints.clear();
+    deferredBatches.clear();
     return hasHints;
   }
 
@@ -80,6 +85,23 @@ final class HintChannel {
     long byteCount = sentBytes;
     sentBytes = 0;
     return byteCount;
+  }
+
+  /** As {@link #publishHints}, once the other results of the close have been appended. */
+  void deferHints(OperatorPlan operator, MergedBatch batch) {
+    deferredBatches.put(operator.index(), batch);
+    deferralEndMillis = environment.clock().getMonotonicMillis() + DEFERRAL_MILLIS;
+  }
+
+  boolean hasDeferredHints() {
+    return !deferredBatches.isEmpty();
+  }
+
+  void publishDeferredHints(JobState job) {
+    if (hasDeferredHints() && environment.clock().getMonotonicMillis() >= deferralEndMillis) {
+      deferredBatches.forEach((index, batch) -> publishHints(job, operators.get(index), batch));
+      deferredBatches.clear();
+    }
   }
 
   /** At the root, derives hints from the newest window of an exact batch, if any are due. */
