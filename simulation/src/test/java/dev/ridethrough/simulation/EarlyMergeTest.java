@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerAlternates;
 import dev.ridethrough.core.control.MergerId;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport.Channel;
@@ -220,6 +221,21 @@ class EarlyMergeTest {
             .isLessThan(75);
       }
     }
+  }
+
+  /** The root answers probes and announces its start, and would relay its append after 1 s. */
+  @Test
+  void publishesThroughTheAlternateIfTheRootCannotAppend() {
+    fixture.scheduleAtClose(
+        endMillis,
+        -20,
+        () ->
+            fixture
+                .getWorker(root)
+                .getLog()
+                .setBlockedRequestPartitions(Topics.getResults(fixture.job.getId())::equals));
+
+    assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(150);
   }
 
   private void postRowsAtClose(long windowEndMillis, long offsetMillis, int rowCount) {

@@ -53,8 +53,13 @@ public sealed interface MergeMessage {
   /** Carries the digest of a close, which needs {@code planVersion}, from a gateway to the root. */
   record Digest(UUID jobId, int planVersion, PaneDigest digest) implements MergeMessage {}
 
-  /** Tells an alternate of the root that the sender publishes a window's early merge. */
-  record EarlyPublication(UUID jobId, int operatorIndex, long endMillis, boolean exact)
+  /**
+   * Tells an alternate of the root that the sender publishes a window's early merge.
+   *
+   * @param isDurable false in the first message, and true once the log has the results
+   */
+  record EarlyPublication(
+      UUID jobId, int operatorIndex, long endMillis, boolean exact, boolean isDurable)
       implements MergeMessage {}
 
   /**
@@ -139,7 +144,11 @@ public sealed interface MergeMessage {
               reader.readVarLong());
       case 9 ->
           new EarlyPublication(
-              jobId, reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+              jobId,
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readBoolean(),
+              reader.readBoolean());
       case 10 ->
           new Digest(
               jobId,
@@ -203,7 +212,8 @@ public sealed interface MergeMessage {
               .writeByte(9)
               .writeVarLong(publication.operatorIndex())
               .writeVarLong(publication.endMillis())
-              .writeBoolean(publication.exact());
+              .writeBoolean(publication.exact())
+              .writeBoolean(publication.isDurable());
       case Digest(_, int planVersion, PaneDigest digest) ->
           writer
               .writeByte(10)
