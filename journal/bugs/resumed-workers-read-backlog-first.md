@@ -36,4 +36,13 @@ Each applies to a node that was itself paused for 15 s or more.
 
 **Cost.** A peer that fails during the pause is evicted after up to 8 s instead of at once, unless a watcher kept running. A large job's backlog becomes exact up to one window later.
 
-The tests are simulations with three workers, which charge a set time for each input record. The figures above precede the fixes.
+The tests of the skip and the deferral are simulations with three workers, which charge a set time for each input record. Without the skip, two of its four cases fail. The figures above precede the fixes.
+
+**On real processes,** 12 workers on 8 cores took 2M readings/s, were paused for 70 s, and resumed 4 s before a window's end. Each build ran once, and they differ in other changes too.
+
+| | 2290b97f | with the fixes |
+| --- | --- | --- |
+| delay of that window, s | 2.39 | 0.71 |
+| all exact after the return, s | 11.3 | 11.5 |
+
+**What remains.** A partition whose worker was evicted during the pause starts on its new worker by `LiveStart`, and so reads one more pane before the live one. With 600 workers, 153 partitions started from the log.
