@@ -39,4 +39,23 @@ Applying a reload batch by batch was rejected, because records would join the to
 
 The earlier check compared the gateway's clock with `delete.retention.ms`. Now a table that follows its topic reloads at any gap. A load must pass gaps. It can miss a tombstone only if a row that it has read is removed afterwards, so a second pass that counts the same messages proves it complete.
 
-That pass alone could fail forever on a topic that is always being cleaned. So it is skipped if the load took under half of the retention, by the monotonic clock, with the lower of the settings at its start and its end, and without a change of leader. A retention that is lowered and raised again within one load [is not seen](bugs/table-misses-lowered-retention.md).
+That pass alone could fail forever on a topic that is always being cleaned.
+
+| option | verdict |
+| --- | --- |
+| Skip it if the load took under half of `delete.retention.ms`. | Built first. It [missed a retention that was lowered and raised again](bugs/table-misses-lowered-retention.md). |
+| Read that setting more often. | It only shortens the interval. |
+| Always keep the loaded keys, and look for each in the second pass. | Exact, but up to 3.2 GB for 100M keys in every load. |
+| **Count first, and keep the keys only in a repeated load.** | Chosen. |
+
+Kafka removes a tombstone only after all earlier messages of its key. So a key that still has a message has lost no deletion that matters: either that message was loaded, or it follows the load.
+That pass reads to the topic's current end, and fails only if a key has vanished. Replicas are cleaned independently, so a change of leader repeats the load.
+
+A table whose keys exceed half of the reader's memory limit falls back to the count. It, and a topic whose retention deletes a segment during every load, may repeat without end; the status shows each repeat.
+
+## The speed of a load
+
+A load of 900,000 JSON keys had seemed to slow from 2.8 to 3.5 s to 4.0 to 5.5 s, on a machine with a load of 70 to 150. On 8 reserved cores the difference was smaller, and a profile showed its cause:
+a regular expression that compares a key with the primary key took 34% of the reader's samples, and the strings of `PartitionerCheck` 11%. Both now compare bytes.
+
+TIMINGS

@@ -49,7 +49,10 @@ A live producer without `Producer-Watermark` pauses, sends one record whose time
 - In run A the time is right, and the producer has nothing else to send. Its record closes the windows that it has passed, after some wait `w`.
 - In run B the time is wrong, and older records follow after a pause longer than `w`.
 
-`w` is [up to 1 s after an unusual pause](bugs/single-record-after-stall-ended-hold.md), and 0 for a producer that always pauses that long. A larger `w` delays every result of run A, and only selects another run B.
+After an unusual pause, run A has no deadline: the producer is behind, and P4 assumes that input keeps up. So there `w` [is the whole `producer_timeout`](bugs/single-record-after-stall-ended-hold.md), and run B is safe.
+
+For a producer that always pauses that long, `w` is 0. With a record every 1.4 s, its results are due within 2 s, and waiting for the next record would take up to 3.3 s. So there P4 forbids any such `w`.
+With longer pauses, P4 is not met anyway, and it is a choice: the wait would double the delay of every result of every such producer, and was not made.
 A producer prevents run B with `Producer-Watermark`, or by sending the records that it has in one batch.
 
 ## Wrong times in a loaded file
@@ -59,7 +62,7 @@ A producer prevents run B with `Producer-Watermark`, or by sending the records t
 - In run A all times are right. [Loading closes windows as it goes](../docs/cli.md#ingest), so most windows of the second day close. They must if the file exceeds `max_log_size`.
 - In run B the second day's times are wrong, and the next load has that day's true records.
 
-`ingest` leaves out [the records that do look different](bugs/ingest-declared-many-wrong-times.md). Only a load that closes no window would be safe for all others. A user prevents run B by giving all files in one command.
+This holds only while a load must close windows by itself. It [no longer does](bugs/ingest-declared-many-wrong-times.md) in that mode, so run B needs a user who has asserted the times with an option.
 
 ## Independent check by a model
 

@@ -24,5 +24,8 @@ The first version left two races, which directed tests then showed:
 It also stopped a restore from copies that were taken one broker after another, which look like two old disks and a missed one. Such copies have seen each other's restarts,
 so the voters also store the journal sequence at which each peer last started.
 
-**What remains.** After a restore from such copies, a missed disk is still taken for the last copy.
+After a restore from such copies, a missed disk was still taken for the last copy. A restore deletes the witness files, so a broker now reports whether it had one at its start. One that had is no copy, and the voters wait.
+
+**What remains.** If the operator deletes the witness file of the missed directory too, all disks and files equal those of a valid backup whose last copy was taken at the stop.
+Only refusing every backup of successive copies would catch that. It would break a documented restore to prevent a mistake that loses nothing acknowledged, so it was not done.
 Brokers that have replaced every voter since the backup still form a cluster of their own.

@@ -17,6 +17,12 @@ The records that close nothing stay in the log, so they are now limited to an es
 
 **Cost.** After a true gap of that length, windows close with the next load or with `--close-windows`.
 
-**Limit.** Over a tenth of wrong times without such a gap still close windows; see [the proof](../proof-watermarks.md#wrong-times-in-a-loaded-file).
+**Second fix.** Over a tenth of wrong times without such a gap still closed windows. [The proof](../proof-watermarks.md#wrong-times-in-a-loaded-file) that no rule avoids this assumed that a load must close windows by itself.
+But `source.mode: backfill` promises that wrong times do no harm. So a load now declares nothing, unless `--trust-times` or `--close-windows` is given; the rule above then applies.
+Input that may exceed the log is refused before anything is sent. Closing only when the log is nearly full was rejected, since large loads would keep the loss.
 
-**Tests.** `RepeatedLoadTest`, `LoadWatermarkTest`. Its `stopsBeforeWrongTimesThatDirectlyFollowTheRightOnes` shows the limit.
+The first version hung on real processes: once several loads had filled the log, a load with `--trust-times` got 429, and so never declared a watermark. It now sends one in an empty request, before its probe of the body size and before its first batch.
+
+**Cost of that.** Such a job has no result until one of the options is given. A load into a job that earlier loads have filled reports the option only after the retry timeout of 9 minutes; the job's status has `log_full` at once.
+
+**Tests.** `UntrustedTimesTest`, `RepeatedLoadTest`, `LoadWatermarkTest`.

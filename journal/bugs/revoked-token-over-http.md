@@ -18,6 +18,8 @@
 | A restore step that revokes all tokens | One more step to forget. |
 | **Note each revoked hash outside the brokers' directories** | Chosen. Each gateway creates an empty file in `revoked/` of its credentials directory. After a restore it refuses those tokens at once, and appends their revocations again, for the gateways that have no note. |
 
-**Open.** If no gateway can write that directory, as with a Kubernetes secret, or a restore also replaces it, nothing records the revocation. A gateway logs a warning in the first case.
+A Kubernetes secret and the Compose file's volume are read-only, so there nothing recorded a revocation. `--revocations-dir` now names another directory, and both give gateways a volume for it.
+A gateway that cannot write its directory creates no token, and answers a revocation with 409 after it has logged it. So no confirmed revocation is only in the log.
+Refusing all named tokens on such a gateway was rejected, since an upgrade would then stop every producer. No kubelet or Docker has run the new volumes.
 
 **Tests.** `SecureClusterIT`, `RevocationSynchronizerTest`, `JobIdentityTest`.

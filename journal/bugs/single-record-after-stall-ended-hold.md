@@ -10,17 +10,17 @@ That producer and the stalled one send the same record at the same time. Their e
 | --- | --- |
 | Ignore the clock after any silence of 2 s | A producer with a record every 6 s would close each window 6 s later. |
 | Wait 1 s after any such silence | It would close each window 1 s later. |
-| Ignore the clock after an unusual silence | A bursty producer would wait for its next record, up to `producer_timeout`. |
-| **Wait up to 1 s after an unusual silence** | Chosen. Only it was built. |
+| Ignore the clock after an unusual silence | A bursty producer waits for its next record, up to `producer_timeout`. **Chosen later.** |
+| Wait up to 1 s after an unusual silence | Built first. A backlog after a second pause was still `late`. |
 
 **Fix.** The tracker keeps a moving average of the time between batches. After a silence of ten such intervals, and at least 500 ms, a single record's time is pending.
-The next batch decides. Without one, the time counts after half of the advance, and at most 1 s. Kafka partitions follow the same rule.
+The next batch decides. Without one, the time counts after `producer_timeout`, when the hold ends anyway. If `allowed_lateness` would still admit the backlog, as by default with Kafka, it counts after half of the advance, and at most 1 s. Kafka partitions follow the same rule.
 
 A producer or partition that held no window gets no wait, so that many of them cannot pass one hold on. The waiting record restarts the producer's timeout.
 
-**Cost.** Two numbers for each producer in the ledger's snapshot (version 7). The windows that a stall has already delayed close up to 1 s later, if one record ends it and no other follows.
+**Cost.** Two numbers for each producer in the ledger's snapshot (version 7). The windows that a stall has already delayed close up to `producer_timeout` later, if one record ends it and no other follows.
 Steady producers, dense or sparse, close windows as before.
 
-**Limit.** A backlog that follows the record by more than that wait is still `late`. [No rule prevents that](../proof-watermarks.md#a-single-record-between-two-pauses).
+**Limit.** A producer for which the pause is usual gets no wait; see [why](../proof-watermarks.md#a-single-record-between-two-pauses).
 
 **Tests.** `ProducerProgressTest`, `StalledPartitionTest`.

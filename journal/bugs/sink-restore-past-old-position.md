@@ -17,7 +17,12 @@ An inexact message is contradicted by an earlier version that the log published 
 
 **Cost.** The first session after an upgrade from those releases reads the last 128 messages of each partition, and more until it finds the message.
 
-**Limit.** The sink still continues if the restored log has that window at the same or a later version, and Kafka has deleted the message but not the position. An upgrade without a restore looks the same, and must continue.
-It also continues if the window has expired, or if the message is inexact and the log no longer has a contradicting version.
+**Second fix.** The sink still continued if Kafka had deleted that message, or if it was inexact. An upgrade without a restore looks the same, but need not continue by itself.
+The session now reads back to the query's last exact message, which must be one of this log. The inexact ones after it do no harm if the log has their windows, and no exact version between them, since exact versions then follow.
+Otherwise the sink stops, and the reset of its group accepts the risk, as [without other evidence](sink-without-evidence.md).
+
+**Cost of that.** An upgrade from those releases needs the reset if Kafka has deleted the last exact message, or the sink has written none.
+
+**Limits.** A window that the log has finished and expired counts as a match. If the old release itself continued after a restore, nothing shows that.
 
 **Tests.** `RestoredSinkTest`, `SinkTopicTest`.

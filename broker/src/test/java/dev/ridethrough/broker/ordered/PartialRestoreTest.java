@@ -12,9 +12,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore misses one broker, whose discarded disk keeps its witness. */
 class PartialRestoreTest extends OrderedScenario {
@@ -130,16 +132,22 @@ class PartialRestoreTest extends OrderedScenario {
     cluster.readHistory(history);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "without its witness file, a missed disk equals the last copy of another backup",
+      withExceptions = AssertionError.class)
+  void discardedDiskWithoutItsWitnessFileDoesNotUndoARestoreFromSuccessiveCopies() {
+    Map<Machine, SimulatedDisk> copies = copyDisksInTurnAndContinue();
+    Map<Machine, SimulatedDisk> disks = new LinkedHashMap<>(copies);
+    disks.put(getMachine(2), getMachine(2).disk);
+    disks.forEach(this::restartOnDisk);
+    assertRestoreWaitsUntil(() -> copies.forEach(this::restartOnDisk));
+  }
+
   @ParameterizedTest
   @CsvSource({"0,false", "0,true", "1,false", "1,true", "2,false", "2,true"})
   void discardedDiskDoesNotUndoARestoreFromSuccessiveCopies(int missedIndex, boolean reboots) {
-    startCluster(1, 3);
-    Map<Machine, SimulatedDisk> copies = copyDisksInTurn(cluster.machines);
-    createTopic("discarded");
-    stopBrokers();
-    cluster.machines.forEach(cluster::startBroker);
-    cluster.waitUntilHealthy();
-    stopBrokers();
+    Map<Machine, SimulatedDisk> copies = copyDisksInTurnAndContinue();
     Machine missed = getMachine(missedIndex);
     cluster.machines.stream()
         .filter(machine -> machine != missed)
@@ -149,6 +157,18 @@ class PartialRestoreTest extends OrderedScenario {
     }
     cluster.startBroker(missed);
     assertRestoreWaitsUntil(() -> copies.forEach(this::restartOnDisk));
+  }
+
+  /** Leaves all brokers stopped. */
+  private Map<Machine, SimulatedDisk> copyDisksInTurnAndContinue() {
+    startCluster(1, 3);
+    Map<Machine, SimulatedDisk> copies = copyDisksInTurn(cluster.machines);
+    createTopic("discarded");
+    stopBrokers();
+    cluster.machines.forEach(cluster::startBroker);
+    cluster.waitUntilHealthy();
+    stopBrokers();
+    return copies;
   }
 
   private Map<Machine, SimulatedDisk> copyDisksInTurn(List<Machine> order) {

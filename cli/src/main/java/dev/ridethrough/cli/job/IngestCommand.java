@@ -139,12 +139,10 @@ public final class IngestCommand implements Callable<Integer> {
         return printRejections(input.getInvalidSummary(), files);
       }
       RidethroughClient client = gateways.createClient(_ -> {}).withJobId(jobId);
-      FileLoader loader = new FileLoader(client, job, input, files, progressDirectory);
+      FileLoader loader =
+          new FileLoader(client, job, input, files, progressDirectory, trustsTimes || closeWindows);
       if (!allowOverlap) {
         loader.checkOverlap();
-      }
-      if (trustsTimes || closeWindows) {
-        loader.trustTimes();
       }
       FileLoader.Report report = loader.loadInput();
       printAcceptedCount(report);

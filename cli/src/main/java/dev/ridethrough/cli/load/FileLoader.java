@@ -52,6 +52,7 @@ public final class FileLoader {
   private final List<InputFile> files;
   private final ProgressDirectory directory;
   private final Map<String, LoadProgress> earlierLoads;
+  private final boolean trustsTimes;
   private final String contentId;
   private final String producerId;
 
@@ -64,21 +65,25 @@ public final class FileLoader {
   private long recordCount;
   private boolean isLinkFast;
   private boolean checksOverlap;
-  private boolean trustsTimes;
   private boolean hasSentBatch;
 
   /** What the job had of this input when this run began. */
   private StoredLoad storedLoad = new StoredLoad(0, 0, 0, 0);
 
+  /**
+   * With {@code trustsTimes}, it closes windows also in a job with {@code source.mode: backfill}.
+   */
   public FileLoader(
       RidethroughClient client,
       String job,
       PreparedInput input,
       List<InputFile> files,
-      ProgressDirectory directory)
+      ProgressDirectory directory,
+      boolean trustsTimes)
       throws IOException {
     this.client = client;
     this.job = job;
+    this.trustsTimes = trustsTimes;
     this.input = input;
     this.files = files;
     this.directory = directory;
@@ -87,7 +92,7 @@ public final class FileLoader {
     LoadProgress stored = earlierLoads.get(contentId);
     producerId =
         stored == null
-            ? new ProducerIdSelector(client, job).selectProducerId(input)
+            ? selectProducerId()
             : Objects.requireNonNullElse(
                 stored.producerId(), StoredLoad.PRODUCER_PREFIX + contentId);
     input.setBatchSize(BatchSize.fromProducerId(producerId));
@@ -121,11 +126,6 @@ public final class FileLoader {
                 .formatted(job, String.join(", ", other.paths())));
       }
     }
-  }
-
-  /** Lets the load close windows as it goes, also in a job with {@code source.mode: backfill}. */
-  public void trustTimes() {
-    trustsTimes = true;
   }
 
   public Report loadInput() throws IOException {
@@ -294,6 +294,34 @@ public final class FileLoader {
     }
   }
 
+  private String selectProducerId() {
+    try {
+      return new ProducerIdSelector(client, job).selectProducerId(input, this::declareFirstTime);
+    } catch (ClientException cause) {
+      throwIfJobMayBeFull(cause);
+      throw cause;
+    }
+  }
+
+  /** Closes the windows of earlier loads. A deleted producer's watermark still counts. */
+  private void declareFirstTime() {
+    long firstMillis = input.getEventTimes().getMin();
+    if (firstMillis < clock.millis()
+        && findWatermark(0, firstMillis) instanceof Instant watermark) {
+      String temporaryId = StoredLoad.PRODUCER_PREFIX + contentId + "-start";
+      client.sendHeartbeat(job, temporaryId, watermark);
+      client.deleteProducer(job, temporaryId);
+    }
+  }
+
+  /** Without a status, the retry timeout has elapsed. */
+  private void throwIfJobMayBeFull(ClientException cause) {
+    if (cause.getStatusCode().isEmpty() && !trustsTimes && input.findWatermark() != null) {
+      throw new ConfigurationException(
+          "%s. The job may be full: %s".formatted(cause.getMessage(), TRUST_REMEDY), cause);
+    }
+  }
+
   private StoredLoad fetchStoredLoad() {
     return new ProducerIdSelector(client, job).fetchStoredLoad(producerId);
   }
@@ -303,11 +331,7 @@ public final class FileLoader {
     try {
       return sendBatches(batches);
     } catch (ClientException cause) {
-      // Without a status, the retry timeout has elapsed.
-      if (cause.getStatusCode().isEmpty() && !trustsTimes && input.findWatermark() != null) {
-        throw new ConfigurationException(
-            "%s. The job may be full: %s".formatted(cause.getMessage(), TRUST_REMEDY), cause);
-      }
+      throwIfJobMayBeFull(cause);
       if (cause.getStatusCode().orElse(0) != HttpURLConnection.HTTP_PRECON_FAILED) {
         throw cause;
       }

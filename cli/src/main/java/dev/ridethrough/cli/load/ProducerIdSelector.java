@@ -13,8 +13,11 @@ import java.util.Base64;
  * Selects the producer ID, and with it the {@link BatchSize}, of a load without a progress file.
  */
 record ProducerIdSelector(RidethroughClient client, String job) {
-  /** Continues a load that the job knows. A new one gets the largest size that reaches it. */
-  String selectProducerId(PreparedInput input) {
+  /**
+   * Continues a load that the job knows. A new one gets the largest size that reaches it, by a
+   * request that a full job refuses, and that follows {@code probePreparation}.
+   */
+  String selectProducerId(PreparedInput input, Runnable probePreparation) {
     String regularId = StoredLoad.PRODUCER_PREFIX + input.getIdentity().contentId();
     if (input.getTextByteCount() < BatchSize.SMALL.getByteCount()) {
       return regularId;
@@ -30,6 +33,7 @@ record ProducerIdSelector(RidethroughClient client, String job) {
     long bodyBytes =
         Math.min(input.getTextByteCount(), BatchSize.REGULAR.getByteCount())
             + BatchSize.SMALL.getByteCount() / 4;
+    probePreparation.run();
     return acceptsBody((int) bodyBytes) ? regularId : BatchSize.SMALL.formatProducerId(regularId);
   }
 

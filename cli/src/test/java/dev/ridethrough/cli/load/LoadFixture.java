@@ -107,13 +107,10 @@ abstract class LoadFixture {
       var state = new ProgressDirectory(directory.resolve(stateName));
       input.readFiles(files, state::hasProgress);
       FileLoader loader =
-          new FileLoader(client.withJobId(new UUID(1, 2)), "job", input, files, state);
+          new FileLoader(client.withJobId(new UUID(1, 2)), "job", input, files, state, trustsTimes);
       loader.setClock(() -> currentTime);
       if (!allowsOverlap) {
         loader.checkOverlap();
-      }
-      if (trustsTimes) {
-        loader.trustTimes();
       }
       return loader.loadInput();
     }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What counts as a producer's progress, and how long its hold lasts without any. */
 class ProducerProgressTest {
@@ -209,6 +210,22 @@ class ProducerProgressTest {
     fixture.scheduler.runFor(6_000);
     sendCurrentRecord();
     fixture.scheduler.runFor(pauseMillis);
+
+    assertThat(fixture.postRows(createNextHeaders(), backlogMillis + 100)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a sparse producer without a backlog sends the same requests, and needs the close",
+      withExceptions = AssertionError.class)
+  void keepsHoldOnBacklogThatFollowsSingleRecordAtUsualInterval() {
+    long backlogMillis = 0;
+    for (int index = 0; index < 10; index++) {
+      backlogMillis = sendCurrentRecord();
+      fixture.scheduler.runFor(3_000);
+    }
+    sendCurrentRecord();
+    fixture.scheduler.runFor(2_000);
 
     assertThat(fixture.postRows(createNextHeaders(), backlogMillis + 100)).isEmpty();
   }
