@@ -1,4 +1,6 @@
 package dev.ridethrough.worker.merge;
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.PlanNode;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.MergeTree;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * own stream of partials. Several queries may read one operator, and a query may read several.
  *
  * @param errorBudget the strictest {@link QueryPlan#computeMeasureBudget} of its queries
+ * @param hasHiddenKey whether a query aggregates its keys further, by a percentile or over time.
+ *     Each partition then has many keys for each group of the result.
  */
 public record OperatorPlan(
     int index,
@@ -33,9 +37,21 @@ public record OperatorPlan(
     WindowSpec window,
     List<Reduction> reductions,
     List<Integer> queryIndexes,
-    ErrorBudget errorBudget) {
+    ErrorBudget errorBudget,
+    boolean hasHiddenKey) {
   /** An added query has operators of its own, so the existing ones keep their partials. */
   private record Key(int aggregationIndex, WindowSpec window, int planVersion) {}
+
+  /** Creates an operator without a hidden key. */
+  public OperatorPlan(
+      int index,
+      int aggregationIndex,
+      WindowSpec window,
+      List<Reduction> reductions,
+      List<Integer> queryIndexes,
+      ErrorBudget errorBudget) {
+    this(index, aggregationIndex, window, reductions, queryIndexes, errorBudget, false);
+  }
 
   /** Throws UnsupportedPlanException if this version cannot execute {@code plan}. */
   public static List<OperatorPlan> listOperators(JobPlan plan) {
@@ -86,7 +102,18 @@ public record OperatorPlan(
         key.window(),
         reductions,
         List.copyOf(queryIndexes),
-        budget.allowsError() ? budget : ErrorBudget.ZERO);
+        budget.allowsError() ? budget : ErrorBudget.ZERO,
+        queries.stream()
+            .flatMap(query -> query.root().listNodes(PlanNode.Aggregate.class).stream())
+            .anyMatch(aggregate -> readsHiddenKey(aggregate, key.aggregationIndex())));
+  }
+
+  private static boolean readsHiddenKey(PlanNode.Aggregate aggregate, int aggregationIndex) {
+    boolean hasPercentile = aggregate.calls().stream().anyMatch(call -> call.fraction() != null);
+    return aggregate.listNodes(PlanNode.Exchange.class).stream()
+        .filter(exchange -> exchange.reduction().equals(new Reduction.AllKeys(aggregationIndex)))
+        .flatMap(exchange -> exchange.keys().stream())
+        .anyMatch(key -> hasPercentile || key.type().kind() == ColumnType.Kind.TIMESTAMP);
   }
 
   /** Returns whether its partials go to the shards of {@code tree}. */
@@ -96,6 +123,7 @@ public record OperatorPlan(
             .allMatch(
                 reduction ->
                     reduction instanceof Reduction.MergedTopMembers
+                        || (reduction instanceof Reduction.AllKeys && hasHiddenKey)
                         || (reduction instanceof Reduction.DistinctCount count
                             && !count.partitionLocal()));
   }

@@ -10,14 +10,11 @@ import dev.ridethrough.worker.state.vector.RowSet;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Divides a partition's partial that lists every member by the hash of the members. */
+/** Divides a partition's partial by the hash of its members, or of its keys if it has none. */
 public final class PartialSplitter {
   private PartialSplitter() {}
 
-  /**
-   * Returns a partial for each shard. The first has every group, also one without members. The
-   * group values and scales of such a partial are neutral, so each part may repeat them.
-   */
+  /** Returns a partial for each shard. */
   public static List<byte[]> splitPartial(
       JobPlan plan, Reduction reduction, byte[] bytes, int shardCount) {
     Partial partial =
@@ -25,6 +22,32 @@ public final class PartialSplitter {
             AggregationSchema.fromPlan(plan, reduction.aggregationIndex()),
             ReductionOperator.createOperator(reduction),
             bytes);
+    return reduction instanceof Reduction.AllKeys
+        ? splitGroups(partial, shardCount)
+        : splitMembers(partial, shardCount);
+  }
+
+  /** A merge adds the scales, so only the first part has them. */
+  private static List<byte[]> splitGroups(Partial partial, int shardCount) {
+    List<byte[]> parts = new ArrayList<>();
+    for (int[] rows : listRowsByShard(partial.groups().assignShards(shardCount), shardCount)) {
+      parts.add(
+          new Partial(
+                  parts.isEmpty() ? partial.scales() : new double[partial.scales().length],
+                  partial.groups().selectRows(rows),
+                  MeasureColumn.selectSlots(partial.groupValues(), rows),
+                  partial.members(),
+                  partial.memberValues())
+              .encodePartial());
+    }
+    return parts;
+  }
+
+  /**
+   * The first part has every group, also one without members. The group values and scales of such a
+   * partial are neutral, so each part may repeat them.
+   */
+  private static List<byte[]> splitMembers(Partial partial, int shardCount) {
     List<byte[]> parts = new ArrayList<>();
     for (int[] rows : listRowsByShard(partial.members().assignShards(shardCount), shardCount)) {
       RowSet members = partial.members().selectRows(rows);
