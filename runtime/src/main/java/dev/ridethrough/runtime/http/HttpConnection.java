@@ -1,4 +1,5 @@
 package dev.ridethrough.runtime.http;
+import java.util.concurrent.Semaphore;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -47,9 +48,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final SocketChannel channel;
   private final Handler handler;
   private final RequestQueue queue;
+  private final Semaphore bufferPermits;
+  private boolean hasBufferPermit;
   private volatile int idleCheckCount;
 
-  HttpConnection(SocketChannel channel, Handler handler) {
+  /** {@code bufferPermits} limit how many connections keep a large send buffer over a pause. */
+  HttpConnection(SocketChannel channel, Handler handler, Semaphore bufferPermits) {
+    this.bufferPermits = bufferPermits;
     this.channel = channel;
     this.handler = handler;
     queue = new RequestQueue(channel);
@@ -95,6 +100,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     queue.closeInput();
     queue.discardInput();
+    releaseBuffer();
     channelWritabilityChanged(context);
   }
 
@@ -145,6 +151,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException();
       }
+    }
+  }
+
+  /** Returns whether the current response may keep its send buffer over a pause. */
+  synchronized boolean tryRetainBuffer() {
+    hasBufferPermit = hasBufferPermit || (channel.isActive() && bufferPermits.tryAcquire());
+    return hasBufferPermit;
+  }
+
+  synchronized void releaseBuffer() {
+    if (hasBufferPermit) {
+      hasBufferPermit = false;
+      bufferPermits.release();
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.ridethrough.runtime.http;
+import java.util.concurrent.Semaphore;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -58,6 +59,7 @@ public final class NettyHttpServer implements AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Semaphore bufferPermits = new Semaphore(ResponseStream.MAX_RETAINED_BUFFER_COUNT);
   private final Channel listener;
 
   /** Returns once the server is listening, with TLS if {@code tls} is not null. */
@@ -131,7 +133,7 @@ public final class NettyHttpServer implements AutoCloseable {
         new HttpDecoderConfig()
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(HttpConnection.MAX_READ_BYTES);
-    HttpConnection connection = new HttpConnection(socket, handler);
+    HttpConnection connection = new HttpConnection(socket, handler, bufferPermits);
     socket
         .pipeline()
         .addLast(new HttpRequestDecoder(decoding), new HttpResponseEncoder(), connection);

@@ -27,6 +27,15 @@ final class ResponseStream extends OutputStream {
   /** After a pause of this length, a client must show again that it reads. */
   private static final long BURST_GAP_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** A smaller burst fits the initial buffers. */
+  private static final long MIN_RETAINED_BURST_BYTES = 4L * MIN_SEND_BUFFER_BYTES;
+
+  /**
+   * This many streams of a server keep their buffers over a pause, so that a large result does not
+   * wait for a round trip after every few chunks. If all stall, they hold about 45 MB.
+   */
+  static final int MAX_RETAINED_BUFFER_COUNT = 64;
+
   private final ServerResponse response;
   private final HttpResponseStatus status;
   private final HttpConnection connection;
@@ -100,6 +109,7 @@ final class ResponseStream extends OutputStream {
     chunk = Unpooled.EMPTY_BUFFER;
     connection.awaitWritable(isMemoryExhausted);
     resizeSendBuffer(MIN_SEND_BUFFER_BYTES);
+    connection.releaseBuffer();
   }
 
   private int getChunkBytes() {
@@ -110,7 +120,8 @@ final class ResponseStream extends OutputStream {
     if (response.findStatus() == null) {
       response.startChunks(status);
     }
-    if (System.nanoTime() - writeEndNanos > BURST_GAP_NANOS) {
+    if (System.nanoTime() - writeEndNanos > BURST_GAP_NANOS
+        && !(burstBytes >= MIN_RETAINED_BURST_BYTES && connection.tryRetainBuffer())) {
       burstBytes = 0;
     }
     burstBytes += chunk.readableBytes();

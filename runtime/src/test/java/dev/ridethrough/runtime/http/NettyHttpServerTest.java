@@ -1,4 +1,5 @@
 package dev.ridethrough.runtime.http;
+import io.netty.handler.codec.http.HttpResponseStatus;
 
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -57,6 +58,7 @@ class NettyHttpServerTest {
           .addRoute(POST, "/copy", NettyHttpServerTest::copyBody)
           .addRoute(POST, "/direct", this::readIntoDirectBuffer)
           .addRoute(GET, "/endless", (_, response) -> writeUntilFailure(response))
+          .addRoute(GET, "/bursts", (_, response) -> writeTwoBursts(response))
           .addRoute(GET, "/paused", (_, response) -> writeFirstRow(response))
           .addRoute(GET, "/names/{+name}", NettyHttpServerTest::echoTarget);
   private final NettyHttpServer server =
@@ -248,6 +250,14 @@ class NettyHttpServerTest {
   }
 
   @Test
+  void keepsLargeChunksOverPauseForClientThatHasRead() throws IOException {
+    sendText("GET /bursts HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n");
+
+    assertThat(responses.lines().filter(line -> line.startsWith("z")).map(String::length))
+        .containsExactly(64 << 10, 64 << 10, 64 << 10, 64 << 10);
+  }
+
+  @Test
   void readsPipelinedBodiesIntoOneDirectBuffer() throws IOException {
     Random random = new Random(1);
     List<String> expectedLines = new ArrayList<>();
@@ -276,6 +286,17 @@ class NettyHttpServerTest {
     socket.shutdownOutput();
 
     assertThat(responses.lines()).isEmpty();
+  }
+
+  private static void writeTwoBursts(ServerResponse response) {
+    try (OutputStream output = response.openBody(HttpResponseStatus.OK, "text/plain", () -> false)) {
+      output.write("y".repeat(2 << 20).getBytes(UTF_8));
+      output.flush();
+      Thread.sleep(300);
+      output.write("z".repeat(256 << 10).getBytes(UTF_8));
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private void readIntoDirectBuffer(ServerRequest request, ServerResponse response)
