@@ -38,7 +38,7 @@ public final class AgentCaller {
       Duration timeout, Consumer<Callback<T>> call, Duration idleInterval, Runnable idleAction) {
     try {
       Future<T> outcome = runtime.callAsync(call);
-      for (long count = timeout.dividedBy(idleInterval); count > 1; count--) {
+      for (long count = timeout.toNanos() / idleInterval.toNanos(); count > 1; count--) {
         try {
           return outcome.get(idleInterval.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException _) {
