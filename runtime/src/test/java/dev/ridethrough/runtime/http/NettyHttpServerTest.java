@@ -1,5 +1,4 @@
 package dev.ridethrough.runtime.http;
-import io.netty.handler.codec.http.HttpResponseStatus;
 
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.runtime.security.Credentials;
 import dev.ridethrough.runtime.security.CredentialsGenerator;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -289,7 +289,8 @@ class NettyHttpServerTest {
   }
 
   private static void writeTwoBursts(ServerResponse response) {
-    try (OutputStream output = response.openBody(HttpResponseStatus.OK, "text/plain", () -> false)) {
+    try (OutputStream output =
+        response.openBody(HttpResponseStatus.OK, "text/plain", () -> false)) {
       output.write("y".repeat(2 << 20).getBytes(UTF_8));
       output.flush();
       Thread.sleep(300);

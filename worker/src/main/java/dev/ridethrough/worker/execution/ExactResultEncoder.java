@@ -61,16 +61,31 @@ final class ExactResultEncoder {
         new EncodedGroups.Writer(
             order.groupStarts().cardinality(),
             (int) Math.min(1 << 30, (long) EXPECTED_VALUE_BYTES * columns.length * rowCount));
-    for (int row = 0; row < rowCount; row++) {
-      if (order.groupStarts().get(row)) {
-        writeValues(writer, columns, 0, keyCount, row);
-        int nextStart = order.groupStarts().nextSetBit(row + 1);
-        writer.finishKey((nextStart < 0 ? rowCount : nextStart) - row);
-      }
+    for (int startRow = 0; startRow < rowCount; ) {
+      startRow = writeGroup(writer, columns, keyCount, order, startRow);
+    }
+    return writer.finishGroups();
+  }
+
+  /**
+   * Returns the next group's first row. A method that runs for each group is compiled after one
+   * result, whereas a loop that runs once a window stays in slower code for many.
+   */
+  private static int writeGroup(
+      EncodedGroups.Writer writer,
+      ServedColumn[] columns,
+      int keyCount,
+      KeyOrder order,
+      int startRow) {
+    int nextStart = order.groupStarts().nextSetBit(startRow + 1);
+    int endRow = nextStart < 0 ? order.rows().length : nextStart;
+    writeValues(writer, columns, 0, keyCount, startRow);
+    writer.finishKey(endRow - startRow);
+    for (int row = startRow; row < endRow; row++) {
       writeValues(writer, columns, keyCount, columns.length, row);
       writer.finishRow();
     }
-    return writer.finishGroups();
+    return endRow;
   }
 
   private static void writeValues(

@@ -35,29 +35,51 @@ record KeyOrder(int[] rows, BitSet groupStarts) {
         continue;
       }
       ServedColumn column = keys.get(run.columnIndex);
-      boolean isSorted = true;
-      for (int index = run.start; index < run.end; index++) {
-        words[index] = column.getSortWord((int) rows[index], run.wordIndex);
-        isSorted &= index == run.start || words[index - 1] <= words[index];
-      }
-      if (!isSorted) {
+      int wordIndex = Math.max(run.wordIndex, column.getFirstWordIndex());
+      if (!readWords(column, wordIndex, run, rows, words)) {
         sortRun(words, rows, run.start, run.end);
       }
-      int start = run.start;
-      for (int end = start + 1; end <= run.end; end++) {
-        if (end == run.end || words[end] != words[start]) {
-          groupStarts.set(start);
-          if (end - start > 1) {
-            runs.add(
-                column.hasWordAfter((int) rows[start], run.wordIndex)
-                    ? new Run(start, end, run.columnIndex, run.wordIndex + 1)
-                    : new Run(start, end, run.columnIndex + 1, 0));
-          }
-          start = end;
+      groupStarts.set(run.start, run.end);
+      for (int start = findRepeatedWord(words, run.start, run.end); start < run.end; ) {
+        int end = start + 1;
+        while (end < run.end && words[end] == words[start]) {
+          end++;
         }
+        groupStarts.clear(start + 1, end);
+        runs.add(
+            column.hasWordAfter((int) rows[start], wordIndex)
+                ? new Run(start, end, run.columnIndex, wordIndex + 1)
+                : new Run(start, end, run.columnIndex + 1, 0));
+        start = findRepeatedWord(words, end, run.end);
       }
     }
-    return new KeyOrder(Arrays.stream(rows).mapToInt(row -> (int) row).toArray(), groupStarts);
+    int[] order = new int[rowCount];
+    Arrays.setAll(order, index -> (int) rows[index]);
+    return new KeyOrder(order, groupStarts);
+  }
+
+  /** Returns whether the run's words are in order. */
+  private static boolean readWords(
+      ServedColumn column, int wordIndex, Run run, long[] rows, long[] words) {
+    boolean isSorted = true;
+    long previousWord = Long.MIN_VALUE;
+    for (int index = run.start; index < run.end; index++) {
+      long word = column.getSortWord((int) rows[index], wordIndex);
+      isSorted &= previousWord <= word;
+      words[index] = word;
+      previousWord = word;
+    }
+    return isSorted;
+  }
+
+  /** Returns the first index whose word equals the next one, or {@code end}. */
+  private static int findRepeatedWord(long[] words, int start, int end) {
+    for (int index = start; index + 1 < end; index++) {
+      if (words[index] == words[index + 1]) {
+        return index;
+      }
+    }
+    return end;
   }
 
   /** Sorts a range by {@code words}, and equal words by {@code rows}, which are ascending. */

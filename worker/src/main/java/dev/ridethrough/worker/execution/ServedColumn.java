@@ -35,6 +35,11 @@ sealed interface ServedColumn {
 
   long getSortWord(int row, int wordIndex);
 
+  /** Returns 1 if no value is NULL, so that the first word is the same in all rows. */
+  default int getFirstWordIndex() {
+    return 0;
+  }
+
   /** Returns whether the rows that equal {@code row} up to this word have a further one. */
   boolean hasWordAfter(int row, int wordIndex);
 
@@ -46,6 +51,11 @@ sealed interface ServedColumn {
     @Override
     public long getSortWord(int row, int wordIndex) {
       return wordIndex > 0 ? column.values()[row] : column.nullRows().get(row) ? 0 : 1;
+    }
+
+    @Override
+    public int getFirstWordIndex() {
+      return column.nullRows().isEmpty() ? 1 : 0;
     }
 
     @Override

@@ -1,13 +1,13 @@
 package dev.ridethrough.worker.merge;
-import dev.ridethrough.core.plan.ColumnType;
-import dev.ridethrough.core.plan.PlanNode;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.RevisionRound;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.PlanValidator;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
