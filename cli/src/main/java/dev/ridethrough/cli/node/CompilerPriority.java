@@ -1,5 +1,7 @@
 package dev.ridethrough.cli.node;
 
+import java.util.BitSet;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -32,6 +34,11 @@ final class CompilerPriority {
   /** Each step of the nice value divides a thread's weight by this. */
   private static final double NICE_STEP_WEIGHT = 1.25;
 
+  /** The size of {@code cpu_set_t}. */
+  private static final int CORE_SET_BYTES = 128;
+
+  private static final int CORES_PER_COMPILER_CORE = 6;
+
   private CompilerPriority() {}
 
   /**
@@ -61,6 +68,41 @@ final class CompilerPriority {
     } catch (Throwable e) {
       LOGGER.warn("Cannot set nice={} for the compiler threads: {}", niceValue, e.toString());
     }
+  }
+
+  /**
+   * Confines the existing threads to the last sixth of this process's cores. All workers of a
+   * machine choose the same ones, which limits their compilers together. A nice value does not,
+   * because it has no effect between sessions or containers. See {@code
+   * journal/small-worker-cpu.md}.
+   */
+  static void limitCores() {
+    if (!Files.isDirectory(THREAD_DIRECTORY)) {
+      return;
+    }
+    try {
+      MemorySegment coreSet = Arena.ofAuto().allocate(CORE_SET_BYTES, Long.BYTES);
+      // If this call fails, the set stays empty, and the later calls have no effect.
+      linkFunction("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS)
+          .invokeExact(0, coreSet.byteSize(), coreSet);
+      BitSet cores = selectCompilerCores(BitSet.valueOf(coreSet.toArray(JAVA_LONG)));
+      coreSet.fill((byte) 0).copyFrom(MemorySegment.ofArray(cores.toLongArray()));
+      MethodHandle setAffinity = linkFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+      for (int threadId : listCompilerThreadIds()) {
+        setAffinity.invokeExact(threadId, coreSet.byteSize(), coreSet);
+      }
+    } catch (Throwable e) {
+      LOGGER.warn("Cannot set the affinity of the compiler threads: {}", e.toString());
+    }
+  }
+
+  static BitSet selectCompilerCores(BitSet allowedCores) {
+    int coreCount = allowedCores.cardinality();
+    BitSet cores = new BitSet();
+    allowedCores.stream()
+        .skip(Math.max(0, coreCount - Math.max(1, coreCount / CORES_PER_COMPILER_CORE)))
+        .forEach(cores::set);
+    return cores;
   }
 
   static List<Integer> listCompilerThreadIds() throws IOException {

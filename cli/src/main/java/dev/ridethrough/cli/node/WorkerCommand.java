@@ -43,6 +43,9 @@ public final class WorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     CompilerPriority.lowerPriority(Integer.getInteger("ridethrough.compiler-nice", 0));
+    if (Boolean.getBoolean("ridethrough.limit-compiler-cores")) {
+      CompilerPriority.limitCores();
+    }
     WorkerServer.startWorkers(
         options.createClientConfig(),
         threadCount,

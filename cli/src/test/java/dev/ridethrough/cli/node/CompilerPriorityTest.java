@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.node;
 
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -25,6 +26,19 @@ class CompilerPriorityTest {
     assertThat(readNiceValue("/proc/self/task/" + compilerThreadId))
         .isGreaterThanOrEqualTo(minNiceValue);
     assertThat(readNiceValue("/proc/thread-self")).isEqualTo(callerNiceValue);
+  }
+
+  @Test
+  void selectsLastSixthOfAllowedCoresButAtLeastOne() {
+    assertThat(selectCores(0b100)).containsExactly(2);
+    assertThat(selectCores(0b111_1111)).containsExactly(6);
+    assertThat(selectCores(0xFFFF00)).containsExactly(22, 23);
+    assertThat(selectCores(0)).isEmpty();
+  }
+
+  private static int[] selectCores(long allowedMask) {
+    return CompilerPriority.selectCompilerCores(BitSet.valueOf(new long[] {allowedMask})).stream()
+        .toArray();
   }
 
   private static int readNiceValue(String threadDirectory) throws IOException {
