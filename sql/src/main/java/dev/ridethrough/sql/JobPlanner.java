@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 /** Translates a job definition to a plan. docs/job-file.md and docs/sql.md describe the input. */
 public final class JobPlanner {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 48;
+
+  /** Each partition costs CPU at every close, so a job beyond this many gets only a few. */
+  private static final int MANY_JOBS_COUNT = 16;
+
+  private static final int MIN_REDUCED_PARTITION_COUNT = 6;
   private static final int DEFAULT_MERGE_FAN_IN = 64;
   private static final long DEFAULT_BACKUP_INTERVAL_MILLIS = 3000;
   private static final long MAX_HIDDEN_MILLIS = Duration.ofHours(1).toMillis();
@@ -43,11 +48,9 @@ public final class JobPlanner {
   /** Throws {@link JobFileException} if the definition is invalid or uses unsupported SQL. */
   public static JobPlan planJob(JobDefinition definition, ClusterSize size) {
     DefinitionValue root = checkRootKeys(definition);
-    int partitionCount =
-        Math.clamp(
-            2L * size.workerCount(), MIN_DEFAULT_PARTITION_COUNT, Limits.MAX_PARTITION_COUNT);
     PartitionLayout layout =
-        new PartitionLayout(partitionCount, chooseLogPartitionCount(size), DEFAULT_MERGE_FAN_IN);
+        new PartitionLayout(
+            choosePartitionCount(root, size), chooseLogPartitionCount(size), DEFAULT_MERGE_FAN_IN);
     JobPlan plan = createPlan(root, layout, null);
     if (plan.source().allowsNullKey()) {
       int keyIndex = PartitionKeyChoice.chooseColumnIndex(plan);
@@ -340,6 +343,16 @@ public final class JobPlanner {
    * A worker fetches a whole log partition to read any part of it, so a small cluster has one for
    * each worker, even on one broker. See {@code journal/replay-speed.md}.
    */
+  /** See {@code journal/default-partitions.md}. */
+  private static int choosePartitionCount(DefinitionValue root, ClusterSize size) {
+    // A file's log_partitions must not exceed the partitions, however many jobs are running.
+    boolean isReduced =
+        size.jobCount() >= MANY_JOBS_COUNT
+            && root.getChild("source").findChild("log_partitions").isEmpty();
+    int minCount = isReduced ? MIN_REDUCED_PARTITION_COUNT : MIN_DEFAULT_PARTITION_COUNT;
+    return Math.clamp(2L * size.workerCount(), minCount, Limits.MAX_PARTITION_COUNT);
+  }
+
   private static int chooseLogPartitionCount(ClusterSize size) {
     int countForWorkers = Math.max(Math.min(size.workerCount(), 6), size.workerCount() / 5);
     return Math.max(2 * size.brokerCount(), countForWorkers);

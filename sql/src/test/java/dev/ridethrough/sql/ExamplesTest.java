@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExamplesTest {
   private static JobPlan planExample(String name) throws IOException {
@@ -44,6 +46,26 @@ class ExamplesTest {
     assertThat(plan.derivedColumns()).isEmpty();
     assertThat(plan.paneMillis()).isEqualTo(10_000);
     assertThat(plan.layout()).isEqualTo(new PartitionLayout(48, 6, 64));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 15, '', 48",
+    "3, 16, '', 6",
+    "40, 16, '', 80",
+    "3, 16, 'partitions: 24', 24",
+    "3, 16, 'log_partitions: 12', 48"
+  })
+  void plansFewerDefaultPartitionsAmongManyJobs(
+      int workerCount, int jobCount, String setting, int expectedPartitionCount)
+      throws IOException {
+    String text =
+        Files.readString(Path.of("../examples/gridwell.yaml"))
+            .replace("  event_time: ts", "  event_time: ts\n  " + setting);
+
+    JobPlan plan = JobPlanner.planJob(text, new ClusterSize(3, workerCount, jobCount));
+
+    assertThat(plan.layout().partitionCount()).isEqualTo(expectedPartitionCount);
   }
 
   @Test

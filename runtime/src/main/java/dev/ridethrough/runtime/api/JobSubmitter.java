@@ -98,11 +98,12 @@ record JobSubmitter(
   }
 
   JobPlan planJob(String sourceText) {
-    int workerCount = caller.callAndRead(gateway::readClusterState, JobSubmitter::countWorkers);
     int brokerCount = caller.callAgent(TOPIC_CHANGE_TIMEOUT, log::getBrokerCount);
+    ClusterSize size =
+        caller.callAndRead(
+            gateway::readClusterState, (ClusterState state) -> measureCluster(state, brokerCount));
     try {
-      JobPlan plan =
-          JobPlanner.planJob(sourceText, new ClusterSize(brokerCount, Math.max(1, workerCount)));
+      JobPlan plan = JobPlanner.planJob(sourceText, size);
       Optional.ofNullable(plan.source().kafka()).ifPresent(endpointSettings::chooseSettings);
       Optional.ofNullable(plan.source().kafka())
           .map(KafkaEndpoint::end)
@@ -192,7 +193,10 @@ record JobSubmitter(
             warnings);
   }
 
-  private static int countWorkers(ClusterState state) {
-    return state.listMembers(NodeIdentity.Role.WORKER).size();
+  private static ClusterSize measureCluster(ClusterState state, int brokerCount) {
+    return new ClusterSize(
+        brokerCount,
+        Math.max(1, state.listMembers(NodeIdentity.Role.WORKER).size()),
+        state.listUserJobs().size());
   }
 }
