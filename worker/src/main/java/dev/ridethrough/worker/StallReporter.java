@@ -27,7 +27,7 @@ final class StallReporter {
   /** Every node applies each report, so a change must exceed both of these. */
   private static final double MIN_CHANGE_FACTOR = 1.6;
 
-  private static final int MIN_CHANGE_PPM = 4_000;
+  private static final int MIN_CHANGE_PPM = 8_000;
 
   private final NodeEnvironment environment;
   private final Clock clock;

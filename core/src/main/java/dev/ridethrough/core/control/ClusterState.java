@@ -129,7 +129,7 @@ public final class ClusterState {
     return membership.findMember(worker) instanceof NodeState member ? member.readStallPpm() : 0;
   }
 
-  /** Returns whether {@code worker} stalls for more than twice as long as the median worker. */
+  /** Returns whether {@code worker} stalls for far longer than the median worker. */
   public boolean isSlow(NodeIdentity worker) {
     return getStallPpm(worker) >= membership.getStallThresholds().minSlowPpm();
   }

@@ -15,13 +15,15 @@ record StallThresholds(long maxFastPpm, long minSlowPpm) {
     SLOW
   }
 
-  /** A difference of 40 ms in 10 s, below which no close is noticeably later. */
-  private static final long MARGIN_PPM = 4_000;
+  private static final long FAST_MARGIN_PPM = 4_000;
+
+  /** With stalls of less than 200 ms in 10 s, a worker's partials are under 50 ms late. */
+  private static final long SLOW_MARGIN_PPM = 20_000;
 
   static StallThresholds fromWorkers(List<NodeState> workers) {
     int[] stallPpms = workers.stream().mapToInt(NodeState::readStallPpm).sorted().toArray();
     long medianPpm = stallPpms.length == 0 ? 0 : stallPpms[stallPpms.length / 2];
-    return new StallThresholds(medianPpm + MARGIN_PPM, 2 * (medianPpm + MARGIN_PPM));
+    return new StallThresholds(medianPpm + FAST_MARGIN_PPM, 2 * medianPpm + SLOW_MARGIN_PPM);
   }
 
   Speed classifyWorker(NodeState worker) {
