@@ -58,4 +58,18 @@ A table whose keys exceed half of the reader's memory limit falls back to the co
 A load of 900,000 JSON keys had seemed to slow from 2.8 to 3.5 s to 4.0 to 5.5 s, on a machine with a load of 70 to 150. On 8 reserved cores the difference was smaller, and a profile showed its cause:
 a regular expression that compares a key with the primary key took 34% of the reader's samples, and the strings of `PartitionerCheck` 11%. Both now compare bytes.
 
-TIMINGS
+The table compares 00fc8218 with this release, alternately, on 8 reserved cores with one Kafka broker, one gateway and one worker. Each figure is the median and the range after a first, cold run.
+
+| case | runs | 00fc8218 | before these changes | now |
+| --- | --- | --- | --- | --- |
+| load of 900,000 JSON keys | 3 | 1.13 s (0.91 to 1.24) | 1.23 s (1.22 to 1.53), beside 1.09 s, both while profiled | 0.82 s (0.77 to 0.83) |
+| the same, cold | 1 | 2.22 s | 2.50 s, beside 2.51 s | 2.01 s |
+| load of 900,000 text keys | 3 | 0.85 s (0.82 to 0.85) | 0.71 s (0.70 to 0.71) | not timed |
+| Kafka source, 4M JSON messages | 8 | 1.51 s (1.42 to 2.29) | 1.98 s (1.44 to 2.18) | 1.88 s (1.34 to 2.28) |
+| its gateway's CPU time | 8 | 2.85 s (2.33 to 4.76) | 3.04 s (2.34 to 4.63) | 2.88 s (2.38 to 5.17) |
+| Kafka sink, 200,000 rows | 3 | 1.60 s (1.34 to 1.73) | 1.62 s (1.57 to 1.62) | unchanged code |
+| join with a text, 4M rows, worker's CPU time | 8 | 1.61 s (1.45 to 1.83) | 1.67 s (1.38 to 2.01) | 1.60 s (1.48 to 1.73) |
+
+The source's times fall near 1.45 s or 2 s in every build, which matches the 500 ms at which a backfill reports its closes. This release had the slower value more often, at an equal CPU time; that was not explained, and nothing was changed for it.
+The join found each row twice to count its texts, and now uses the table's longest text. That gain is within the noise, and three shorter series had shown the worker 10 to 25% slower than 00fc8218, one of them after the change.
+`LIKE` takes 35 to 40% of that worker's time in both releases, since it compiles its pattern for each row. That is the next gain.

@@ -35,7 +35,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Samples of versions 1 and 6, which later releases must still read. */
+/** Samples of versions 1, 6 and 7, which later releases must still read. */
 class LedgerFormatTest {
   private static final long TIME_MILLIS = 1_700_000_000_000L;
   private static final String ENTRY_SAMPLE =
@@ -148,7 +148,12 @@ class LedgerFormatTest {
         new LedgerRecord.Entry(
             LedgerCodec.VERSION, -5, 3, TIME_MILLIS, true, LatePosition.ZERO, commands);
 
-    assertThat(LedgerCodec.decodeRecord(LedgerCodec.encodeRecord(entry))).isEqualTo(entry);
+    String sample =
+        "0701fbffffffffffffff0380a0abfef962010002300900000000000000000101010301"
+            + "0201016301740100000000000000000409070001050104030111010601016d01fdffffffffffffff08000000000000000201020166280101017201f8ffffffffffffff0200011801016301740103040105";
+
+    assertThat(HexFormat.of().formatHex(LedgerCodec.encodeRecord(entry))).isEqualTo(sample);
+    assertThat(LedgerCodec.decodeRecord(HexFormat.of().parseHex(sample))).isEqualTo(entry);
   }
 
   @Test
