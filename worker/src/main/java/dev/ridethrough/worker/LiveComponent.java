@@ -152,13 +152,14 @@ final class LiveComponent implements JobComponent {
     long dueTimeMillis = Math.min(pauseTimeMillis, findDueTimeMillis());
     boolean hasEmitted = host.emitPendingWindows(true, pauseTimeMillis);
     workCount += hasEmitted ? 1 : measureAggregation(() -> live.readRecords(dueTimeMillis));
-    boolean closesEarly = job.isLive() && closeEarly(workCount == 0);
-    mergeService.setEmitting(hasEmitted || live.isSealing());
-    workCount += mergeService.doWork(replay.isPaused());
-    if (closesEarly) {
-      // A result waits for the early close, and a backup serves only a further failure.
+    if (job.isLive()
+        && closeEarly(workCount > 0, hasEmitted || host.isStartingPartitions(), dueTimeMillis)) {
+      // A merger above this partition waits for the early close. This worker's own merges also wait
+      // for other inputs, and a backup serves only a further failure.
       return 1;
     }
+    mergeService.setEmitting(hasEmitted || live.isSealing());
+    workCount += mergeService.doWork(replay.isPaused());
     if (workCount == 0 && dueTimeMillis < pauseTimeMillis) {
       workCount = measureAggregation(() -> live.readRecords(pauseTimeMillis));
     }
@@ -171,15 +172,20 @@ final class LiveComponent implements JobComponent {
     return workCount;
   }
 
-  /** Runs a step of the early close, ahead of the merges, which need its partials too. */
-  private boolean closeEarly(boolean hasReadAllInput) {
+  /**
+   * Runs a step of the early close once the input that has arrived is read. A busy worker finds
+   * further input in every step, so it cannot wait for a step without any.
+   */
+  private boolean closeEarly(boolean hasJustRead, boolean hasUrgentWork, long dueTimeMillis) {
     JobState job = applied.getJob();
     earlyCloser.observeInput(job, host.listPartitions());
     // Early partials bypass the flow control, and can take half as much as the state.
     boolean hasWorked =
-        hasReadAllInput
+        !hasUrgentWork
+            && earlyCloser.isDue(job)
             && memory.hasRoom(memory.getReservedBytes() / 2)
-            && measureAggregation(() -> earlyCloser.closeEarly(job, host.listPartitions())) > 0;
+            && (!hasJustRead || measureAggregation(() -> live.readRecords(dueTimeMillis)) == 0)
+            && measureAggregation(() -> earlyCloser.closeEarly(host.listPartitions())) > 0;
     if (hasWorked) {
       backups.recordEarlyCloseStep();
     }
