@@ -11,7 +11,9 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.simulator.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,11 +104,36 @@ class EarlyMergeTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 64})
   void mergesAgainAfterEachOfManyLateRequests(int rowCount) {
-    LongStream.of(-450, -380, -310, -240, -170)
+    LongStream.of(-450, -380, -300, -220)
         .forEach(offsetMillis -> postRowsAtClose(endMillis, offsetMillis, rowCount));
     fixture.scheduleAtClose(endMillis, -20, () -> cutPowerExcept(root));
 
-    assertThat(fixture.measureDelayMillis(endMillis, 64 + 5 * rowCount)).isLessThan(100);
+    assertThat(fixture.measureDelayMillis(endMillis, 64 + 4 * rowCount)).isLessThan(100);
+  }
+
+  @Test
+  void repeatsFewEarlyClosesWhileRequestsKeepArriving() {
+    for (long offsetMillis = -450; offsetMillis < 0; offsetMillis += 70) {
+      postRowsAtClose(endMillis, offsetMillis, 64);
+    }
+    Set<Long> digestSums = new HashSet<>();
+    fixture
+        .cluster
+        .getNetwork()
+        .setSendListener(
+            (channel, bytes) -> {
+              if (channel == Channel.MERGE
+                  && MergeMessage.decodeMessage(bytes)
+                      instanceof MergeMessage.EarlyDelivery delivery
+                  && delivery.target().level() == 0
+                  && delivery.batch().getFirstInput() == 0
+                  && delivery.batch().getLastEndMillis() == endMillis) {
+                digestSums.add(delivery.digestSum());
+              }
+            });
+
+    assertThat(fixture.measureDelayMillis(endMillis, 8 * 64)).isLessThan(100);
+    assertThat(digestSums).hasSizeBetween(2, 3);
   }
 
   /**
