@@ -48,6 +48,7 @@ final class PayloadUploader {
   private final Clock clock;
   private final MessageLink link;
   private final MetadataCache view;
+  private final InlineBudget inlineBudget;
   private final SequencedMap<BlobId, Upload> uploads = new LinkedHashMap<>();
   private final Map<String, Voter> voters = new HashMap<>();
   private long nextNumber;
@@ -57,13 +58,17 @@ final class PayloadUploader {
     this.clock = clock;
     this.link = link;
     this.view = view;
+    inlineBudget = new InlineBudget(clock);
   }
 
   /** Reports the record to order: at once for a small value, and otherwise after its upload. */
   void prepareRecord(
       String topic, long timestampMillis, byte[] value, Callback<StoredRecord> callback) {
     long usableBytes = view.findStatus().map(Message.Status::usableBytes).orElse(Long.MAX_VALUE);
-    if (value.length <= DiskReserve.getMaxInlineBytes(topic, usableBytes)) {
+    int maxInlineBytes = DiskReserve.getMaxInlineBytes(topic, usableBytes);
+    if (value.length <= maxInlineBytes
+        || (maxInlineBytes == StoredRecord.MAX_INLINE_BYTES
+            && inlineBudget.tryAcquireBytes(topic, value.length))) {
       callback.handleSuccess(StoredRecord.fromValue(timestampMillis, value));
       return;
     }

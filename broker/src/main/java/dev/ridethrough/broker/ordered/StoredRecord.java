@@ -6,7 +6,7 @@ import java.util.Optional;
 /** A record of an ordered topic. If it has a {@code payload}, that blob holds its value. */
 @SuppressWarnings("ArrayRecordComponent")
 record StoredRecord(long timestampMillis, Optional<BlobId> payload, byte[] value) {
-  /** Larger values bypass Raft. */
+  /** Larger values bypass Raft, unless they fit in the {@link InlineBudget}. */
   static final int MAX_INLINE_BYTES = 32 << 10;
 
   private static final int OVERHEAD_BYTES = 32;

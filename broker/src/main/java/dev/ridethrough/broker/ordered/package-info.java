@@ -17,7 +17,8 @@
  *       the request, and replies when it applies it. A repetition is recognized, or dropped if it
  *       is too old for that.
  *   <li>Value over 32 KiB: The client first stores it on most voters as a file, a <em>blob</em>.
- *       Raft orders only its name, so large results delay no commit.
+ *       Raft orders only its name, so large results delay no commit. A client's results of up to
+ *       128 KiB skip that, up to 64 KB/s.
  *   <li>Read: A cursor long-polls one voter, and after 50 ms all; a worker between closes waits 1.4
  *       s. It stays with whichever answers first.
  *   <li>Retention: Raft's state holds up to 256 KiB of a topic's newest records. Older ones become

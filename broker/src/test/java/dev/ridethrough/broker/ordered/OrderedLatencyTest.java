@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.simulator.SimulatedDisk;
 import dev.ridethrough.simulator.SimulatedNetwork;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +62,24 @@ class OrderedLatencyTest {
     }
 
     assertThat(clients.getFirst().maxLatencyMillis).isLessThan(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5,0", "7,2"})
+  void storesMediumResultsAsBlobsOnlyBeyondTheBudget(int resultCount, int expectedBlobCount) {
+    OrderedCluster cluster = new OrderedCluster(1, 3);
+    TopicHistory history = new TopicHistory("job.results");
+    CheckingClient client = cluster.startClients(history).getFirst();
+
+    IntStream.range(0, resultCount).forEach(_ -> client.appendValue(100_000));
+    cluster.waitUntil("an idle client", client::isIdle);
+
+    assertThat(client.failureCount).isZero();
+    assertThat(cluster.getLeader().disk.listFiles())
+        .filteredOn(
+            name -> BlobId.parseFileName(name).filter(id -> id.byteCount() == 100_000).isPresent())
+        .hasSize(expectedBlobCount);
+    cluster.readFromEachVoter(history);
   }
 
   /** Returns the maximum for small records and that for large ones. */
