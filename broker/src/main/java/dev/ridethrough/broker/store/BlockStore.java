@@ -299,6 +299,7 @@ public final class BlockStore implements Agent {
     // A reader's position may come from a clock that was ahead, which only the disk remembers.
     offsetClock.advanceTo(Math.max(latestOffset, index.getMaxOffset()));
     long arrivalOffset = segments.isLoaded() ? offsetClock.readOffset() : Long.MAX_VALUE;
+    repair.recordLiveAppend(clock.getMonotonicMillis());
     writer.appendEntries(entries, arrivalOffset, handler);
   }
 

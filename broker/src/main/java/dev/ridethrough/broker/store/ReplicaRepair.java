@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies missing entries from peers, and serves their requests. One fetch is in progress at a time,
- * and a pause as long as its sync follows, so repair yields to live work on a busy disk.
+ * and a pause follows, so repair yields to live work on a busy disk.
  */
 final class ReplicaRepair {
   private static final int FETCH_BYTES = 4 << 20;
@@ -25,6 +25,11 @@ final class ReplicaRepair {
   private static final int MAX_GAP_COUNT = 256;
   private static final int MAX_PENDING_READ_COUNT = 4;
   private static final long MIN_PAUSE_MILLIS = 5;
+  private static final long MAX_PAUSE_MILLIS = 2_000;
+
+  /** Beside live appends, the pause after a longer sync grows with the square of its duration. */
+  private static final long TOLERATED_SYNC_MILLIS = 25;
+
   private static final long MIN_TIMEOUT_MILLIS = 500;
   private static final long MAX_TIMEOUT_MILLIS = 8_000;
 
@@ -43,6 +48,7 @@ final class ReplicaRepair {
   private @Nullable PendingFetch pendingFetch;
   private long fetchStartMillis;
   private long nextFetchMillis = Long.MIN_VALUE;
+  private long liveEndMillis = Long.MIN_VALUE;
   private boolean mayLackEntries;
   private long repairedEntryCount;
 
@@ -67,6 +73,10 @@ final class ReplicaRepair {
 
   void requestRepair() {
     mayLackEntries = true;
+  }
+
+  void recordLiveAppend(long nowMillis) {
+    liveEndMillis = nowMillis + MAX_PAUSE_MILLIS;
   }
 
   long getDeadlineMillis() {
@@ -138,11 +148,20 @@ final class ReplicaRepair {
           repairedEntryCount += isSynced ? entries.size() : 0;
           if (endsFetch) {
             long endMillis = environment.clock().getMonotonicMillis();
-            long pauseMillis = isSynced ? endMillis - nowMillis : MIN_TIMEOUT_MILLIS;
             nextFetchMillis =
-                endMillis + Math.clamp(pauseMillis, MIN_PAUSE_MILLIS, MIN_TIMEOUT_MILLIS);
+                endMillis
+                    + (isSynced
+                        ? computePauseMillis(endMillis - nowMillis, endMillis < liveEndMillis)
+                        : MIN_TIMEOUT_MILLIS);
           }
         });
+  }
+
+  /** See {@code journal/bugs/repair-delays-live-appends.md}. */
+  private static long computePauseMillis(long syncMillis, boolean hasLiveAppends) {
+    return hasLiveAppends && syncMillis > TOLERATED_SYNC_MILLIS
+        ? Math.min(syncMillis * syncMillis / TOLERATED_SYNC_MILLIS, MAX_PAUSE_MILLIS)
+        : Math.clamp(syncMillis, MIN_PAUSE_MILLIS, MIN_TIMEOUT_MILLIS);
   }
 
   /** Small parts keep each step short, and let replay reads take turns with them. */
