@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Sends one request, on the calling thread, until a gateway responds to it definitively. */
 final class GatewayCall {
@@ -65,7 +66,7 @@ final class GatewayCall {
   /** Retries only after 429 or a refused connection. Returns nothing if the outcome is unknown. */
   Optional<Response> sendAtMostOnce() {
     while (true) {
-      Attempt<Response> attempt = startAttempt();
+      Attempt<Response> attempt = startAttempt(List.of());
       Optional<Response> response = finishAttempt(attempt);
       // The caller sees the failure, and so chooses the gateway of its next request itself.
       pool.clearSuspicion(attempt.getGatewayIndex());
@@ -76,9 +77,15 @@ final class GatewayCall {
     }
   }
 
-  /** Starts one attempt, whose outcome does not matter, and returns nothing. */
+  /** Starts one attempt at the gateway that responded last, and returns nothing. */
   Optional<Response> sendWithoutWaiting() {
-    Attempt<Response> attempt = startAttempt();
+    int responsiveIndex = hedges.getResponsiveIndex();
+    Attempt<Response> attempt =
+        startAttempt(
+            IntStream.range(0, pool.getGatewayCount())
+                .filter(index -> index != responsiveIndex)
+                .boxed()
+                .toList());
     hedges.recordAbandonedAttempt();
     CompletableFuture.delayedExecutor(
             HedgePolicy.ABANDONED_ATTEMPT_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
@@ -88,7 +95,7 @@ final class GatewayCall {
 
   private void addAttemptIfDue() {
     if (isRetryDue || requestHedge()) {
-      openAttempts.add(startAttempt());
+      openAttempts.add(startAttempt(listOpenIndexes()));
       isRetryDue = false;
     }
     long remainingMillis = hedges.getDelayMillis() - getNewestAttempt().getElapsedMillis();
@@ -124,11 +131,11 @@ final class GatewayCall {
     return openAttempts.get(openAttempts.size() - 1);
   }
 
-  private Attempt<Response> startAttempt() {
+  private Attempt<Response> startAttempt(List<Integer> excludedIndexes) {
     CompletableFuture<Response> result = new CompletableFuture<>();
     return schedule.startAttempt(
         request,
-        listOpenIndexes(),
+        excludedIndexes,
         info ->
             BodySubscribers.mapping(
                 BodySubscribers.ofString(UTF_8),

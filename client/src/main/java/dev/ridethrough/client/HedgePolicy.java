@@ -15,6 +15,12 @@ final class HedgePolicy {
   private static final int LATENCY_FACTOR = 2;
   private static final double LATENCY_GAIN = 0.125;
 
+  /**
+   * Only a mean that lasts this long raises the delay. After a failover of the log, the requests to
+   * a frozen gateway would otherwise wait for twice its duration.
+   */
+  private static final long LATENCY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** The budget is counted in responses, so at most one request in this many is hedged on it. */
   private static final int HEDGE_COST = 10;
 
@@ -26,9 +32,15 @@ final class HedgePolicy {
   private final long minDelayMillis;
   private final long[] responseTimesNanos;
   private double meanLatencyMillis;
+
+  // The lowest mean in the present period and in the previous one.
+  private double minMeanMillis;
+  private double previousMinMeanMillis;
+  private long periodStartNanos = System.nanoTime();
   private long newestCompletedStartNanos = System.nanoTime();
   private long newestResponseNanos = System.nanoTime();
   private long abandonedUntilNanos = System.nanoTime();
+  private int responsiveIndex;
   private int budget = 2 * HEDGE_COST;
 
   HedgePolicy(Duration minDelay, int gatewayCount) {
@@ -39,7 +51,8 @@ final class HedgePolicy {
 
   /** Returns the silence after which a gateway counts as stopped. */
   synchronized long getDelayMillis() {
-    return Math.max(minDelayMillis, (long) (LATENCY_FACTOR * meanLatencyMillis));
+    return Math.max(
+        minDelayMillis, (long) (LATENCY_FACTOR * Math.min(minMeanMillis, previousMinMeanMillis)));
   }
 
   /**
@@ -83,11 +96,27 @@ final class HedgePolicy {
       return;
     }
     newestResponseNanos = System.nanoTime();
+    responsiveIndex = attempt.getGatewayIndex();
     budget = Math.min(MAX_BUDGET, budget + 1);
-    meanLatencyMillis += LATENCY_GAIN * (attempt.getElapsedMillis() - meanLatencyMillis);
+    recordLatency(attempt.getElapsedMillis(), newestResponseNanos);
     if (attempt.getStartNanos() - newestCompletedStartNanos > 0) {
       newestCompletedStartNanos = attempt.getStartNanos();
     }
+  }
+
+  synchronized void recordLatency(long latencyMillis, long nowNanos) {
+    meanLatencyMillis += LATENCY_GAIN * (latencyMillis - meanLatencyMillis);
+    if (nowNanos - periodStartNanos >= LATENCY_PERIOD_NANOS) {
+      periodStartNanos = nowNanos;
+      previousMinMeanMillis = minMeanMillis;
+      minMeanMillis = meanLatencyMillis;
+    }
+    minMeanMillis = Math.min(minMeanMillis, meanLatencyMillis);
+  }
+
+  /** Returns the gateway of the latest definitive response. */
+  synchronized int getResponsiveIndex() {
+    return responsiveIndex;
   }
 
   synchronized void recordAbandonedAttempt() {

@@ -124,6 +124,21 @@ class GatewayCallTest {
     assertThat(policy.requestHedge(stalled)).isTrue();
   }
 
+  @Test
+  void raisesHedgeDelayOnlyForLastingLatency() {
+    HedgePolicy policy = new HedgePolicy(Duration.ofMillis(200), 2);
+    long startNanos = System.nanoTime();
+    for (long timeMillis = 0; timeMillis < 20_000; timeMillis += 100) {
+      long nowNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(timeMillis);
+      policy.recordLatency(timeMillis < 10_000 ? 90 : 1_000, nowNanos);
+      if (timeMillis < 11_500) {
+        assertThat(policy.getDelayMillis()).isEqualTo(200);
+      }
+    }
+
+    assertThat(policy.getDelayMillis()).isBetween(1_900L, 2_000L);
+  }
+
   private static Attempt<Response> createAttempt() {
     URI url = URI.create("http://localhost");
     return new Attempt<>(
