@@ -38,6 +38,7 @@ final class ObservedBrokerLog extends ForwardingLog {
       byte[] value,
       AppendMode mode,
       Callback<Long> callback) {
+    model.reportRequest(partition, value);
     if (!process.getLog().failIfBlocked(partition, callback)) {
       model.appendRecord(partition, timestampMillis, value);
       super.appendRecord(partition, timestampMillis, value, mode, callback);

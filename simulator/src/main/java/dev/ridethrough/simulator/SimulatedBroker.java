@@ -21,6 +21,7 @@ public final class SimulatedBroker {
   private final Map<String, List<StoredPartition>> topics = new LinkedHashMap<>();
   private final List<Predicate<LogPartition>> outages = new ArrayList<>();
   private final List<BiConsumer<LogPartition, LogRecord>> appendListeners = new ArrayList<>();
+  private final List<BiConsumer<LogPartition, byte[]>> requestListeners = new ArrayList<>();
   private LinkConditions conditions = LinkConditions.HEALTHY;
   private double staleReadProbability;
   private double partialAppendProbability;
@@ -86,6 +87,15 @@ public final class SimulatedBroker {
   public Runnable addAppendListener(BiConsumer<LogPartition, LogRecord> listener) {
     appendListeners.add(listener);
     return () -> appendListeners.remove(listener);
+  }
+
+  /** Calls {@code listener} with each value that a process tries to append. */
+  public void addRequestListener(BiConsumer<LogPartition, byte[]> listener) {
+    requestListeners.add(listener);
+  }
+
+  void reportRequest(LogPartition partition, byte[] value) {
+    requestListeners.forEach(listener -> listener.accept(partition, value));
   }
 
   public List<LogPartition> listPartitions() {

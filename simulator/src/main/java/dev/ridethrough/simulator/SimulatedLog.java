@@ -81,6 +81,7 @@ public final class SimulatedLog implements Log {
       throw new IllegalArgumentException(
           "record has length=%d and timestampMillis=%d".formatted(value.length, timestampMillis));
     }
+    broker.reportRequest(partition, value);
     if (dropsControlRecord != null
         && partition.equals(Topics.CONTROL)
         && dropsControlRecord.test(ControlRecord.decodeRecord(value))) {

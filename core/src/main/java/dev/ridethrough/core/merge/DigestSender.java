@@ -9,7 +9,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
 
 /**
- * Sends the digest of a pane whose manifests are durable to the replicas of a job's root. The copy
+ * Sends the digest of a pane that the ledger has closed to the replicas of a job's root. The copy
  * in the control topic takes a further commit, and shares its readers' queue with every node.
  */
 public final class DigestSender {

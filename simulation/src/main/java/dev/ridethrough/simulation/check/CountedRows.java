@@ -17,6 +17,7 @@ import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulation.workload.Row;
 import dev.ridethrough.simulator.SimulatedBroker;
 import dev.ridethrough.simulator.StoredPartition;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -40,6 +42,9 @@ import java.util.stream.IntStream;
 public final class CountedRows {
   private static final int ROW_ID_COLUMN = 0;
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record SentManifest(int logPartition, byte[] bytes) {}
+
   private final InputRecordCodec codec;
   private final List<StoredPartition> partitions = new ArrayList<>();
   private final SimulatedBroker broker;
@@ -50,6 +55,7 @@ public final class CountedRows {
   private final List<BlockSet> manifestBlocks = new ArrayList<>();
   private final List<BlockSet> noticedBlocks = new ArrayList<>();
   private final List<Row> unsealedAcknowledgedRows = new ArrayList<>();
+  private final Queue<SentManifest> sentManifests = new ArrayDeque<>();
   private final BitSet storedIds = new BitSet();
   private final List<Row> sentRows = new ArrayList<>();
   private final BitSet countedIds = new BitSet();
@@ -71,6 +77,13 @@ public final class CountedRows {
     this.broker = broker;
     this.jobId = jobId;
     applyPlan(plan);
+    broker.addRequestListener(
+        (partition, value) -> {
+          if (partition.equals(Topics.getInput(jobId, partition.index()))
+              && InputRecordCodec.isManifest(value)) {
+            sentManifests.add(new SentManifest(partition.index(), value));
+          }
+        });
   }
 
   private void addLogPartitions(JobPlan plan) {
@@ -146,6 +159,21 @@ public final class CountedRows {
           row);
     }
     return sealedMillis;
+  }
+
+  /**
+   * Returns whether the set is final up to {@code timeMillis}. The root gets a close's digest while
+   * the manifests are in flight, so this also applies those, which all stored ones must then match.
+   */
+  boolean hasSeal(long timeMillis) {
+    while (getSealedMillis() < timeMillis && !sentManifests.isEmpty()) {
+      SentManifest sent = sentManifests.remove();
+      if (sent.logPartition < partitions.size()
+          && codec.decodeRecord(sent.bytes) instanceof Manifest manifest) {
+        addManifest(sent.logPartition, manifest);
+      }
+    }
+    return getSealedMillis() >= timeMillis;
   }
 
   /** Returns whether an acknowledged row of a query's sealed window is in no manifest yet. */

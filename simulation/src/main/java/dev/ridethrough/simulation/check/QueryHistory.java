@@ -201,8 +201,7 @@ public final class QueryHistory {
       checkPromise(
           result.groups().isEmpty() && result.reason() != null, "P2: %s is %s", name, result);
     } else {
-      checkPromise(
-          result.windowEndMillis() <= rows.getSealedMillis(), "P1: %s precedes its seal", name);
+      checkPromise(rows.hasSeal(result.windowEndMillis()), "P1: %s precedes its seal", name);
       match = revisions.checkVersion(name, result, revision);
     }
     long delayMillis = scheduler.getEpochMillis() - result.closedAtMillis();
