@@ -31,10 +31,14 @@ final class ResponseStream extends OutputStream {
   private static final long MIN_RETAINED_BURST_BYTES = 4L * MIN_SEND_BUFFER_BYTES;
 
   /**
-   * This many streams of a server keep their buffers over a pause, so that a large result does not
-   * wait for a round trip after every few chunks. If all stall, they hold about 45 MB.
+   * This many streams of a server get the largest buffers for good after one large burst, so that
+   * their results do not wait for round trips. If all stall, they hold about 37 MB.
    */
-  static final int MAX_RETAINED_BUFFER_COUNT = 64;
+  static final int MAX_RETAINED_BUFFER_COUNT = 32;
+
+  /** The socket's thread also reads request bodies, so each wait for it can take milliseconds. */
+  private static final WriteBufferWaterMark RETAINED_WATER_MARK =
+      new WriteBufferWaterMark(MAX_SEND_BUFFER_BYTES, 2 * MAX_SEND_BUFFER_BYTES);
 
   private final ServerResponse response;
   private final HttpResponseStatus status;
@@ -47,6 +51,7 @@ final class ResponseStream extends OutputStream {
 
   private long writeEndNanos = System.nanoTime();
   private long burstBytes;
+  private boolean retainsBuffer;
   private int sendBufferBytes = MIN_SEND_BUFFER_BYTES;
 
   ResponseStream(
@@ -120,9 +125,13 @@ final class ResponseStream extends OutputStream {
     if (response.findStatus() == null) {
       response.startChunks(status);
     }
-    if (System.nanoTime() - writeEndNanos > BURST_GAP_NANOS
-        && !(burstBytes >= MIN_RETAINED_BURST_BYTES && connection.tryRetainBuffer())) {
+    if (System.nanoTime() - writeEndNanos > BURST_GAP_NANOS) {
+      retainsBuffer = retainsBuffer || (burstBytes >= MIN_RETAINED_BURST_BYTES && connection.tryRetainBuffer());
       burstBytes = 0;
+      if (retainsBuffer) {
+        resizeSendBuffer(MAX_SEND_BUFFER_BYTES);
+        channel.config().setWriteBufferWaterMark(RETAINED_WATER_MARK);
+      }
     }
     burstBytes += chunk.readableBytes();
     ByteBuf content = channel.alloc().ioBuffer(chunk.readableBytes()).writeBytes(chunk);
@@ -130,10 +139,12 @@ final class ResponseStream extends OutputStream {
     channel.writeAndFlush(new DefaultHttpContent(content), channel.voidPromise());
     connection.awaitWritable(isMemoryExhausted);
     writeEndNanos = System.nanoTime();
-    // The buffers hold at most two thirds of a burst, so the client has accepted the rest.
-    resizeSendBuffer(
-        Math.clamp(
-            Long.highestOneBit(burstBytes / 4), MIN_SEND_BUFFER_BYTES, MAX_SEND_BUFFER_BYTES));
+    if (!retainsBuffer) {
+      // The buffers hold at most two thirds of a burst, so the client has accepted the rest.
+      resizeSendBuffer(
+          Math.clamp(
+              Long.highestOneBit(burstBytes / 4), MIN_SEND_BUFFER_BYTES, MAX_SEND_BUFFER_BYTES));
+    }
   }
 
   private void resizeSendBuffer(int byteCount) {
