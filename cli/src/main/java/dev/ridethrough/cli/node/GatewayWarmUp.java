@@ -1,4 +1,12 @@
 package dev.ridethrough.cli.node;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.SplittableRandom;
+import java.io.ByteArrayOutputStream;
+import java.util.Map;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.runtime.result.KeyFilter;
+import dev.ridethrough.runtime.result.ResultStreamer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -32,13 +40,19 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Plans a job, encodes synthetic requests and renders a result, so that this code is loaded and
+ * Plans a job, encodes synthetic requests and renders results, so that this code is loaded and
  * compiled before a gateway is ready. See {@code journal/cold-start.md}.
  */
 final class GatewayWarmUp {
   private static final int ROW_COUNT = 10_000;
   private static final int GROUP_COUNT = 3_000;
   private static final int ROUND_COUNT = 3;
+
+  /** Enough for the optimizing compiler, which live results would reach only after minutes. */
+  private static final int RESULT_COUNT = 24;
+
+  private static final int RANKING_QUERY_INDEX = 2;
+  private static final int RANKING_ROW_COUNT = 20;
   private static final long TIME_MILLIS = 1_700_000_000_000L;
 
   private GatewayWarmUp() {}
@@ -59,7 +73,7 @@ final class GatewayWarmUp {
                     .sum();
       }
     }
-    return byteCount + renderResult(plan).length;
+    return byteCount + renderResults(plan);
   }
 
   static JobPlan planJob() {
@@ -80,27 +94,54 @@ final class GatewayWarmUp {
     return readings;
   }
 
-  private static byte[] renderResult(JobPlan plan) {
+  /** The last results have a key filter. */
+  private static long renderResults(JobPlan plan) {
+    ResultStreamer streamer = new ResultStreamer(new MemoryPool(1 << 20), result -> result.records()::get);
+    List<byte[]> sums = encodeResult(plan, 0, 1);
+    List<byte[]> rankings = encodeResult(plan, RANKING_QUERY_INDEX, RANKING_ROW_COUNT);
+    KeyFilter filter = new KeyFilter(Map.of(0, List.of(BigDecimal.valueOf(GROUP_COUNT / 2))));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    long byteCount = 0;
+    for (int version = 0; version < RESULT_COUNT; version++) {
+      List<byte[]> records = version % 2 == 0 ? sums : rankings;
+      List<Long> offsets = LongStream.range(0, records.size()).boxed().toList();
+      ServedResult result =
+          new ServedResult(
+              new QueryHandle(new UUID(0, 0), plan, version % 2 * RANKING_QUERY_INDEX),
+              new ResultVersion(
+                  TIME_MILLIS, version, ResultStatus.EXACT, TIME_MILLIS, TIME_MILLIS, offsets, 0),
+              records);
+      try {
+        streamer.writeResult(
+            output, result, version < RESULT_COUNT * 3 / 4 ? KeyFilter.ALL_KEYS : filter);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      byteCount += output.size();
+      output.reset();
+    }
+    return byteCount;
+  }
+
+  /** The values have every length, so that the compiled code has all their branches. */
+  private static List<byte[]> encodeResult(JobPlan plan, int queryIndex, int rowCount) {
+    SplittableRandom random = new SplittableRandom(queryIndex);
+    int valueCount = plan.queries().get(queryIndex).resultSchema().rowColumns().size();
+    Supplier<Object> values = () -> BigDecimal.valueOf(random.nextLong() >> random.nextInt(64));
+    Supplier<WindowResult.Row> rows =
+        () -> new WindowResult.Row(Stream.generate(values).limit(valueCount).toList(), List.of());
     List<WindowResult.Group> groups =
-        IntStream.range(0, GROUP_COUNT)
-            .mapToObj(index -> List.<Object>of(BigDecimal.valueOf(index)))
-            .map(
-                values ->
+        IntStream.range(0, GROUP_COUNT / rowCount)
+            .mapToObj(
+                index ->
                     new WindowResult.Group(
-                        values,
+                        List.of(BigDecimal.valueOf(index)),
                         ResultStatus.EXACT,
-                        List.of(new WindowResult.Row(values, List.of()))))
+                        Stream.generate(rows).limit(rowCount).toList()))
             .toList();
-    WindowResult result =
-        new WindowResult(0, TIME_MILLIS, TIME_MILLIS, ResultStatus.EXACT, null, groups);
-    List<byte[]> records = new ResultRecordCodec(plan).encodeCandidate(result, 0);
-    List<Long> offsets = LongStream.range(0, records.size()).boxed().toList();
-    ServedResult served =
-        new ServedResult(
-            new QueryHandle(new UUID(0, 0), plan, 0),
-            new ResultVersion(
-                TIME_MILLIS, 0, ResultStatus.EXACT, TIME_MILLIS, TIME_MILLIS, offsets, 0),
-            records);
-    return RenderedSegment.renderSegment(served, records::get, null, false).json();
+    return new ResultRecordCodec(plan)
+        .encodeCandidate(
+            new WindowResult(queryIndex, TIME_MILLIS, TIME_MILLIS, ResultStatus.EXACT, null, groups),
+            0);
   }
 }
