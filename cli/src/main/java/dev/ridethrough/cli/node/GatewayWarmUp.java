@@ -1,17 +1,10 @@
 package dev.ridethrough.cli.node;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.SplittableRandom;
-import java.io.ByteArrayOutputStream;
-import java.util.Map;
-import dev.ridethrough.core.node.MemoryPool;
-import dev.ridethrough.runtime.result.KeyFilter;
-import dev.ridethrough.runtime.result.ResultStreamer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
@@ -27,17 +20,23 @@ import dev.ridethrough.generator.ReadingBatch;
 import dev.ridethrough.generator.ReadingSchema;
 import dev.ridethrough.generator.ReadingSource;
 import dev.ridethrough.generator.Workload;
-import dev.ridethrough.runtime.result.RenderedSegment;
+import dev.ridethrough.runtime.result.KeyFilter;
+import dev.ridethrough.runtime.result.ResultStreamer;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Plans a job, encodes synthetic requests and renders results, so that this code is loaded and
@@ -96,7 +95,8 @@ final class GatewayWarmUp {
 
   /** The last results have a key filter. */
   private static long renderResults(JobPlan plan) {
-    ResultStreamer streamer = new ResultStreamer(new MemoryPool(1 << 20), result -> result.records()::get);
+    ResultStreamer streamer =
+        new ResultStreamer(new MemoryPool(1 << 20), result -> result.records()::get);
     List<byte[]> sums = encodeResult(plan, 0, 1);
     List<byte[]> rankings = encodeResult(plan, RANKING_QUERY_INDEX, RANKING_ROW_COUNT);
     KeyFilter filter = new KeyFilter(Map.of(0, List.of(BigDecimal.valueOf(GROUP_COUNT / 2))));
@@ -141,7 +141,8 @@ final class GatewayWarmUp {
             .toList();
     return new ResultRecordCodec(plan)
         .encodeCandidate(
-            new WindowResult(queryIndex, TIME_MILLIS, TIME_MILLIS, ResultStatus.EXACT, null, groups),
+            new WindowResult(
+                queryIndex, TIME_MILLIS, TIME_MILLIS, ResultStatus.EXACT, null, groups),
             0);
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -33,6 +34,9 @@ final class Compilation {
   private static final int MAX_SHORT_TEXT_LENGTH = 1_024;
 
   private static final long MAX_TOTAL_SQL_LENGTH = 16 << 20;
+
+  /** Each computed input of a CASE in Java repeats its conditions. */
+  private static final int MAX_INLINED_RESULT_COUNT = 5;
 
   final StatementContext context;
   final ZoneId zone;
@@ -101,6 +105,28 @@ final class Compilation {
   Term callJavaWithNulls(
       Object identity, DataType resultType, List<Term> arguments, JavaFunction function) {
     return compileCall(JavaCall.createCall(this, identity, arguments, false, function), resultType);
+  }
+
+  /** {@code results} have one type, and one more element than {@code conditions}, for ELSE. */
+  Term compileCase(List<Term> conditions, List<Term> results) {
+    DataType type = results.getLast().type();
+    // Two scans of a repeated subquery could read different rows.
+    if (results.size() > MAX_INLINED_RESULT_COUNT
+        || conditions.stream().anyMatch(each -> each.sql().contains("SELECT "))
+        || results.stream().allMatch(each -> findInlinableCall(each) == null)) {
+      return new Term(formatCase(conditions, index -> results.get(index).sql()), type);
+    }
+    Term choice = new Term(formatCase(conditions, Integer::toString), DataType.INT4);
+    return compileCall(JavaCall.createChoice(this, choice, results), type);
+  }
+
+  private static String formatCase(List<Term> conditions, IntFunction<String> resultFormatter) {
+    StringBuilder sql = new StringBuilder("(CASE");
+    for (int index = 0; index < conditions.size(); index++) {
+      sql.append(" WHEN ").append(conditions.get(index).sql());
+      sql.append(" THEN ").append(resultFormatter.apply(index));
+    }
+    return sql + " ELSE " + resultFormatter.apply(conditions.size()) + " END)";
   }
 
   /** Returns the call that computes {@code term}, if another call may include it. */

@@ -7,6 +7,7 @@ import dev.ridethrough.postgres.type.PostgresType;
 import dev.ridethrough.postgres.type.SqlState;
 import dev.ridethrough.postgres.type.TextValues;
 import dev.ridethrough.postgres.value.Conversions;
+import dev.ridethrough.postgres.value.LongQuotients;
 import dev.ridethrough.postgres.value.Texts;
 import java.math.BigDecimal;
 import java.util.List;
@@ -154,7 +155,7 @@ final class EngineValues {
     if (number.signum() == 0) {
       return "1";
     }
-    String digits = number.unscaledValue().abs().toString();
+    String digits = LongQuotients.formatDigits(number.unscaledValue().abs());
     int endIndex = digits.length();
     while (digits.charAt(endIndex - 1) == '0') {
       endIndex--;

@@ -225,7 +225,8 @@ final class ExpressionCompiler {
       arguments.replaceAll(
           each ->
               each.constant() == null
-                  ? Term.formatTerm(each.type(), "CASE WHEN %s THEN %s END", filter, each)
+                  ? compilation.compileCase(
+                      List.of(filter), List.of(each, Term.createConstant(null, each.type())))
                   : each);
     }
     keyedGroupSql = outerGroupSql;
@@ -274,15 +275,9 @@ final class ExpressionCompiler {
         choice.conditions().stream().map(each -> compileCondition(each, "CASE")).toList();
     List<Term> results = new ArrayList<>(compileList(choice.results()));
     results.addFirst(compileExpression(choice.defaultResult()));
-    List<Term> unified = casts.unifyTerms(results, "CASE");
-    StringBuilder sql = new StringBuilder("(CASE");
-    for (int index = 0; index < conditions.size(); index++) {
-      sql.append(" WHEN ")
-          .append(conditions.get(index).sql())
-          .append(" THEN ")
-          .append(unified.get(index + 1).sql());
-    }
-    return new Term(sql + " ELSE " + unified.getFirst().sql() + " END)", unified.getFirst().type());
+    List<Term> unified = new ArrayList<>(casts.unifyTerms(results, "CASE"));
+    unified.addLast(unified.removeFirst());
+    return compilation.compileCase(conditions, unified);
   }
 
   private Term compileSubquery(Expression.Subquery subquery) {

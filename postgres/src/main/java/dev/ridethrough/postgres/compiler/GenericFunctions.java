@@ -77,9 +77,18 @@ record GenericFunctions(Compilation compilation, Casts casts, Comparisons compar
     };
   }
 
-  private static Term compileCoalesce(List<Term> terms) {
+  private Term compileCoalesce(List<Term> terms) {
     if (terms.stream().allMatch(term -> term.constant() != null)) {
       return terms.stream().filter(term -> !term.isNull()).findFirst().orElse(terms.getFirst());
+    }
+    if (terms.size() == 2
+        && compilation.findInlinableCall(terms.getFirst()) != null
+        && terms.getLast().constant() != null) {
+      return compilation.callJavaWithNulls(
+          "coalesce",
+          terms.getFirst().type(),
+          terms,
+          each -> each.findValue(each.findValue(0) == null ? 1 : 0));
     }
     return new Term("coalesce(" + Term.joinSql(terms) + ")", terms.getFirst().type());
   }

@@ -2,6 +2,7 @@ package dev.ridethrough.postgres.compiler;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,32 @@ record JavaCall(Object identity, List<Term> inputs, Evaluator evaluator) {
           return hasNull && isStrict
               ? null
               : function.computeValue(new Arguments(compilation, values));
+        });
+  }
+
+  /**
+   * Returns a call that computes only the one of {@code alternatives} whose index is {@code
+   * choice}. The engine, too, evaluates only the inputs of that one.
+   */
+  static JavaCall createChoice(Compilation compilation, Term choice, List<Term> alternatives) {
+    List<JavaCall> calls =
+        alternatives.stream().map(each -> fromArgument(compilation, each)).toList();
+    List<Term> inputs = new ArrayList<>(List.of(choice));
+    int[] offsets = new int[calls.size()];
+    for (int index = 0; index < offsets.length; index++) {
+      offsets[index] = inputs.size();
+      String template = "CASE WHEN %s = " + index + " THEN %s END";
+      for (Term input : calls.get(index).inputs) {
+        inputs.add(
+            input.isColumn() ? input : Term.formatTerm(input.type(), template, choice, input));
+      }
+    }
+    return new JavaCall(
+        List.of("choice", calls.stream().map(JavaCall::identity).toList()),
+        inputs,
+        (inputValues, startIndex) -> {
+          int index = ((Long) Objects.requireNonNull(inputValues[startIndex])).intValue();
+          return calls.get(index).evaluator.computeValue(inputValues, startIndex + offsets[index]);
         });
   }
 

@@ -64,6 +64,10 @@ record Term(String sql, DataType type, @Nullable Constant constant) {
     return constant != null && constant.isUntyped;
   }
 
+  boolean isColumn() {
+    return sql.startsWith(Engine.NAME_PREFIX) && sql.indexOf('(') < 0;
+  }
+
   boolean isNull() {
     return constant != null && constant.value == null;
   }

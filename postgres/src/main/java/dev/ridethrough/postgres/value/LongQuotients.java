@@ -10,13 +10,16 @@ import java.util.stream.LongStream;
  * Divides numbers of up to 18 digits without temporary objects. PostgreSQL's quotients have up to
  * 20 digits, for which {@link BigDecimal} takes its slowest path.
  */
-final class LongQuotients {
+public final class LongQuotients {
   static final int MAX_LONG_DIGITS = 18;
 
   private static final int MAX_QUOTIENT_DIGITS = 37;
 
   /** A double estimates this many digits of a quotient to within one unit. */
   private static final int DIGITS_PER_STEP = 15;
+
+  /** About twice {@link #DIGITS_PER_STEP} digits. */
+  private static final int MAX_FORMATTED_BITS = 100;
 
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(DIGITS_PER_STEP + 1).toArray();
@@ -60,6 +63,22 @@ final class LongQuotients {
     byte[] magnitude =
         ByteBuffer.allocate(2 * Long.BYTES).putLong(highWord).putLong(lowWord).array();
     return new BigDecimal(new BigInteger(sign, magnitude), scale);
+  }
+
+  /** Equals {@code magnitude.toString()}, which divides by a general algorithm. */
+  public static String formatDigits(BigInteger magnitude) {
+    if (magnitude.bitLength() < Long.SIZE) {
+      return Long.toString(magnitude.longValue());
+    }
+    if (magnitude.bitLength() > MAX_FORMATTED_BITS) {
+      return magnitude.toString();
+    }
+    long power = POWERS_OF_TEN[DIGITS_PER_STEP];
+    long estimate = (long) (magnitude.doubleValue() / power);
+    long remainder = magnitude.longValue() - estimate * power;
+    // Adding the power keeps the leading zeros.
+    return (estimate + Math.floorDiv(remainder, power))
+        + Long.toString(power + Math.floorMod(remainder, power)).substring(1);
   }
 
   /** Returns the magnitude of the unscaled value, which must have at most 18 digits. */

@@ -3,6 +3,7 @@ package dev.ridethrough.postgres.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,18 @@ class LongQuotientsTest {
             .as("dividend=%s divisor=%s", dividend, divisor)
             .isEqualTo(dividend.divide(divisor, scale, RoundingMode.HALF_UP));
       }
+    }
+  }
+
+  @Test
+  void formatsDigitsAsBigIntegerDoes() {
+    for (int count = 0; count < 100_000; count++) {
+      BigInteger magnitude =
+          new BigInteger(random.nextInt(80), random)
+              .multiply(BigInteger.TEN.pow(random.nextInt(20)))
+              .add(BigInteger.valueOf(random.nextInt(-1, 2)))
+              .abs();
+      assertThat(LongQuotients.formatDigits(magnitude)).isEqualTo(magnitude.toString());
     }
   }
 

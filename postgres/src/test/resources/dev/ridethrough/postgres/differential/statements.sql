@@ -22,3 +22,8 @@ SELECT percentile_disc(0) WITHIN GROUP (ORDER BY window_end DESC), 38645550::rea
 SELECT sum(units / feeder) FILTER (WHERE feeder <> 0), sum(CASE WHEN feeder <> 0 THEN code / feeder END), sum(revenue / nullif(feeder, 0)) FROM east.usage
 SELECT q FROM (SELECT units / feeder AS q FROM east.usage WHERE feeder <> 0) t WHERE q > 1
 SELECT last_order::timestamp(0), last_order::timestamptz(2), timestamp '1999-12-31 00:00:00.5'::timestamp(0), date_trunc('minute', window_start - last_order) FROM east.usage WHERE window_end < 'infinity' AND window_end::date > '-infinity'
+-- Quotients that Java computes inside the call that uses them.
+SELECT sum(units / 7), avg(revenue / 3), stddev(revenue / 7), sum(-units / 3 * 0.5), count(*) FILTER (WHERE units / 7 > 1.5) FROM east.usage
+SELECT sum(CASE WHEN feeder <> 0 THEN revenue / feeder + 100 / feeder WHEN units > 0 THEN units / 3 ELSE 0 END), sum(revenue / feeder) FILTER (WHERE feeder <> 0), sum(coalesce(revenue / 3, 1.50)) FROM east.usage
+SELECT floor(units / 7) + 1, round(sum(revenue / 3), 2), CASE WHEN count(*) > 1 THEN floor(units / 7) / 3 END FROM east.usage GROUP BY floor(units / 7)
+SELECT round(feeder / 3.0, 1), sum(k), avg(k) FROM (SELECT feeder, revenue / 7 AS k FROM east.usage) t GROUP BY feeder / 3.0

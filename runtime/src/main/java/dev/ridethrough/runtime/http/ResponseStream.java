@@ -126,7 +126,8 @@ final class ResponseStream extends OutputStream {
       response.startChunks(status);
     }
     if (System.nanoTime() - writeEndNanos > BURST_GAP_NANOS) {
-      retainsBuffer = retainsBuffer || (burstBytes >= MIN_RETAINED_BURST_BYTES && connection.tryRetainBuffer());
+      retainsBuffer =
+          retainsBuffer || (burstBytes >= MIN_RETAINED_BURST_BYTES && connection.tryRetainBuffer());
       burstBytes = 0;
       if (retainsBuffer) {
         resizeSendBuffer(MAX_SEND_BUFFER_BYTES);
