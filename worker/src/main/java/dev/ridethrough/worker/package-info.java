@@ -21,6 +21,9 @@
  *       250 ms, and the reserve hedges as well after 2 s.
  * </ul>
  *
+ * <p>A primary that has twice in a row answered after 50 to 250 ms gets twice that silence, for 35
+ * s. See {@code SlowPrimaryPolicy} for the duplicates of a slow primary.
+ *
  * <p>After 400 ms of silence or a closed connection, a standby hedges however busy it is. If the
  * standby is silent too, the reserve hedges. A primary that is taking over partitions gets 400 ms
  * at all times. A hedge ends when the primary has caught up, or becomes the primary at its

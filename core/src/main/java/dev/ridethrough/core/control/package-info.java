@@ -48,7 +48,8 @@
  *       over 80% of its time gets fewer, while others have room. Workers report that load at most
  *       every 10 s, and not during a backfill.
  *   <li>Mergers hold no state, move at once, and are spread over the racks. The root goes to the
- *       worker with the least work.
+ *       worker with the least work. Each has a standby in another rack, which replaces it. Among 48
+ *       or more workers, of which at most a quarter merge, the partitions' standbys avoid them.
  * </ul>
  *
  * <p>These events change the placement:
@@ -59,6 +60,8 @@
  *   <li>A worker joins or returns: It becomes the successor of its share, replays those partitions
  *       beside their primaries, and takes each over once it is exact and backed up. Moves wait
  *       until no worker has failed for 3 s.
+ *   <li>A worker reports that its wake-ups were overdue for 2% of the time more than twice the
+ *       median worker's: Its mergers move, and its standbys too, as far as the others have room.
  *   <li>A worker drains: Successors take over its partitions, and then it leaves.
  *   <li>Most workers fail, or workers in four racks within 3 s: Standbys take over, and other
  *       partitions wait until the workers are back or none has returned for 3 s. With under a

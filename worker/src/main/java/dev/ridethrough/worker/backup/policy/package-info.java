@@ -40,6 +40,8 @@
  *       as decided above.
  *   <li>The open panes, with their block IDs: only when reading them again would be too slow. A
  *       failure after the usual time of the early partials does not count.
+ *   <li>The open panes once more, about 1 s before a window's end: if the rack has ten or more
+ *       standbys, and this one would fetch over 3 MB. Up to 32,768 keys, that backup is exact.
  *   <li>A <em>self-contained</em> backup of the sealed panes, at about 5% of the dictionary's size:
  *       while the standby lacks the dictionary.
  * </ul>
