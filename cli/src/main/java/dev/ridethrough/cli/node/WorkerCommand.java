@@ -43,6 +43,11 @@ public final class WorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     CompilerPriority.lowerPriority(Integer.getInteger("ridethrough.compiler-nice", 0));
+    // This keeps the compilers of many new workers from saturating their machine. It is off,
+    // because
+    // a collection then waits up to 150 ms for a preempted compiler. Turn it on if the first
+    // windows
+    // matter more than those of the next minutes. See journal/small-worker-cpu.md.
     if (Boolean.getBoolean("ridethrough.limit-compiler-cores")) {
       CompilerPriority.limitCores();
     }
