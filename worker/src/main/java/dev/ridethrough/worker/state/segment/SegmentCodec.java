@@ -91,7 +91,8 @@ public final class SegmentCodec {
                   IntStream.range(0, entryIds.length)
                       .filter(slot -> entryIds[slot] != KeyTable.ABSENT)
                       .toArray();
-              return slots.length == 0
+              // A sum without keys has rows that failed the filter, so its window needs a result.
+              return slots.length == 0 && entryIds.length > 0
                   ? state.createSegment()
                   : createSegment(
                       state,
