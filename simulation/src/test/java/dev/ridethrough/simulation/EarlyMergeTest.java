@@ -265,6 +265,24 @@ class EarlyMergeTest {
     assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(150);
   }
 
+  /** No replica of a merger in those racks can receive all inputs directly. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void publishesOnTimeWhileTwoRacksCannotReachEachOther(int rack) {
+    LiveJobFixture wide = new LiveJobFixture(18, 64);
+    Set<String> racks = Set.of("rack-" + rack, "rack-" + (rack + 1) % 3);
+    wide.cluster
+        .getNetwork()
+        .addPartition(
+            (from, to) ->
+                !from.rack().equals(to.rack())
+                    && racks.containsAll(List.of(from.rack(), to.rack())));
+
+    for (int index = 0; index < 4; index++) {
+      assertThat(wide.measureDelayMillis(wide.selectWindowEnd())).isLessThan(200);
+    }
+  }
+
   private void postRowsAtClose(long windowEndMillis, long offsetMillis, int rowCount) {
     fixture.scheduleAtClose(
         windowEndMillis,
