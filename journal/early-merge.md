@@ -1,6 +1,6 @@
 # Merging during the watermark delay
 
-[A later entry](takeover-before-the-close.md) adds approximate partials, repeated early closes and results that are built in advance.
+[A later entry](takeover-before-the-close.md) adds approximate partials, repeated early closes and results that are built in advance. [Another](one-merge-for-a-close.md) makes it the usual path of a live window.
 
 ## Problem
 

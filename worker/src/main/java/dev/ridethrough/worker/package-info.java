@@ -35,8 +35,17 @@
  * <h2>Mergers</h2>
  *
  * <p>Each merger, the root included, has two alternates in other racks. Its inputs probe it from
- * 400 ms before a close, and keep their partials until the exact result is durable. They send a
- * live job's current partials to the first alternate that answers, if the merger does one of these,
+ * 400 ms before a close, and keep their partials until the exact result is durable.
+ *
+ * <p>A partition closes a pane early once no row has come for 20 ms, then 60 and 130 ms, but not
+ * before the time at which the rows of recent panes ended. It sends these partials, and those that
+ * the seal has changed, to the merger and its first alternate, and to the second while the merger
+ * is silent. An alternate root publishes if the root has not started within 15 ms, or finished
+ * within 50.
+ *
+ * <p>If the window is unfinished 700 ms after the seal, the inputs send their partials again, with
+ * acknowledgements and retries. Windows without an early close are sent so at once. A live job's
+ * current partials then go to the first alternate that answers, if the merger does one of these,
  * for at most the stated number of closes in a row:
  *
  * <ul>
@@ -54,7 +63,8 @@
  *
  * <ul>
  *   <li>Two workers cannot reach each other, but both reach their watchers: Retries of partials go
- *       through one of the merger's watchers. Each window waits about 0.4 s more.
+ *       through one of the merger's watchers. A window without an early close waits about 0.4 s
+ *       more.
  *   <li>Two racks cannot reach each other, but both reach the third: Every node still reaches two
  *       brokers, which is enough. Partials go through the third rack.
  *   <li>A worker reads the control topic, but not its input: It is evicted about 5 s after a close
