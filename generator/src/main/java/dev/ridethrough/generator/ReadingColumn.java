@@ -2,7 +2,10 @@ package dev.ridethrough.generator;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** One column of a {@link ReadingSchema}. */
@@ -45,8 +48,11 @@ record ReadingColumn(String name, Type type, ValueSource values) {
     }
   }
 
-  /** A prefix and an unsigned number with leading zeros, in base 10 or 16. */
+  /** A prefix and an unsigned number with leading zeros, in base 10 or as 16 hexadecimal digits. */
   record IdType(String prefix, int digitCount, boolean isHexadecimal) implements Type {
+    private static final VarHandle LONGS =
+        MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     @Override
     public String formatSql() {
       return "VARCHAR";
@@ -60,12 +66,23 @@ record ReadingColumn(String name, Type type, ValueSource values) {
       for (int index = 0; index < prefix.length(); index++) {
         target[offset + index] = (byte) prefix.charAt(index);
       }
+      if (isHexadecimal) {
+        LONGS.set(target, offset + prefix.length(), encodeHexadecimal((int) (number >>> 32)));
+        LONGS.set(target, offset + prefix.length() + Long.BYTES, encodeHexadecimal((int) number));
+        return;
+      }
       long remainder = number;
       for (int index = getByteCount() - 1; index >= prefix.length(); index--) {
-        int digit = (int) (isHexadecimal ? remainder & 15 : remainder % 10);
-        target[offset + index] = (byte) "0123456789abcdef".charAt(digit);
-        remainder = isHexadecimal ? remainder >>> 4 : remainder / 10;
+        target[offset + index] = (byte) ('0' + remainder % 10);
+        remainder /= 10;
       }
+    }
+
+    /** Returns the eight lowercase ASCII digits of {@code number}, one in each byte. */
+    private static long encodeHexadecimal(int number) {
+      long digits = Long.expand(Integer.toUnsignedLong(number), 0x0F0F0F0F0F0F0F0FL);
+      long letterFlags = digits + 0x0606060606060606L >>> 4 & 0x0101010101010101L;
+      return digits + 0x3030303030303030L + letterFlags * ('a' - '0' - 10);
     }
 
     String formatId(long number) {

@@ -200,12 +200,14 @@ public final class CheckedRun implements AutoCloseable {
       setLoadEnd(shape.findShortWindowEnd(System.currentTimeMillis() + 500));
     }
     long answeredCount;
+    long previousEndMillis;
     do {
       answeredCount = countAnsweredBatches();
+      previousEndMillis = computedEndMillis;
     } while (!Waits.pollCondition(
             CONVERGENCE_TIMEOUT,
             () -> loadCompletion.isDone() && computedEndMillis >= loadEndMillis)
-        && answeredCount < countAnsweredBatches());
+        && (answeredCount < countAnsweredBatches() || previousEndMillis < computedEndMillis));
     if (computedEndMillis < loadEndMillis) {
       violations.addViolation(
           Promise.SERVICE_RECOVERS, "batches stay unanswered from sequence=" + answeredCount);
