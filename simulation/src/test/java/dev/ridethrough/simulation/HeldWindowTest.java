@@ -73,7 +73,7 @@ class HeldWindowTest {
   void publishesWindowsThatProducerWithBacklogHasNotReached() {
     startJob(0);
     runUntilSecond(60);
-    postRow(26);
+    postBacklog();
 
     runUntilSecond(60 + 15);
 
@@ -90,7 +90,7 @@ class HeldWindowTest {
   void replacesOpenVersionOfEmptyWindowWithExactOneWithoutGroups() {
     startJob(0);
     runUntilSecond(60);
-    postRow(26);
+    postBacklog();
     runUntilSecond(75);
     ServedResult held = findResult(50).orElseThrow();
 
@@ -131,7 +131,7 @@ class HeldWindowTest {
   void publishesNoWindowEarlyByClockOfOneGateway() {
     startJob(0);
     runUntilSecond(60);
-    postRow(26);
+    postBacklog();
 
     gateway.getClock().setSkewMillis(3_600_000);
     runUntilSecond(65);
@@ -224,6 +224,12 @@ class HeldWindowTest {
     }
     assertThat(job.isLive()).isTrue();
     return worker;
+  }
+
+  /** The watermark moves to a time only once a second row agrees with it. */
+  private void postBacklog() {
+    postRow(26);
+    postRow(27);
   }
 
   private void runUntilSecond(long second) {
