@@ -1,5 +1,6 @@
 package dev.ridethrough.worker;
 
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.merge.MergeRelay;
@@ -46,12 +47,14 @@ final class JobRunner {
   private final List<WorkScheduler.Task> tasks = new ArrayList<>();
   private final WorkScheduler.Task timerTask;
   private final WorkScheduler scheduler;
+  private final PeerMonitor peers;
   private final FailureLatch latch;
   private int runningOperatorCount;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextTimerMillis = Long.MIN_VALUE;
   private long workedAtMillis;
   private boolean isIdle;
+  private boolean needsPolling;
   private boolean wasClosing;
 
   JobRunner(
@@ -84,6 +87,7 @@ final class JobRunner {
             new TableComponent(context));
     this.latch = latch;
     scheduler = worker.scheduler();
+    peers = worker.peerMonitor();
     Supplier<WorkScheduler.Priority> background = () -> WorkScheduler.Priority.BACKGROUND;
     timerTask =
         scheduler.addTask(
@@ -93,7 +97,7 @@ final class JobRunner {
     addTask(
         live::getPriority,
         live::runStep,
-        () -> live.findDeadlineMillis(scheduler.findNextPollMillis()));
+        () -> live.findDeadlineMillis(findNextPollMillis()));
     addTask(replay::getPriority, replay::runStep, replay::findDeadlineMillis);
     addTask(
         background,
@@ -183,13 +187,33 @@ final class JobRunner {
                 && live.isQuiet()
                 && !context.replay().isActive()
                 && !context.host().hasHedges());
+    needsPolling = !isIdle && !isWaiting();
     nextTimerMillis =
         applied.getJob().isLive()
-            ? (isClosing
-                ? scheduler.findNextPollMillis()
-                : WorkScheduler.alignDeadline(nowMillis, HEDGE_INTERVAL_MILLIS))
+            ? (isClosing ? findNextPollMillis() : WorkScheduler.alignDeadline(nowMillis, HEDGE_INTERVAL_MILLIS))
             : nextMaintenanceMillis;
     return 0;
+  }
+
+  /**
+   * While a close is only awaited, nothing but a probe's outcome changes without an event. The
+   * polls then share the probes' wake-ups. See {@code journal/small-worker-cpu.md}.
+   */
+  private long findNextPollMillis() {
+    long pollMillis = scheduler.findNextPollMillis();
+    return isWaiting()
+        ? Math.max(
+            pollMillis,
+            WorkScheduler.alignDeadline(clock.getMonotonicMillis(), peers.getFastIntervalMillis()))
+        : pollMillis;
+  }
+
+  /** Returns whether no seal, delivery or recovery is in progress. */
+  private boolean isWaiting() {
+    return live.isWaiting()
+        && !context.replay().isActive()
+        && !context.host().hasHedges()
+        && !peers.isAnyPeerSilent();
   }
 
   void close() {
@@ -252,6 +276,16 @@ final class JobRunner {
     return isIdle
         && (!applied.getJob().isLive()
             || clock.getEpochMillis() + durationMillis < applied.getFirstUnfinishedEndMillis());
+  }
+
+  /** Returns whether this job needs polls between the fast probes, as of the last timer. */
+  boolean needsPolling() {
+    return needsPolling;
+  }
+
+  /** Returns whether a live job's results are due or about to be. */
+  boolean isClosing() {
+    return applied.getJob().isLive() && applied.isClosing();
   }
 
   boolean isSealing() {
