@@ -30,9 +30,6 @@ final class JobHost {
   /** Less than the age at which a report expires. */
   private static final long MAX_STATUS_INTERVAL_MILLIS = 3_500;
 
-  /** A report waits for the end of a close, unless the previous one is this old. */
-  private static final long CLOSING_STATUS_INTERVAL_MILLIS = 2_000;
-
   private final NodeEnvironment environment;
   private final StatusRelay statusRelay;
   private final BiFunction<JobState, FailureLatch, JobRunner> runnerFactory;
@@ -43,7 +40,6 @@ final class JobHost {
   private @Nullable JobRunner runner;
   private @Nullable JobSuspension lastSuspension;
   private long nextStatusMillis = Long.MIN_VALUE;
-  private long reportedAtMillis = Long.MIN_VALUE;
 
   /** The reason of the last suspension, until a retry has passed {@link #suspendedTimeMillis}. */
   private @Nullable String retryReason;
@@ -123,10 +119,9 @@ final class JobHost {
 
   void runTimers(long nowMillis, int jobCount) {
     suspendIfFailed();
-    if (nowMillis < nextStatusMillis || defersStatus(nowMillis)) {
+    if (nowMillis < nextStatusMillis || (runner != null && runner.isSealing())) {
       return;
     }
-    reportedAtMillis = nowMillis;
     nextStatusMillis =
         nowMillis
             + Math.clamp(
@@ -156,12 +151,6 @@ final class JobHost {
       runner.close();
       runner = null;
     }
-  }
-
-  private boolean defersStatus(long nowMillis) {
-    return runner != null
-        && (runner.isSealing()
-            || (runner.isClosing() && nowMillis - CLOSING_STATUS_INTERVAL_MILLIS < reportedAtMillis));
   }
 
   private @Nullable String findDelayReason(JobRunner current) {

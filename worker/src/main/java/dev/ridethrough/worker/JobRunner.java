@@ -1,6 +1,5 @@
 package dev.ridethrough.worker;
 
-import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.merge.MergeRelay;
@@ -47,14 +46,12 @@ final class JobRunner {
   private final List<WorkScheduler.Task> tasks = new ArrayList<>();
   private final WorkScheduler.Task timerTask;
   private final WorkScheduler scheduler;
-  private final PeerMonitor peers;
   private final FailureLatch latch;
   private int runningOperatorCount;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextTimerMillis = Long.MIN_VALUE;
   private long workedAtMillis;
   private boolean isIdle;
-  private boolean needsPolling;
   private boolean wasClosing;
 
   JobRunner(
@@ -87,7 +84,6 @@ final class JobRunner {
             new TableComponent(context));
     this.latch = latch;
     scheduler = worker.scheduler();
-    peers = worker.peerMonitor();
     Supplier<WorkScheduler.Priority> background = () -> WorkScheduler.Priority.BACKGROUND;
     timerTask =
         scheduler.addTask(
@@ -97,7 +93,7 @@ final class JobRunner {
     addTask(
         live::getPriority,
         live::runStep,
-        () -> live.findDeadlineMillis(findNextPollMillis()));
+        () -> live.findDeadlineMillis(scheduler.findNextPollMillis()));
     addTask(replay::getPriority, replay::runStep, replay::findDeadlineMillis);
     addTask(
         background,
@@ -187,33 +183,13 @@ final class JobRunner {
                 && live.isQuiet()
                 && !context.replay().isActive()
                 && !context.host().hasHedges());
-    needsPolling = !isIdle && !isWaiting();
     nextTimerMillis =
         applied.getJob().isLive()
-            ? (isClosing ? findNextPollMillis() : WorkScheduler.alignDeadline(nowMillis, HEDGE_INTERVAL_MILLIS))
+            ? (isClosing
+                ? scheduler.findNextPollMillis()
+                : WorkScheduler.alignDeadline(nowMillis, HEDGE_INTERVAL_MILLIS))
             : nextMaintenanceMillis;
     return 0;
-  }
-
-  /**
-   * While a close is only awaited, nothing but a probe's outcome changes without an event. The
-   * polls then share the probes' wake-ups. See {@code journal/small-worker-cpu.md}.
-   */
-  private long findNextPollMillis() {
-    long pollMillis = scheduler.findNextPollMillis();
-    return isWaiting()
-        ? Math.max(
-            pollMillis,
-            WorkScheduler.alignDeadline(clock.getMonotonicMillis(), peers.getFastIntervalMillis()))
-        : pollMillis;
-  }
-
-  /** Returns whether no seal, delivery or recovery is in progress. */
-  private boolean isWaiting() {
-    return live.isWaiting()
-        && !context.replay().isActive()
-        && !context.host().hasHedges()
-        && !peers.isAnyPeerSilent();
   }
 
   void close() {
@@ -276,16 +252,6 @@ final class JobRunner {
     return isIdle
         && (!applied.getJob().isLive()
             || clock.getEpochMillis() + durationMillis < applied.getFirstUnfinishedEndMillis());
-  }
-
-  /** Returns whether this job needs polls between the fast probes, as of the last timer. */
-  boolean needsPolling() {
-    return needsPolling;
-  }
-
-  /** Returns whether a live job's results are due or about to be. */
-  boolean isClosing() {
-    return applied.getJob().isLive() && applied.isClosing();
   }
 
   boolean isSealing() {

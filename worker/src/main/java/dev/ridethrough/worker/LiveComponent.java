@@ -126,14 +126,12 @@ final class LiveComponent implements JobComponent {
         : WorkScheduler.Priority.BACKGROUND;
   }
 
-  /** Returns whether no close is near or in progress, and {@link #isWaiting}. */
+  /** Returns whether no timeout of a read, a close or a delivery is running. */
   boolean isQuiet() {
-    return !applied.isClosing() && isWaiting();
-  }
-
-  /** Returns whether no timeout of a read, a seal or a delivery is running. */
-  boolean isWaiting() {
-    return mergeService.isQuiet() && !live.isCatchingUp() && hasSealedClosedPanes();
+    return !applied.isClosing()
+        && mergeService.isQuiet()
+        && !live.isCatchingUp()
+        && hasSealedClosedPanes();
   }
 
   /** {@code pollMillis} is the deadline unless the job is quiet. */
@@ -141,10 +139,10 @@ final class LiveComponent implements JobComponent {
     return Math.min(
         backups.findDeadlineMillis(),
         isQuiet()
-            ? WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS)
-            : Math.min(
-                Math.min(pollMillis, earlyCloser.findDeadlineMillis(applied.getJob())),
-                mergeService.getEarlyTree().findDeadlineMillis()));
+            ? Math.min(
+                backups.findDeadlineMillis(),
+                WorkScheduler.alignDeadline(clock.getMonotonicMillis(), QUIET_INTERVAL_MILLIS))
+            : Math.min(pollMillis, mergeService.getEarlyTree().findDeadlineMillis()));
   }
 
   int runStep() {

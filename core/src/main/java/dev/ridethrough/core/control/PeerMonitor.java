@@ -102,11 +102,6 @@ public final class PeerMonitor {
     return intervalFactor;
   }
 
-  /** Returns the interval of fast probes, which are sent at its multiples in monotonic time. */
-  public long getFastIntervalMillis() {
-    return intervalFactor * ProbeRate.FAST.intervalMillis;
-  }
-
   /** Stretches the probe intervals, and the silence with them. */
   void setIntervalFactor(int factor) {
     intervalFactor = factor;

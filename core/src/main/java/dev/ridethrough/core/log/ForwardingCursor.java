@@ -31,11 +31,6 @@ public abstract class ForwardingCursor implements LogCursor {
   }
 
   @Override
-  public boolean isAwaitingRecord() {
-    return cursor.isAwaitingRecord();
-  }
-
-  @Override
   public void setDelayTolerant(boolean isTolerant) {
     cursor.setDelayTolerant(isTolerant);
   }

@@ -31,11 +31,6 @@ public interface LogCursor {
     return false;
   }
 
-  /** Returns whether a replica has announced a record that has not arrived, so a timeout runs. */
-  default boolean isAwaitingRecord() {
-    return false;
-  }
-
   void close();
 
   /** A hint that the reader is in no hurry, so that records may arrive in fewer messages. */

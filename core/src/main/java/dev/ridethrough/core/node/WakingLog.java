@@ -55,16 +55,6 @@ public final class WakingLog extends ForwardingLog {
     }
   }
 
-  /** See {@link LogCursor#isAwaitingRecord}. */
-  public boolean isAnyCursorAwaitingRecord() {
-    for (int index = 0; index < cursors.size(); index++) {
-      if (cursors.get(index).isAwaitingRecord()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   @Override
   protected LogCursor wrapCursor(LogPartition partition, ReadClass readClass, LogCursor cursor) {
     return new Cursor(partition, cursor);

@@ -32,19 +32,6 @@ public final class StatusRelay {
 
   private record Entry<T>(long receivedAtMillis, T value) {}
 
-  /** A message gives the node no further work. */
-  private final class MessageHandler implements Transport.Handler {
-    @Override
-    public void handleMessage(String senderAddress, byte[] message) {
-      StatusRelay.this.handleMessage(senderAddress, message);
-    }
-
-    @Override
-    public boolean requiresStep() {
-      return false;
-    }
-  }
-
   private final NodeEnvironment environment;
   private final Map<Origin, Map<Integer, Entry<byte[]>>> entries = new LinkedHashMap<>();
   private final Map<Origin, Entry<String>> suspensions = new HashMap<>();
@@ -53,7 +40,7 @@ public final class StatusRelay {
 
   public StatusRelay(NodeEnvironment environment) {
     this.environment = environment;
-    environment.transport().setHandler(Transport.Channel.STATUS, new MessageHandler());
+    environment.transport().setHandler(Transport.Channel.STATUS, this::handleMessage);
     // The first request could otherwise stall a close.
     List.of(PartitionStatus.class, JobStatusReport.class).forEach(JsonCodec::prepareType);
   }
