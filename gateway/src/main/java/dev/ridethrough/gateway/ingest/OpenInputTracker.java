@@ -11,10 +11,11 @@ import java.util.List;
  * windows of the first are expected to get rows, and those of the second to stay empty.
  */
 final class OpenInputTracker {
-  /** A source has a backlog if its watermark and all rows are this old when the watermark moves. */
+  /** A source has a backlog if its watermark and all rows are this old when it makes progress. */
   private static final long MIN_BACKLOG_MILLIS = 10_000;
 
   private long watermarkMillis;
+  private long leadingMillis;
   private boolean hasBacklog;
 
   /** Must be called a few times a second while the job is live. */
@@ -26,10 +27,13 @@ final class OpenInputTracker {
     TimeRanges panes = state.getClosedInput().onTimePanes();
     long previousMillis = watermarkMillis;
     watermarkMillis = watermark.computeWatermark(ledgerTimeMillis);
-    if (previousMillis > 0 && watermarkMillis != previousMillis) {
+    // One record moves no watermark, but shows that its producer has resumed.
+    boolean hasLaterRecord = watermark.getHolderLeadingMillis() > leadingMillis;
+    leadingMillis = watermark.getHolderLeadingMillis();
+    if (previousMillis > 0 && (watermarkMillis != previousMillis || hasLaterRecord)) {
       long recentMillis = ledgerTimeMillis - MIN_BACKLOG_MILLIS;
       hasBacklog =
-          watermarkMillis > previousMillis
+          watermarkMillis >= previousMillis
               && watermarkMillis + state.getPlan().source().watermarkDelayMillis() < recentMillis
               && !panes.containsAny(TimeRanges.of(recentMillis, ledgerTimeMillis));
     }

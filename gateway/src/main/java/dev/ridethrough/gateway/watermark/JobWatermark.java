@@ -185,6 +185,12 @@ public final class JobWatermark {
         : Objects.requireNonNull(planSupplier.get().source().kafka()).formatProducerId();
   }
 
+  /** Returns the latest batch's leading time of the producer with the lowest watermark, or 0. */
+  public long getHolderLeadingMillis() {
+    ProducerState holder = producers.getMinWatermarkProducer();
+    return holder == null ? 0 : holder.getRun().getTracker().getLeadingMillis();
+  }
+
   /** Returns null for a job without a Kafka source. */
   public @Nullable SourceStatus findSourceStatus(long closingMillis, long clockMillis) {
     KafkaEndpoint endpoint = planSupplier.get().source().kafka();
