@@ -1,5 +1,7 @@
 # Compiler options that did not help
 
+Small workers have [other options](small-worker-cpu.md), and no longer limit the optimizing compiler to the loops over rows.
+
 ## Problem
 
 In a cluster's second minute at 2M readings/s, compilation is a third of all CPU, and most of that is in the workers. A worker's log showed 3,005 optimizing compilations of 2,576 methods in three minutes, with 329 deoptimizations.
