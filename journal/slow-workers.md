@@ -32,13 +32,14 @@ It was twice the median plus 8,000 ppm. In the fleet, 76 to 169 partitions then 
 | 16,000 and more | 24 | 14 to 27 | 60 to 72 |
 
 So the margin is now 20,000, and a report needs a change of 8,000. That run had little steal time: 6% on the median machine.
+A third run, with that margin at 3f3079e8 and 12% on the median machine, still had 101 to 181 duplicates. There they paid: see below.
 
 ## What each change gained
 
 | change | gain | cost |
 | --- | --- | --- |
 | Mergers and standbys move (b629309e). | With one slow rack of 40 workers, medians of 728, 752 and 833 ms against 891, 720 and 798: none that shows. With 60 workers and a slow root, and the changes below, closes took 899 to 1,787 ms before the move and 680 to 857 from the third after it. | **The move itself delays a close.** With a slow root, the six closes around it had medians of 1,024 to 1,075 ms against 753 to 1,081, worst closes up to 3.2 s, and 25% more CPU time. A rack was a fifth of those workers, and the move came 1.7 s before a close. It now follows a close at once. |
-| A slow primary's standby runs duplicates (9d7f959d). | In the fleet, the last partition's partial came 0 to 48 ms sooner, and 5 ms in the median close. | A second partial, and one replay of the open windows. |
+| A slow primary's standby runs duplicates (9d7f959d). | In the fleet, the last partition's partial came 0 to 48 ms sooner, and 5 ms in the median close. In the third run it came up to 273 ms sooner, and 36 ms in the median of 19 closes. | A second partial, and one replay of the open windows. |
 | An open-pane backup 1 s before the end (790df9d8). | See below. | One exact backup of 15,000 keys in each pane, only above 3 MB for each log partition. |
 | The usual silence of a primary is tolerated (8f9a1a2e, and later for overdue seals). | A simulated primary that pauses 100 times for 250 ms gets 4 hedges at nine of ten phases, and 15 at one. The test used to allow 48. | A real failure of such a primary is noticed up to 290 ms later. |
 
@@ -71,6 +72,14 @@ Shorter closes and fewer collections explain part of that. A close that ingest s
 
 Applying the usual silence to mergers too made a merger's pause of 300 ms visible in the simulation, so only partitions use it, and only silences up to 250 ms count.
 A heartbeat that says "my early partials are sent" would remove more hedges. It was not built: they cost under 1% of a close's CPU time, and it would delay the takeover after a late row.
+
+## What stands in the way
+
+**A machine that has only just become slow.** `shared-hosts --workers 40` takes 60% of one rack's CPU 5 to 10 s before it loses another, which is less than the reaction time.
+In one run on a busy machine, the closes after the loss took 3.0, 2.8, 2.6 and 1.8 s. Standbys in the other racks caught up in 0.2 to 0.5 s, and one in the slow rack in 3.2 s, of which it computed for about 0.3.
+The reserves hedged those partitions from the log after 1.5 to 3 s. A reaction within one interval, for very long stalls, was not tried.
+
+The two losses of the third fleet run (990 and 764 ms) say little about the catch-up: both machines were slow, so most of their partitions already ran as duplicates.
 
 ## Mergers keep their partitions
 
