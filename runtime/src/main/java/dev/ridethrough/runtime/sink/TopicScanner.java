@@ -125,11 +125,15 @@ record TopicScanner(KafkaClientSettings settings, String topic, UUID jobId) {
     return !tail.isEmpty() && tail.getFirst().status() == ResultStatus.EXACT;
   }
 
-  /** The timestamps put the messages of an earlier job of the same name first. */
+  /**
+   * The timestamps put the messages of an earlier job of the same name first. The read of a range
+   * can pass its end, so {@code messages} may have repeats.
+   */
   private static List<LegacyMessage> selectTail(List<LegacyMessage> messages, SinkPosition last) {
     List<LegacyMessage> tail = new ArrayList<>();
     for (LegacyMessage message :
         messages.stream()
+            .distinct()
             .sorted(
                 Comparator.comparingLong(LegacyMessage::timestampMillis)
                     .thenComparing(LegacyMessage::position)
