@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /** Carries messages between processes, and loses, repeats, delays and blocks them. */
 public final class SimulatedNetwork {
@@ -20,6 +21,7 @@ public final class SimulatedNetwork {
   private final Map<String, Set<SimulatedProcess<?>>> sendersByAddress = new HashMap<>();
   private final Set<String> refusingAddresses = new HashSet<>();
   private final List<BiPredicate<NodeIdentity, NodeIdentity>> partitions = new ArrayList<>();
+  private final List<Consumer<byte[]>> gatewayMergeListeners = new ArrayList<>();
   private final long[] byteCounts = new long[Channel.values().length];
   private LinkConditions conditions = LinkConditions.HEALTHY;
   private BiConsumer<Channel, byte[]> sendListener = (_, _) -> {};
@@ -36,6 +38,11 @@ public final class SimulatedNetwork {
   public Runnable addPartition(BiPredicate<NodeIdentity, NodeIdentity> blocksLink) {
     partitions.add(blocksLink);
     return () -> partitions.remove(blocksLink);
+  }
+
+  /** Calls {@code listener} with each message that a gateway sends to a merger. */
+  public void addGatewayMergeListener(Consumer<byte[]> listener) {
+    gatewayMergeListeners.add(listener);
   }
 
   public long getSentBytes(Channel channel) {
@@ -63,6 +70,9 @@ public final class SimulatedNetwork {
   void sendMessage(SimulatedProcess<?> sender, String address, Channel channel, byte[] message) {
     byteCounts[channel.ordinal()] += message.length;
     sendListener.accept(channel, message);
+    if (channel == Channel.MERGE && sender.getIdentity().role() == NodeIdentity.Role.GATEWAY) {
+      gatewayMergeListeners.forEach(listener -> listener.accept(message));
+    }
     scheduler.addToTrace(Arrays.hashCode(message));
     SimulatedProcess<?> receiver = listeners.get(address);
     if (receiver == null

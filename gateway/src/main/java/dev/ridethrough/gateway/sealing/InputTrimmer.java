@@ -101,7 +101,8 @@ final class InputTrimmer {
 
   /** Skips the time without rows, as a job's earlier past may span years. */
   private long chooseTarget(long previousMillis, ClosedInput input) {
-    long floorMillis = job.findInputFloorMillis();
+    // A result can precede its manifests, which a release would keep from being appended.
+    long floorMillis = Math.min(job.findInputFloorMillis(), job.getClosedTimeMillis());
     long maxLagMillis =
         Math.min(MAX_LAG_MILLIS, job.getPlan().source().maxLogBytes() / LOG_BYTES_PER_LAG_MILLI);
     TimeRanges panes =

@@ -10,6 +10,7 @@ import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.RecordFragment;
 import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PlanHistory;
 import dev.ridethrough.core.time.LatePosition;
@@ -22,11 +23,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -56,6 +59,7 @@ public final class CountedRows {
   private final List<BlockSet> noticedBlocks = new ArrayList<>();
   private final List<Row> unsealedAcknowledgedRows = new ArrayList<>();
   private final Queue<SentManifest> sentManifests = new ArrayDeque<>();
+  private final Set<Long> digestEnds = new HashSet<>();
   private final BitSet storedIds = new BitSet();
   private final List<Row> sentRows = new ArrayList<>();
   private final BitSet countedIds = new BitSet();
@@ -161,12 +165,22 @@ public final class CountedRows {
     return sealedMillis;
   }
 
+  /** Notes the digest in a gateway's {@code message}, if it is one of this job. */
+  public void observeMergeMessage(byte[] message) {
+    if (MergeMessage.decodeMessage(message) instanceof MergeMessage.Digest digest
+        && digest.jobId().getMostSignificantBits() == jobId.getMostSignificantBits()) {
+      digestEnds.add(digest.digest().endMillis());
+    }
+  }
+
   /**
-   * Returns whether the set is final up to {@code timeMillis}. The root gets a close's digest while
-   * the manifests are in flight, so this also applies those, which all stored ones must then match.
+   * Returns whether the set is final up to {@code timeMillis}. If a gateway has sent the digest of
+   * that close, it also applies the manifests in flight, which all stored ones must then match.
    */
   boolean hasSeal(long timeMillis) {
-    while (getSealedMillis() < timeMillis && !sentManifests.isEmpty()) {
+    while (getSealedMillis() < timeMillis
+        && digestEnds.contains(timeMillis)
+        && !sentManifests.isEmpty()) {
       SentManifest sent = sentManifests.remove();
       if (sent.logPartition < partitions.size()
           && codec.decodeRecord(sent.bytes) instanceof Manifest manifest) {

@@ -52,6 +52,7 @@ final class JobSession {
     this.jobId = jobId;
     this.spec = setup.spec();
     countedRows = new CountedRows(setup.cluster().getBroker(), jobId, plan);
+    setup.cluster().getNetwork().addGatewayMergeListener(countedRows::observeMergeMessage);
     RowGenerator generator = new RowGenerator(context.scheduler, spec, setup.workerCount());
     for (int index = context.scheduler.getRandom().nextInt(3); index >= 0; index--) {
       producers.add(new SimulatedProducer(context, jobId, plan, generator, countedRows));
