@@ -20,7 +20,8 @@
  *       Raft orders only its name, so large results delay no commit. A client's results of up to
  *       128 KiB skip that, up to 64 KB/s.
  *   <li>Read: A cursor long-polls one voter, and after 50 ms all; a worker between closes waits 1.4
- *       s. It stays with whichever answers first.
+ *       s. It stays with whichever answers first. At the end of a topic with few readers, a cursor
+ *       that awaits a record polls all at once.
  *   <li>Retention: Raft's state holds up to 256 KiB of a topic's newest records. Older ones become
  *       blobs. A trimmed blob is deleted within about a minute.
  *   <li>Repair: A voter copies missing blobs from the other brokers, checks its own before it is

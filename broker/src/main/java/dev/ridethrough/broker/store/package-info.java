@@ -35,7 +35,8 @@
  *
  * <ul>
  *   <li>Repair: Stores exchange their ID ranges every second, and copy what they lack, 4 MB at a
- *       time, with a pause as long as its sync.
+ *       time, with a pause as long as its sync. Beside live appends, the pause after a sync of over
+ *       25 ms grows with its square, up to 2 s.
  *   <li>Scrub: Every read verifies a checksum. A starting store scans all its segments at full
  *       speed. A background scan follows at 8 MB/s, each segment after 5 s and then at intervals
  *       that double up to 10 minutes. A damaged entry counts as missing.

@@ -9,6 +9,8 @@
  *   <li>Memory for bodies, and for parsed records: a share of the gateway's memory; 429; the first
  *       before the body is read.
  *   <li>Wait of requests for a gateway's CPU: 4 s; 429.
+ *   <li>Bodies of a job in flight, once its requests take 2 s: what the gateway completes in 2 s,
+ *       and at least 16 MiB; 429.
  *   <li>Requests in flight, per job and gateway: 8,192; 429.
  *   <li>One replica of the input log: {@code source.max_log_size} (64 GiB); 429; from 90% for all
  *       but the holding producer. If others have filled the log, it may add that size again to

@@ -49,9 +49,13 @@
  *       Gateways also probe each other from 400 ms before a live close, and do not wait for one
  *       that has sent neither a response nor an entry for about 200 ms. A commit that comes later
  *       counts nothing, and is answered as unknown.
- *   <li>The gateway whose entry closed the window appends a <em>manifest</em> of the committed
- *       blocks to every log partition, and workers count exactly those. If it is silent for 150 ms,
- *       or has not finished in about 350 ms (1 s in a backfill), another gateway seals.
+ *   <li>A gateway whose requests all came from producers that held their windows reports from 200
+ *       ms before a live close that it has none in flight ({@code EarlyDrain}). All gateways in use
+ *       write an entry when the close is due, and the first one then closes the window.
+ *   <li>The gateway whose entry closed the window sends its digest to the merge tree's root, and
+ *       appends a <em>manifest</em> of the committed blocks to every log partition, and workers
+ *       count exactly those. If it is silent for 150 ms, or has not finished in about 350 ms (1 s
+ *       in a backfill), another gateway seals.
  * </ol>
  *
  * <p>So every acknowledged row is in its pane's manifest, and input may arrive in any order and any
