@@ -133,19 +133,24 @@ public final class AggregationState implements SegmentOwner {
    * @return whether IDs changed, which invalidates replicas and their backups
    */
   public boolean compactKeys(List<Segment> liveSegments) {
+    return compactKeys(liveSegments, 0.5);
+  }
+
+  /** As {@link #compactKeys(List)}, with {@code maxKeptShare} of the keys instead of half. */
+  public boolean compactKeys(List<Segment> liveSegments, double maxKeptShare) {
     int keyCount = dictionary.getKeyCount();
-    if (keyCount < MIN_COMPACTION_KEY_COUNT || keyCount / 2 < workingSetSize) {
+    if (keyCount < MIN_COMPACTION_KEY_COUNT || maxKeptShare * keyCount < workingSetSize) {
       return false;
     }
     // This runs within a close, so it aggregates and expands nothing unless it may succeed.
-    if (collectKeys(liveSegments).countBits() > keyCount / 2) {
+    if (collectKeys(liveSegments).countBits() > maxKeptShare * keyCount) {
       return false;
     }
     for (Segment segment : liveSegments) {
       segment.getSlots();
     }
     BitVector liveKeys = collectKeys(liveSegments);
-    if (liveKeys.countBits() > getKeyCount() / 2) {
+    if (liveKeys.countBits() > maxKeptShare * getKeyCount()) {
       return false;
     }
 

@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 
 /** Drops the keys of finished windows from one partition's dictionaries, under one plan version. */
 final class KeyCompactor {
+  /** A shortage of memory would otherwise suspend the job, so a smaller gain is worth the pass. */
+  private static final double MAX_KEPT_SHARE_AT_SHORTAGE = 0.75;
+
   private final List<AggregationState> aggregations;
   private final List<TimeRanges> aggregatedTimes;
   private final List<CompactionSchedule> schedules;
@@ -58,12 +61,14 @@ final class KeyCompactor {
     return hasRenumbered;
   }
 
-  /** As {@link #compactKeys}, for all dictionaries and at any time. */
+  /** As {@link #compactKeys}, for all dictionaries, when memory is short. */
   boolean compactAllKeys(IntFunction<Stream<Segment>> segmentsByAggregation) {
     boolean hasRenumbered = false;
     for (int index = 0; index < aggregations.size(); index++) {
       hasRenumbered |=
-          aggregations.get(index).compactKeys(segmentsByAggregation.apply(index).toList());
+          aggregations
+              .get(index)
+              .compactKeys(segmentsByAggregation.apply(index).toList(), MAX_KEPT_SHARE_AT_SHORTAGE);
     }
     return hasRenumbered;
   }

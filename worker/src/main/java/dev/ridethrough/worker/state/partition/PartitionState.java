@@ -303,7 +303,7 @@ public final class PartitionState {
     return assemblers.stream().filter(each -> each.halveOpenPanes(minCount)).count() > 0;
   }
 
-  /** Drops the keys that no segment has, and returns whether that has halved any dictionary. */
+  /** Drops the keys that no segment has, and returns whether that has shrunk any dictionary. */
   public boolean dropUnusedKeys() {
     boolean hasRenumbered = compactor.compactAllKeys(this::streamSegments);
     if (hasRenumbered) {
