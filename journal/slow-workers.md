@@ -73,6 +73,10 @@ Shorter closes and fewer collections explain part of that. A close that ingest s
 Applying the usual silence to mergers too made a merger's pause of 300 ms visible in the simulation, so only partitions use it, and only silences up to 250 ms count.
 A heartbeat that says "my early partials are sent" would remove more hedges. It was not built: they cost under 1% of a close's CPU time, and it would delay the takeover after a late row.
 
+## Safety
+
+A seed of the simulation is mostly too short for a report. So a patched build made a random fifth of the workers slow every 2 s, and applied all rules at any cluster size. Its 400 seeds had no violation.
+
 ## What stands in the way
 
 **A machine that has only just become slow.** `shared-hosts --workers 40` takes 60% of one rack's CPU 5 to 10 s before it loses another, which is less than the reaction time.
