@@ -14,11 +14,13 @@ That producer and the stalled one send the same record at the same time. Their e
 | Wait up to 1 s after an unusual silence | Built first. A backlog after a second pause was still `late`. |
 
 **Fix.** The tracker keeps a moving average of the time between batches. After a silence of ten such intervals, and at least 500 ms, a single record's time is pending.
-The next batch decides. Without one, the time counts after `producer_timeout`, when the hold ends anyway. If `allowed_lateness` would still admit the backlog, as by default with Kafka, it counts after half of the advance, and at most 1 s. Kafka partitions follow the same rule.
+The next batch decides. Without one, the time counts `producer_timeout` after the start of the silence, when the hold would have ended without that record, and at least half of the advance or 1 s after the record. If `allowed_lateness` would still admit the backlog, as by default with Kafka, it counts after half of the advance, and at most 1 s. Kafka partitions follow the same rule.
 
 A producer or partition that held no window gets no wait, so that many of them cannot pass one hold on. The waiting record restarts the producer's timeout.
 
-**Cost.** Two numbers for each producer in the ledger's snapshot (version 7). The windows that a stall has already delayed close up to `producer_timeout` later, if one record ends it and no other follows.
+The first version waited a whole `producer_timeout` from the record. A model that tested the core showed that this nearly doubles the hold: after a pause of 8 s, a result took 18 s instead of 8.2 s.
+
+**Cost.** Two numbers for each producer in the ledger's snapshot (version 7). The windows that a stall has already delayed close up to `producer_timeout` plus 1 s after its start, if one record ends it and no other follows.
 Steady producers, dense or sparse, close windows as before.
 
 **Limit.** A producer for which the pause is usual gets no wait; see [why](../proof-watermarks.md#a-single-record-between-two-pauses).

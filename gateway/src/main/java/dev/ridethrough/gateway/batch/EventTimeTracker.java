@@ -103,18 +103,18 @@ public final class EventTimeTracker {
   }
 
   /**
-   * Returns whether the pending time counts after {@code silentMillis} without a batch. A backlog
-   * may follow within the producer timeout, so only a lateness that covers it shortens the wait.
+   * Returns whether the pending time counts after {@code silentMillis} without a batch. A hold
+   * lasts as long as without that record, which is the producer timeout from the start of the
+   * stall, unless the lateness would admit a backlog anyway.
    */
   public boolean isPendingTimeDue(long silentMillis, SourcePlan source) {
     long advanceMillis = pendingMillis - reachedMillis;
     boolean admitsBacklog =
         source.lateness() instanceof LatenessPlan lateness
             && lateness.allowedMillis() >= advanceMillis + source.producerTimeoutMillis();
-    long delayMillis = Math.min(MAX_PENDING_DELAY_MILLIS, advanceMillis / 2);
     return hasPendingTime()
-        && silentMillis
-            >= Math.max(delayMillis, admitsBacklog ? 0 : source.producerTimeoutMillis());
+        && silentMillis >= Math.min(MAX_PENDING_DELAY_MILLIS, advanceMillis / 2)
+        && (admitsBacklog || advanceMillis + silentMillis >= source.producerTimeoutMillis());
   }
 
   public void acceptPendingTime() {

@@ -224,10 +224,12 @@ public final class ProducerState {
    * @param mayDeferRunStart whether no window with rows is due yet
    */
   void checkTimeout(long expiryActiveMillis, boolean mayDeferRunStart) {
-    long silentMillis = time.getActiveMillis() - Math.max(commitActiveMillis, renewalActiveMillis);
+    // A renewal since the record shows a further request, which has a whole timeout.
     if (!isTimedOut()
         && !run.hasGap()
-        && run.getTracker().isPendingTimeDue(silentMillis, source.get())) {
+        && renewalActiveMillis <= commitActiveMillis
+        && run.getTracker()
+            .isPendingTimeDue(time.getActiveMillis() - commitActiveMillis, source.get())) {
       acceptPendingTime();
     }
     long expiryMillis =

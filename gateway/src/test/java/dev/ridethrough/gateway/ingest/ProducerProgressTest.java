@@ -203,7 +203,7 @@ class ProducerProgressTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2_000, 9_500})
+  @ValueSource(longs = {2_000, 3_500})
   void keepsHoldOnBacklogThatFollowsSingleRecordAndSecondPause(long pauseMillis) {
     sendCurrentBatches(1, 0);
     long backlogMillis = fixture.scheduler.getEpochMillis();
@@ -231,11 +231,12 @@ class ProducerProgressTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0s, 10400", "1m, 1400"})
-  void closesWindowsAfterSingleRecordThatEndsStall(String lateness, long delayMillis) {
+  @CsvSource({"0s, 6000, 4400", "0s, 9000, 1400", "1m, 6000, 1400"})
+  void closesWindowsAfterSingleRecordThatEndsStall(
+      String lateness, long stallMillis, long delayMillis) {
     fixture = new IngestFixture(1, IngestFixture.planJob("allowed_lateness: " + lateness, 1));
     sendCurrentBatches(1, 0);
-    fixture.scheduler.runFor(6_000);
+    fixture.scheduler.runFor(stallMillis);
     long timeMillis = sendCurrentRecord();
 
     assertThat(fixture.runAndGetSealed(delayMillis)).isGreaterThan(timeMillis - 1_600);
