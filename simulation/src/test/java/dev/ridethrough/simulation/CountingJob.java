@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.BatchRequest;
@@ -76,6 +77,7 @@ public final class CountingJob {
         RowBatch.fromRows(
             job.getPlan(),
             LongStream.range(0, rowCount).mapToObj(item -> List.of(item, timeMillis)).toList());
+    new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(rows);
     gateway
         .getIngestService()
         .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, Callback.ignoreOutcome());
