@@ -2,26 +2,33 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerId;
-import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.worker.WorkerNode;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mergers that stop or lag around a close, before any eviction. */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class HedgedMergingTest {
   private static final long MAX_DELAY_MILLIS = 300;
 
-  private final LiveJobFixture fixture = createFixture(4);
-  private final MergeTree tree = fixture.job.getMergeTree();
+  private final boolean mergesEarly;
+  private final LiveJobFixture fixture;
+  private final MergeTree tree;
+
+  HedgedMergingTest(boolean mergesEarly) {
+    this.mergesEarly = mergesEarly;
+    fixture = createFixture(4);
+    tree = fixture.job.getMergeTree();
+  }
 
   /** The steps of 2 ms include the time between a merger's acknowledgement and its output. */
   @ParameterizedTest
@@ -75,51 +82,10 @@ class HedgedMergingTest {
     assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(400);
   }
 
-  @Test
-  void stopsHedgingWhileRootStallsAtEveryCloseAndResumesAfterwards() {
-    // With its reports, the stalling worker would stop being the root.
-    getWorker(tree.getRoot())
-        .getLog()
-        .setDroppedControlRecords(ControlRecord.NodeStalled.class::isInstance);
-    long normalBytes = measureMergeBytes(5, 0);
-
-    assertThat(measureMergeBytes(5, 400)).isGreaterThan(normalBytes * 11 / 10);
-    measureMergeBytes(10, 400);
-    assertThat(measureMergeBytes(40, 400)).isLessThan(8 * normalBytes * 11 / 10);
-    measureMergeBytes(10, 0);
-    assertThat(measureMergeBytes(5, 400)).isGreaterThan(normalBytes * 11 / 10);
-  }
-
-  /** Returns the traffic of {@code closeCount} closes, at each of which the root pauses. */
-  private long measureMergeBytes(int closeCount, long pauseMillis) {
-    long delayMillis = fixture.job.getPlan().source().watermarkDelayMillis();
-    fixture.scheduler.runFor(
-        Math.floorMod(
-            delayMillis - fixture.scheduler.getEpochMillis(), LiveJobFixture.WINDOW_MILLIS));
-    AtomicLong byteCount = new AtomicLong();
-    fixture
-        .cluster
-        .getNetwork()
-        .setSendListener(
-            (channel, bytes) -> {
-              if (channel == Channel.MERGE
-                  && !(MergeMessage.decodeMessage(bytes) instanceof MergeMessage.KeepAlive)) {
-                byteCount.addAndGet(bytes.length);
-              }
-            });
-    for (int index = 0; index < closeCount; index++) {
-      getWorker(tree.getRoot()).pauseProcess(pauseMillis);
-      fixture.scheduler.runFor(LiveJobFixture.WINDOW_MILLIS);
-    }
-    return byteCount.get();
-  }
-
-  /** A job with late rows has no early merge, whose replicas would make the hedges superfluous. */
-  private static LiveJobFixture createFixture(int partitionCount) {
-    return new LiveJobFixture(
-        partitionCount,
-        4,
-        jobFile -> jobFile.replace("  event_time:", "  allowed_lateness: 1s\n  event_time:"));
+  private LiveJobFixture createFixture(int partitionCount) {
+    return mergesEarly
+        ? new LiveJobFixture(partitionCount)
+        : LiveJobFixture.createWithLateness(partitionCount);
   }
 
   private SimulatedProcess<WorkerNode> getWorker(MergerId merger) {

@@ -70,6 +70,14 @@ final class LiveJobFixture {
     scheduler.runFor(10_000);
   }
 
+  /** Returns a job that takes late rows, and therefore has no early merge. */
+  static LiveJobFixture createWithLateness(int partitionCount) {
+    return new LiveJobFixture(
+        partitionCount,
+        4,
+        jobFile -> jobFile.replace("  event_time:", "  allowed_lateness: 1s\n  event_time:"));
+  }
+
   SimulatedProcess<WorkerNode> getWorker(NodeIdentity identity) {
     return workers.stream().filter(worker -> worker.getIdentity().equals(identity)).findAny().get();
   }
