@@ -24,3 +24,5 @@ On real processes, three `slow-link:worker` faults at 400,000 readings/s each re
 Those that it printed came before the first fault, or 10 s after its recovery, and were not traced. The old code did not run beside it.
 
 **Tests.** `SlowReaderTest`, on a simulated link with FIFO connections.
+
+A later run on eight reserved cores had eight such faults at the same rate, and no violation. The p99 without a fault was 730 ms, and the worst delay during one was 5.9 s.
