@@ -21,7 +21,8 @@ The records that close nothing stay in the log, so they are now limited to an es
 But `source.mode: backfill` promises that wrong times do no harm. So a load now declares nothing, unless `--trust-times` or `--close-windows` is given; the rule above then applies.
 Input that may exceed the log is refused before anything is sent. Closing only when the log is nearly full was rejected, since large loads would keep the loss.
 
-The first version hung on real processes: once several loads had filled the log, a load with `--trust-times` got 429, and so never declared a watermark. It now sends one in an empty request, before its probe of the body size and before its first batch.
+The first version hung on real processes: once several loads had filled the log, a load with `--trust-times` got 429, and so never declared a watermark. It now sends one in an empty request before its first batch, and takes small batches if its probe of the body size is refused for 10 s.
+Sending it before that probe was wrong too: a model that tested the fix showed that a load which was then refused for an overlap had already closed windows.
 
 **Cost of that.** Such a job has no result until one of the options is given. A load into a job that earlier loads have filled reports the option only after the retry timeout of 9 minutes; the job's status has `log_full` at once.
 

@@ -140,7 +140,14 @@ public final class IngestCommand implements Callable<Integer> {
       }
       RidethroughClient client = gateways.createClient(_ -> {}).withJobId(jobId);
       FileLoader loader =
-          new FileLoader(client, job, input, files, progressDirectory, trustsTimes || closeWindows);
+          new FileLoader(
+              client,
+              gateways.createClient().withJobId(jobId),
+              job,
+              input,
+              files,
+              progressDirectory,
+              trustsTimes || closeWindows);
       if (!allowOverlap) {
         loader.checkOverlap();
       }

@@ -72,9 +72,11 @@ public final class FileLoader {
 
   /**
    * With {@code trustsTimes}, it closes windows also in a job with {@code source.mode: backfill}.
+   * {@code probeClient} has a short retry timeout.
    */
   public FileLoader(
       RidethroughClient client,
+      RidethroughClient probeClient,
       String job,
       PreparedInput input,
       List<InputFile> files,
@@ -92,7 +94,7 @@ public final class FileLoader {
     LoadProgress stored = earlierLoads.get(contentId);
     producerId =
         stored == null
-            ? selectProducerId()
+            ? new ProducerIdSelector(client, job).selectProducerId(input, probeClient)
             : Objects.requireNonNullElse(
                 stored.producerId(), StoredLoad.PRODUCER_PREFIX + contentId);
     input.setBatchSize(BatchSize.fromProducerId(producerId));
@@ -229,6 +231,9 @@ public final class FileLoader {
   private void sendInvalidSamples() {
     List<byte[]> bodies = input.listInvalidBodies();
     String sampleProducerId = producerId + "-invalid";
+    if (!bodies.isEmpty()) {
+      declareFirstTime(input.getEventTimes().getMin());
+    }
     for (int index = 0; index < bodies.size(); index++) {
       BatchReply reply =
           client.sendBatch(
@@ -294,23 +299,14 @@ public final class FileLoader {
     }
   }
 
-  private String selectProducerId() {
-    try {
-      return new ProducerIdSelector(client, job).selectProducerId(input, this::declareFirstTime);
-    } catch (ClientException cause) {
-      throwIfJobMayBeFull(cause);
-      throw cause;
-    }
-  }
-
-  /** Closes the windows of earlier loads. A deleted producer's watermark still counts. */
-  private void declareFirstTime() {
-    long firstMillis = input.getEventTimes().getMin();
+  /**
+   * Earlier loads without watermarks may have filled the job, which then refuses records. Must
+   * follow every check that can refuse this load.
+   */
+  private void declareFirstTime(long firstMillis) {
     if (firstMillis < clock.millis()
         && findWatermark(0, firstMillis) instanceof Instant watermark) {
-      String temporaryId = StoredLoad.PRODUCER_PREFIX + contentId + "-start";
-      client.sendHeartbeat(job, temporaryId, watermark);
-      client.deleteProducer(job, temporaryId);
+      client.sendHeartbeat(job, producerId, watermark);
     }
   }
 
@@ -363,9 +359,8 @@ public final class FileLoader {
   /** Concurrent uploads share the link, so on a slow one they would all exceed their timeout. */
   private List<BatchReply> sendBatches(List<PreparedInput.Batch> batches) {
     long firstMillis = batches.getFirst().records().getFirst().timeMillis();
-    // Earlier loads without watermarks may have filled the job, which then refuses batches.
-    if (!hasSentBatch && findWatermark(0, firstMillis) instanceof Instant watermark) {
-      client.sendHeartbeat(job, producerId, watermark);
+    if (!hasSentBatch) {
+      declareFirstTime(firstMillis);
     }
     hasSentBatch = true;
     long startNanos = System.nanoTime();

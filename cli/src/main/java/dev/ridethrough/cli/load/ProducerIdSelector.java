@@ -13,11 +13,8 @@ import java.util.Base64;
  * Selects the producer ID, and with it the {@link BatchSize}, of a load without a progress file.
  */
 record ProducerIdSelector(RidethroughClient client, String job) {
-  /**
-   * Continues a load that the job knows. A new one gets the largest size that reaches it, by a
-   * request that a full job refuses, and that follows {@code probePreparation}.
-   */
-  String selectProducerId(PreparedInput input, Runnable probePreparation) {
+  /** Continues a load that the job knows. A new one gets the largest size that reaches it. */
+  String selectProducerId(PreparedInput input, RidethroughClient probeClient) {
     String regularId = StoredLoad.PRODUCER_PREFIX + input.getIdentity().contentId();
     if (input.getTextByteCount() < BatchSize.SMALL.getByteCount()) {
       return regularId;
@@ -33,8 +30,9 @@ record ProducerIdSelector(RidethroughClient client, String job) {
     long bodyBytes =
         Math.min(input.getTextByteCount(), BatchSize.REGULAR.getByteCount())
             + BatchSize.SMALL.getByteCount() / 4;
-    probePreparation.run();
-    return acceptsBody((int) bodyBytes) ? regularId : BatchSize.SMALL.formatProducerId(regularId);
+    return acceptsBody(probeClient, (int) bodyBytes)
+        ? regularId
+        : BatchSize.SMALL.formatProducerId(regularId);
   }
 
   StoredLoad fetchStoredLoad(String producerId) {
@@ -42,14 +40,20 @@ record ProducerIdSelector(RidethroughClient client, String job) {
         Base64.getDecoder().decode(client.getStoredLoad(job, producerId).path("load").asString()));
   }
 
-  /** Sends blank lines, which are no records. A proxy may also close the connection to refuse. */
-  private boolean acceptsBody(int byteCount) {
+  /**
+   * Sends blank lines, which are no records. A proxy may also close the connection to refuse. A
+   * full job refuses until the retry timeout, and small batches are then safe.
+   */
+  private boolean acceptsBody(RidethroughClient probeClient, int byteCount) {
     byte[] body = new byte[byteCount];
     Arrays.fill(body, (byte) '\n');
     try {
-      return client.sendAnonymousBatch(job, InputFormat.NDJSON.getMediaType(), body).isPresent();
+      return probeClient
+          .sendAnonymousBatch(job, InputFormat.NDJSON.getMediaType(), body)
+          .isPresent();
     } catch (ClientException cause) {
-      if (cause.getStatusCode().orElse(0) != HttpURLConnection.HTTP_ENTITY_TOO_LARGE) {
+      if (cause.getStatusCode().isPresent()
+          && cause.getStatusCode().orElseThrow() != HttpURLConnection.HTTP_ENTITY_TOO_LARGE) {
         throw cause;
       }
       return false;

@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,6 +64,7 @@ abstract class LoadFixture {
   Duration retryTimeout = Duration.ZERO;
   volatile String contentType;
   volatile String watermark;
+  final AtomicInteger watermarkCount = new AtomicInteger();
   JobPlan plan = PLAN;
   String stateName = "state";
 
@@ -106,8 +108,9 @@ abstract class LoadFixture {
     try (PreparedInput input = new PreparedInput(PLAN, plan, directory)) {
       var state = new ProgressDirectory(directory.resolve(stateName));
       input.readFiles(files, state::hasProgress);
+      RidethroughClient jobClient = client.withJobId(new UUID(1, 2));
       FileLoader loader =
-          new FileLoader(client.withJobId(new UUID(1, 2)), "job", input, files, state, trustsTimes);
+          new FileLoader(jobClient, jobClient, "job", input, files, state, trustsTimes);
       loader.setClock(() -> currentTime);
       if (!allowsOverlap) {
         loader.checkOverlap();
@@ -152,6 +155,9 @@ abstract class LoadFixture {
         exchange.sendResponseHeaders(200, 0);
         exchange.getResponseBody().write("{\"accepted\":0}".getBytes(UTF_8));
         return;
+      }
+      if (exchange.getRequestHeaders().containsKey("Producer-Watermark")) {
+        watermarkCount.incrementAndGet();
       }
       if (!body.isEmpty()) {
         contentType = exchange.getRequestHeaders().getFirst("Content-Type");

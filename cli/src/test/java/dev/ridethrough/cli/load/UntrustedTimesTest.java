@@ -52,6 +52,17 @@ class UntrustedTimesTest extends LoadFixture {
     assertThat(watermark).isNotNull();
   }
 
+  /** The input is large enough for a probe of the body size. */
+  @Test
+  void declaresNoWatermarkInATrustedLoadThatIsRefused() throws IOException {
+    loadFiles(writeMinutes(70_000));
+    Path overlapping = writeMinutes(80_000);
+    trustsTimes = true;
+
+    assertThatThrownBy(() -> loadFiles(overlapping)).hasMessageContaining("counted twice");
+    assertThat(watermarkCount).hasValue(0);
+  }
+
   private Path writeMinutes(int count) throws IOException {
     return writeCsv(
         "minutes",
