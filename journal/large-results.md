@@ -38,3 +38,5 @@ Seconds from the watermark to the last of 140 MB, for 2M random 40-bit keys on t
 
 So two of six windows met the target. About 0.4 s is still the merge with its lookups, 0.2 s the payload, and 1 s rendering and writing on one thread in chunks of 8 KB.
 A key filter still renders every group, because fragments end at any byte, and a reader cannot start inside one.
+
+[A third pass](result-delivery.md) renders without objects, and lets a filter skip groups.

@@ -55,7 +55,7 @@ The table has the median and range in ms, of 40 runs for the first two rows and 
 | Grafana's `floor(extract(epoch ...) / 300) * 300` with `avg` | 293 (263 to 355) | 1,439 (1,405 to 1,654) |
 | `sum(wh / 1000)` | 317 (215 to 406) | 3,560 (3,291 to 4,198) |
 
-So a quotient in each row costs five to eleven times as much as a double did. `wh * 0.001` stays in the engine.
+So a quotient in each row costs five to eleven times as much as a double did. `wh * 0.001` stays in the engine. [Most of that cost has since been removed](postgres-speed.md).
 
 The first version returned decimals from Java as text. DuckDB takes about 15 µs to parse a `DECIMAL(38,s)`, so Grafana's query passed its timeout of 30 s.
 Only this measurement showed it. They now return as 128-bit integers.

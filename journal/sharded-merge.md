@@ -27,3 +27,29 @@ The machine was shared and heavily loaded, and only the later run had priority o
 
 **The ranking's total CPU rose.** Two fifths of it was compilation, which every shard now repeats. Splitting a partial decodes and encodes it again, which was 12% of the event loops' time.
 Combining large batches before a shard was 9%, and has since been turned off. A ranking and a count over one member still merge it twice, and a plain `GROUP BY` is not sharded.
+
+## Percentiles and windows over windows
+
+Such a query has a hidden key: the value, or the inner window's start. Each partition holds most pairs of a group and that key, and the root added them all.
+In a profile of three percentiles, the root took 2.7 s of CPU against 0.4 s for each other worker. Half was the lookup and addition of pairs, which missed the cache.
+
+Those partials are now split among the same shards by the hash of the whole key, so the root gets each pair once. The rule is an `AllKeys` exchange below an aggregate that has a percentile, or with a `TIMESTAMP` key.
+
+| option | why not |
+| --- | --- |
+| Shard every `GROUP BY` | A sharded operator has no early merge, and the main job would send 16 times the batches. |
+| Shard by the result's group, and finish the percentile in the shard | It would also divide the root's last 0.2 s, but one hot group would stay on one shard, and a shard would need a part of the plan. Not built. |
+| Combine a worker's large partials | The root's work would still grow with the workers. Not built. |
+
+A backfill of 18M readings in each window, from 200,000 meters on 4,000 uneven feeders, on 48 partitions and six workers, with 8 reserved cores. Both clusters got the same new data, closed alternately, and gave equal results.
+The old build is 2290b97f. The first window ran on a job without a warm-up.
+
+| | before | after |
+| --- | --- | --- |
+| three percentiles: ms from the close to the client | 2,506; 2,315; 1,719; 1,551 | 1,946; 1,214; 1,116; 1,177 |
+| the same: CPU seconds of all workers | 6.9; 6.2; 3.4; 4.3 | 8.7; 6.4; 5.8; 4.2 |
+| peak of 90 inner windows: ms | 908; 1,121; 1,157; 1,244 | 590; 1,061; 737; 719 |
+| the same: CPU seconds | 2.4; 3.3; 4.1; 3.8 | 2.9; 5.5; 3.8; 3.7 |
+
+**The total CPU of the closes rose by about a fifth**, because a split decodes and encodes the partial again, and each shard compiles the merge. These queries also lose the early merge, even when their windows are small; that cost was not measured.
+A ranking's first window was not changed. `ShardedHiddenKeyTest` checks the division, and the loss of a shard.
