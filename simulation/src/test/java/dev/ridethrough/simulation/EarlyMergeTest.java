@@ -117,20 +117,15 @@ class EarlyMergeTest {
       postRowsAtClose(endMillis, offsetMillis, 64);
     }
     Set<Long> digestSums = new HashSet<>();
-    fixture
-        .cluster
-        .getNetwork()
-        .setSendListener(
-            (channel, bytes) -> {
-              if (channel == Channel.MERGE
-                  && MergeMessage.decodeMessage(bytes)
-                      instanceof MergeMessage.EarlyDelivery delivery
-                  && delivery.target().level() == 0
-                  && delivery.batch().getFirstInput() == 0
-                  && delivery.batch().getLastEndMillis() == endMillis) {
-                digestSums.add(delivery.digestSum());
-              }
-            });
+    fixture.setMergeListener(
+        (message, _) -> {
+          if (message instanceof MergeMessage.EarlyDelivery delivery
+              && delivery.target().level() == 0
+              && delivery.batch().getFirstInput() == 0
+              && delivery.batch().getLastEndMillis() == endMillis) {
+            digestSums.add(delivery.digestSum());
+          }
+        });
 
     assertThat(fixture.measureDelayMillis(endMillis, 8 * 64)).isLessThan(100);
     assertThat(digestSums).hasSizeBetween(2, 3);
@@ -292,17 +287,13 @@ class EarlyMergeTest {
 
   private List<MergeMessage.Delivery> recordDeliveries() {
     List<MergeMessage.Delivery> deliveries = new ArrayList<>();
-    fixture
-        .cluster
-        .getNetwork()
-        .setSendListener(
-            (channel, bytes) -> {
-              if (channel == Channel.MERGE
-                  && MergeMessage.decodeMessage(bytes) instanceof MergeMessage.Delivery delivery
-                  && delivery.batch().ends().containsTime(endMillis)) {
-                deliveries.add(delivery);
-              }
-            });
+    fixture.setMergeListener(
+        (message, _) -> {
+          if (message instanceof MergeMessage.Delivery delivery
+              && delivery.batch().ends().containsTime(endMillis)) {
+            deliveries.add(delivery);
+          }
+        });
     return deliveries;
   }
 

@@ -73,11 +73,15 @@ class HedgedMergingTest {
     }
   }
 
-  @Test
-  void publishesThroughAlternateWhileRootAnswersOnlyHeartbeats() {
+  /** At -100 ms the root already has the early partials, and at -600 ms it has none. */
+  @ParameterizedTest
+  @ValueSource(longs = {-600, -100})
+  void publishesThroughAlternateWhileRootAnswersOnlyHeartbeats(long offsetMillis) {
     long endMillis = fixture.selectWindowEnd();
     fixture.scheduleAtClose(
-        endMillis, -100, () -> getWorker(tree.getRoot()).setHandler(Channel.MERGE, (_, _) -> {}));
+        endMillis,
+        offsetMillis,
+        () -> getWorker(tree.getRoot()).setHandler(Channel.MERGE, (_, _) -> {}));
 
     assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(400);
   }

@@ -112,14 +112,30 @@ class HedgedTakeoverTest {
     assertThat(sumMetric(WorkerMetrics::hedgeCount)).isEqualTo(hedgeCount + 2);
   }
 
+  /** Both pauses exceed the delays that a standby learns, so only its budget limits the hedges. */
+  @ParameterizedTest
+  @ValueSource(longs = {350, 450})
+  void limitsHedgesToBudgetAndRefillsIt(long pauseMillis) {
+    // Each of its two partitions has a burst of 3 hedges, one on credit, and one more every 4 s.
+    assertThat(countHedgesDuringPauses(50, pauseMillis))
+        .as("hedges in 40 s from a full budget")
+        .isBetween(2L * (2 + 40 / 4), 2L * (4 + 40 / 4));
+    assertThat(countHedgesDuringPauses(50, pauseMillis))
+        .as("hedges in 40 s from an exhausted budget")
+        .isBetween(2L * (40 / 4 - 1), 2L * (40 / 4 + 1));
+
+    runJob(20_000);
+
+    assertThat(countHedgesDuringPauses(10, pauseMillis))
+        .as("hedges in 8 s from a refilled budget")
+        .isBetween(2L * (2 + 8 / 4), 2L * (4 + 8 / 4));
+    assertResultsWithin(pauseMillis + 50);
+  }
+
   @Test
   void limitsHedgesOfPrimaryThatPausesConstantly() {
-    for (int round = 0; round < 100; round++) {
-      workers.getFirst().pauseProcess(250);
-      runJob(800);
-    }
     // The standbys of its two partitions learn that it answers after such a silence.
-    assertThat(sumMetric(WorkerMetrics::hedgeCount)).isBetween(2L, 16L);
+    assertThat(countHedgesDuringPauses(100, 250)).isBetween(2L, 16L);
     assertResultsWithin(300);
   }
 
@@ -131,6 +147,16 @@ class HedgedTakeoverTest {
     assertThat(IntStream.range(0, 12).mapToObj(job::getAssignment).map(Assignment::standby))
         .doesNotContain(loaded)
         .doesNotContainNull();
+  }
+
+  /** Pauses the first worker every 800 ms, and returns the number of hedges that start. */
+  private long countHedgesDuringPauses(int pauseCount, long pauseMillis) {
+    long initialCount = sumMetric(WorkerMetrics::hedgeCount);
+    for (int round = 0; round < pauseCount; round++) {
+      workers.getFirst().pauseProcess(pauseMillis);
+      runJob(800);
+    }
+    return sumMetric(WorkerMetrics::hedgeCount) - initialCount;
   }
 
   private void runJob(long durationMillis) {

@@ -19,7 +19,10 @@ import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.worker.WorkerNode;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live 10-second windows that a named producer keeps open beyond their deadline. */
@@ -69,11 +72,13 @@ class HeldWindowTest {
     assertClosedSoonAfter(30, 45);
   }
 
-  @Test
-  void publishesWindowsThatProducerWithBacklogHasNotReached() {
+  /** The second row of a backlog moves the watermark, and the first does not. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void publishesWindowsThatProducerWithBacklogHasNotReached(int rowCount) {
     startJob(0);
     runUntilSecond(60);
-    postBacklog();
+    IntStream.range(0, rowCount).forEach(index -> postRow(26 + index));
 
     runUntilSecond(60 + 15);
 
@@ -90,7 +95,7 @@ class HeldWindowTest {
   void replacesOpenVersionOfEmptyWindowWithExactOneWithoutGroups() {
     startJob(0);
     runUntilSecond(60);
-    postBacklog();
+    postRow(26);
     runUntilSecond(75);
     ServedResult held = findResult(50).orElseThrow();
 
@@ -131,7 +136,7 @@ class HeldWindowTest {
   void publishesNoWindowEarlyByClockOfOneGateway() {
     startJob(0);
     runUntilSecond(60);
-    postBacklog();
+    postRow(26);
 
     gateway.getClock().setSkewMillis(3_600_000);
     runUntilSecond(65);
@@ -224,12 +229,6 @@ class HeldWindowTest {
     }
     assertThat(job.isLive()).isTrue();
     return worker;
-  }
-
-  /** The watermark moves to a time only once a second row agrees with it. */
-  private void postBacklog() {
-    postRow(26);
-    postRow(27);
   }
 
   private void runUntilSecond(long second) {

@@ -3,7 +3,6 @@ package dev.ridethrough.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.merge.MergeMessage;
-import dev.ridethrough.core.node.Transport.Channel;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,16 +28,12 @@ class LargeEarlyPartialTest {
     fixture.workers.forEach(worker -> worker.setHeapBytes((long) heapMebibytes << 20));
     long endMillis = fixture.selectWindowEnd();
     AtomicLong maxEarlyBytes = new AtomicLong();
-    fixture
-        .cluster
-        .getNetwork()
-        .setSendListener(
-            (channel, bytes) -> {
-              if (channel == Channel.MERGE
-                  && MergeMessage.decodeMessage(bytes) instanceof MergeMessage.EarlyDelivery) {
-                maxEarlyBytes.accumulateAndGet(bytes.length, Math::max);
-              }
-            });
+    fixture.setMergeListener(
+        (message, messageBytes) -> {
+          if (message instanceof MergeMessage.EarlyDelivery) {
+            maxEarlyBytes.accumulateAndGet(messageBytes, Math::max);
+          }
+        });
     CountingJob.postRows(fixture.gateway, fixture.job, endMillis - 1, ROW_COUNT);
 
     assertThat(fixture.measureDelayMillis(endMillis, ROW_COUNT + 1)).isLessThan(100);

@@ -3,9 +3,11 @@ package dev.ridethrough.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.gateway.GatewayNode;
@@ -20,6 +22,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 
 /** A live {@link CountingJob} with two leaf mergers and a root, on nine workers in three racks. */
@@ -80,6 +83,18 @@ final class LiveJobFixture {
 
   SimulatedProcess<WorkerNode> getWorker(NodeIdentity identity) {
     return workers.stream().filter(worker -> worker.getIdentity().equals(identity)).findAny().get();
+  }
+
+  /** Calls {@code listener} with each merge message that is sent, and its size in bytes. */
+  void setMergeListener(ObjIntConsumer<MergeMessage> listener) {
+    cluster
+        .getNetwork()
+        .setSendListener(
+            (channel, bytes) -> {
+              if (channel == Channel.MERGE) {
+                listener.accept(MergeMessage.decodeMessage(bytes), bytes.length);
+              }
+            });
   }
 
   /** Returns the end of a window whose close is due in 2 to 3 s. */

@@ -7,7 +7,6 @@ import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.worker.WorkerNode;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,16 +39,12 @@ class MergeHedgeBudgetTest {
         Math.floorMod(
             delayMillis - fixture.scheduler.getEpochMillis(), LiveJobFixture.WINDOW_MILLIS));
     AtomicLong byteCount = new AtomicLong();
-    fixture
-        .cluster
-        .getNetwork()
-        .setSendListener(
-            (channel, bytes) -> {
-              if (channel == Channel.MERGE
-                  && !(MergeMessage.decodeMessage(bytes) instanceof MergeMessage.KeepAlive)) {
-                byteCount.addAndGet(bytes.length);
-              }
-            });
+    fixture.setMergeListener(
+        (message, messageBytes) -> {
+          if (!(message instanceof MergeMessage.KeepAlive)) {
+            byteCount.addAndGet(messageBytes);
+          }
+        });
     for (int index = 0; index < closeCount; index++) {
       getWorker(tree.getRoot()).pauseProcess(pauseMillis);
       fixture.scheduler.runFor(LiveJobFixture.WINDOW_MILLIS);

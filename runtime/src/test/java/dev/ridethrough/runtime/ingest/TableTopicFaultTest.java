@@ -13,10 +13,17 @@ import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Faults of a table's topic that need several brokers. */
+/** Faults of a table's topic that need several brokers or an authorizer. */
 class TableTopicFaultTest extends TableTopicFixture {
   @BeforeAll
   static void startSecondBroker() throws IOException {
@@ -63,6 +70,21 @@ class TableTopicFaultTest extends TableTopicFixture {
     compactDuringOutage(List.of(0));
 
     table.readUntil(() -> hasFailure("no follower confirms"));
+    assertThat(table.getRows()).isEqualTo(Map.of(1L, 1L));
+
+    table.updateSettings("compacted: true");
+    table.readUntilRows(Map.of(2L, 1L));
+  }
+
+  /** A load needs no setting of the topic. A gap needs its {@code cleanup.policy}. */
+  @Test
+  void loadsAndThenPausesAfterCompactionIfTheSettingsAreUnreadable() throws Exception {
+    // Brokers apply metadata in order, so one that has the topic also has these earlier ACLs.
+    createAcl(AclOperation.ALL, AclPermissionType.ALLOW);
+    createAcl(AclOperation.DESCRIBE_CONFIGS, AclPermissionType.DENY);
+    compactDuringOutage(List.of(0));
+
+    table.readUntil(() -> hasFailure("not known to be compacted"));
     assertThat(table.getRows()).isEqualTo(Map.of(1L, 1L));
 
     table.updateSettings("compacted: true");
@@ -122,6 +144,14 @@ class TableTopicFaultTest extends TableTopicFixture {
       assertThat(System.nanoTime() - deadlineNanos).as("timeout after 60 s").isNegative();
       client.pollResponses(Duration.ofMillis(50));
     }
+  }
+
+  private void createAcl(AclOperation operation, AclPermissionType permission) throws Exception {
+    var binding =
+        new AclBinding(
+            new ResourcePattern(ResourceType.TOPIC, name, PatternType.LITERAL),
+            new AccessControlEntry("User:*", "*", operation, permission));
+    admin.createAcls(List.of(binding)).all().get();
   }
 
   private void createTopic(

@@ -48,7 +48,14 @@ abstract class TableTopicFixture {
 
   @BeforeAll
   static void startKafka() throws IOException {
-    kafka = new EmbeddedKafka(directory, "log.cleaner.backoff.ms=100");
+    kafka =
+        new EmbeddedKafka(
+            directory,
+            """
+            log.cleaner.backoff.ms=100
+            authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+            allow.everyone.if.no.acl.found=true
+            """);
     admin = Admin.create(kafka.createSettings().createAdminProperties());
   }
 
