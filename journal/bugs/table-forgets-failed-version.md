@@ -7,6 +7,8 @@
 **Fix.** A `TableFailure` stores its version, and only a message with the same key and version replaces it. The parser drops the values of an invalid row, so such a message is parsed again for its `valid_from` alone.
 If that is unreadable too, no message replaces it, since any rule would be a guess. A deletion replaces only a failed deletion, and the versions for which the table had no room.
 
+A model that tested the fix showed that a message without the `valid_from` field counted as unreadable, so its correction did not replace it. That field is now optional in the second parse.
+
 **Cost.** 8 bytes for each listed failure in the ledger (version 7). A message with an unreadable `valid_from` needs `skip_invalid`.
 
 **Tests.** `TableTopicReaderTest`.

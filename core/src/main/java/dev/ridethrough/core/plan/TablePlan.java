@@ -124,7 +124,7 @@ public record TablePlan(
   }
 
   private SourcePlan createParserSource(
-      List<Column> parsedColumns, int keyIndex, boolean allowsNullKey) {
+      List<Column> parsedColumns, int keyIndex, boolean isOptional) {
     return new SourcePlan(
         name,
         parsedColumns,
@@ -137,7 +137,7 @@ public record TablePlan(
         kafka,
         null,
         null,
-        optionalColumns,
-        allowsNullKey);
+        isOptional ? parsedColumns.stream().map(Column::name).toList() : optionalColumns,
+        isOptional);
   }
 }

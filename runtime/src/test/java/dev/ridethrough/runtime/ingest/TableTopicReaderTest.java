@@ -322,6 +322,17 @@ class TableTopicReaderTest extends TableTopicFixture {
   }
 
   @Test
+  void replacesAnInvalidMessageThatOmitsItsVersion() throws Exception {
+    createTopic(1, Map.of());
+    table.hasValidFrom = true;
+    table.updateSettings("");
+    sendValue(0, 1, "{\"meter_id\": 1, \"feeder_id\": \"invalid\"}");
+    sendRow(0, 1, 2);
+
+    table.readUntilRows(Map.of(1L, 2L));
+  }
+
+  @Test
   void keepsNamingTheRefusedVersionsOfAKeyUntilItIsDeleted() throws Exception {
     createTopic(1, Map.of());
     table.hasValidFrom = true;
