@@ -55,6 +55,7 @@ public final class CountedRows {
   private long[] nextOffsets = new long[0];
   private TimeRanges[] sealedPanes = new TimeRanges[0];
   private final List<NavigableMap<Long, List<Block>>> blocksByPane = new ArrayList<>();
+  private final List<Long> firstPaneMillis = new ArrayList<>();
   private final List<BlockSet> manifestBlocks = new ArrayList<>();
   private final List<BlockSet> noticedBlocks = new ArrayList<>();
   private final List<Row> unsealedAcknowledgedRows = new ArrayList<>();
@@ -105,6 +106,7 @@ public final class CountedRows {
               .orElseThrow()
               .fromMillis();
       sealedPanes[index] = TimeRanges.of(0, firstMillis);
+      firstPaneMillis.add(firstMillis);
       blocksByPane.add(new TreeMap<>());
       manifestBlocks.add(new BlockSet());
       noticedBlocks.add(new BlockSet());
@@ -256,7 +258,19 @@ public final class CountedRows {
 
   private void addNotice(int index, CommitNotice notice) {
     noticedBlocks.get(index).addAll(notice.blocks());
-    TimeRanges unlistedPanes = notice.blocks().findPanesMissingFrom(manifestBlocks.get(index));
+    // No manifest lists the part of a series that precedes an added log partition's first pane.
+    long firstMillis = firstPaneMillis.get(index);
+    TimeRanges unlistedPanes = TimeRanges.EMPTY;
+    for (var entry : notice.blocks().sequencesBySeries().entrySet()) {
+      BlockSet series = new BlockSet();
+      series.addSequences(entry.getKey(), entry.getValue());
+      TimeRanges panes = series.findPanesMissingFrom(manifestBlocks.get(index));
+      unlistedPanes =
+          unlistedPanes.addRanges(
+              panes.containsTime(firstMillis)
+                  ? panes.subtractRanges(TimeRanges.of(0, firstMillis))
+                  : panes);
+    }
     checkPromise(
         !unlistedPanes.intersectRanges(sealedPanes[index]).hasAny(),
         "P1: %s lists a block that an earlier manifest omits",
