@@ -39,15 +39,25 @@ Times count from the window's end. The fleet has 600 workers on 30 shared hosts;
 | --- | --- | --- | --- |
 | 2290b97f | 964 ms | 971 ms | 890 ms |
 | d7ae1524: one merge, two roots, direct digest, pruning, earlier start | 693 ms | 842 ms | 816 ms |
+| 3f3079e8: a merger's own partition first, waits between repetitions, and a faster close in the gateways | 649 ms | 655 ms | not run; 990 and 764 ms with the leader |
 
 With `--running-total 24h`, d7ae1524 had medians of 906 and 1,275 ms, and a worst delay of 2,052.
 
-`benchmarks/run shared-hosts --workers 40` on 8 cores, median of three runs' medians. The second build also has faster rendering.
+[Shared hosts](shared-hosts.md) has later runs. The changes were measured only in these groups, apart from the pruning. `benchmarks/run shared-hosts --workers 40` on 8 cores, median of three runs' medians. The second build also has faster rendering.
 
 | build | no slow rack | a slow rack | a slow root | worst close with a slow root |
 | --- | --- | --- | --- | --- |
 | b629309e | 894 ms | 752 ms | 1,062 ms | 3,166 ms |
 | 817754cc | 754 ms | 728 ms | 773 ms | 1,750 ms |
+
+**One machine.** `gridwell --long-window 40s` with 6 workers on 8 cores, three alternating pairs, with every value checked, while other work ran on the machine's other cores. The second build has only the changes of this entry.
+
+| build | median, ms | p99, ms | at a rack's loss, ms | worker cores |
+| --- | --- | --- | --- | --- |
+| a267c73d | 613, 633, 623 | 672, 732, 657 | 618, 633, 622 | 0.71, 0.85, 0.78 |
+| with these changes | 579, 582, 581 | 650, 700, 677 | 593, 628, 595 | 0.77, 0.76, 0.85 |
+
+The CPU times differ by 2% on average, and by 19% between runs of one build.
 
 **Pruning by itself.** A leaf appended all members of its inputs before it selected any, and small heaps promoted those arrays. `MemberPruner` drops the members below each group's cut-off.
 For 25 partials of a top 20 in 200 groups, with the JVM options of a small worker, on a shared machine:
@@ -64,7 +74,7 @@ For 25 partials of a top 20 in 200 groups, with the JVM options of a small worke
 - **That eight attempts at 20 ms cost little.** While a slow producer held a pane, each of its requests repeated all partials: 200 to 530 MB a close at the peak, and 1,381 MB at a loss of the leader's rack. The waits are now 20, 60 and 130 ms.
 - **That leaves would waste their time on merging again after each replaced input.** In the traces, the critical leaf finished within 1 to 25 ms of its last input. No delay was added for that.
 - **That two replicas make a relay unnecessary.** While two racks could not reach each other, each replica lacked the other rack's inputs, and windows took 1.3 to 1.6 s after the close in the simulation. A silent merger now gets a relayed copy, and they take under 0.2 s.
-- The first direct digest failed seed 15 of the simulation, whose checker required stored manifests before any result. That commit was on the main branch for a few minutes.
+- **That the digest could precede the manifests without any other change.** Seed 15 of the simulation failed, after that commit had reached the main branch. 77d19364 made the digest wait, and 3d128125 and ea71db03 removed the wait again.
 
 ## Checks
 
@@ -72,6 +82,10 @@ For 25 partials of a top 20 in 200 groups, with the JVM options of a small worke
 
 ## What remains
 
-- A normal close of 600 workers still sends 95 MB: two copies of 37 MB, and about a quarter more from the standbys that duplicate slow workers.
+- A normal close of 600 workers still sends 95 MB: two copies of 37 MB, and about a quarter more from the standbys that duplicate slow workers. Repetitions raise that to 160 to 430 MB at the peak.
+- **Ten times the groups, with string IDs, in 96 MB heaps.** At 3f3079e8, results took 2 to 36 s; 2290b97f delivered 4 of 17 windows. The leaves were done at 600 to 900 ms.
+  But each root got two operators from 24 leaves in two replicas, at 790 KB each: 76 MB. It collected for up to 7.5 s of a 10 s window, and ran out of direct memory.
+  A window now merges early only if a merger's inputs take at most a sixteenth of its memory. That has not run in a fleet, and 38 MB still pass through one root. The fix is to divide the groups among several roots (`LargeEarlyPartialTest`).
+- With `--running-total 24h`, the targets were missed at d7ae1524, and no later build had been measured when this was written.
 - Hopping windows, sharded queries, jobs with `allowed_lateness` and partials above 1 MiB still merge once, after the seal, with no second replica.
 - 48 of the 600 workers are both a partition's primary and a leaf. They receive 3 MB during their own close.

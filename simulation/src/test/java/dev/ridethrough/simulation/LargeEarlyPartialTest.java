@@ -49,13 +49,14 @@ class LargeEarlyPartialTest {
     LiveJobFixture fixture = createFixture(3);
     long endMillis = fixture.selectWindowEnd();
     Map<MergerId, IntSummaryStatistics> batchBytes = new HashMap<>();
-    fixture.setMergeListener((message, messageBytes) -> {
-              if (message instanceof MergeMessage.Delivery delivery) {
-                batchBytes
-                    .computeIfAbsent(delivery.target(), _ -> new IntSummaryStatistics())
-                    .accept(messageBytes);
-              }
-            });
+    fixture.setMergeListener(
+        (message, messageBytes) -> {
+          if (message instanceof MergeMessage.Delivery delivery) {
+            batchBytes
+                .computeIfAbsent(delivery.target(), _ -> new IntSummaryStatistics())
+                .accept(messageBytes);
+          }
+        });
     CountingJob.postRows(fixture.gateway, fixture.job, endMillis - 1, ROW_COUNT);
     fixture.scheduler.runUntil(
         () -> fixture.job.getFinishedEnds(1).containsTime(endMillis), 10_000);
