@@ -98,7 +98,7 @@ final class GatewayCall {
       openAttempts.add(startAttempt(listOpenIndexes()));
       isRetryDue = false;
     }
-    long remainingMillis = hedges.getDelayMillis() - getNewestAttempt().getElapsedMillis();
+    long remainingMillis = hedges.getAttemptDelayMillis() - getNewestAttempt().getElapsedMillis();
     nextAttemptDelayMillis =
         request.hedged()
             ? Math.max(

@@ -16,8 +16,8 @@ final class HedgePolicy {
   private static final double LATENCY_GAIN = 0.125;
 
   /**
-   * Only a mean that lasts this long raises the delay. After a failover of the log, the requests to
-   * a frozen gateway would otherwise wait for twice its duration.
+   * Only a mean that lasts this long raises an attempt's delay. After a failover of the log, the
+   * requests to a frozen gateway would otherwise wait for twice its duration.
    */
   private static final long LATENCY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -49,22 +49,24 @@ final class HedgePolicy {
     Arrays.fill(responseTimesNanos, System.nanoTime());
   }
 
-  /** Returns the silence after which a gateway counts as stopped. */
+  /** Returns the time without any response after which a gateway counts as stopped. */
   synchronized long getDelayMillis() {
-    return Math.max(
-        minDelayMillis, (long) (LATENCY_FACTOR * Math.min(minMeanMillis, previousMinMeanMillis)));
+    return computeDelayMillis(meanLatencyMillis);
   }
 
-  /**
-   * Returns for how long the gateway has responded to neither {@code attempt} nor another request.
-   */
-  private long getSilenceMillis(Attempt<?> attempt) {
-    long silenceNanos = System.nanoTime() - responseTimesNanos[attempt.getGatewayIndex()];
-    return Math.min(attempt.getElapsedMillis(), TimeUnit.NANOSECONDS.toMillis(silenceNanos));
+  /** Returns for how long an attempt waits for a gateway that counts as stopped. */
+  synchronized long getAttemptDelayMillis() {
+    return computeDelayMillis(Math.min(minMeanMillis, previousMinMeanMillis));
+  }
+
+  private long computeDelayMillis(double latencyMillis) {
+    return Math.max(minDelayMillis, (long) (LATENCY_FACTOR * latencyMillis));
   }
 
   synchronized boolean isSilent(Attempt<?> attempt) {
-    return getSilenceMillis(attempt) >= getDelayMillis();
+    long silenceNanos = System.nanoTime() - responseTimesNanos[attempt.getGatewayIndex()];
+    return attempt.getElapsedMillis() >= getAttemptDelayMillis()
+        && TimeUnit.NANOSECONDS.toMillis(silenceNanos) >= getDelayMillis();
   }
 
   /** Returns whether only other gateways have responded since {@code attempt} started. */

@@ -17,8 +17,8 @@
  *
  * <ul>
  *   <li>{@code setHedgeDelay}: 200 ms; A batch or heartbeat also goes to a second gateway once the
- *       first has answered nothing, or only later requests, for this long, or for twice the lowest
- *       recent mean latency if that is longer.
+ *       first has answered nothing, or only later requests, for this long, or for twice the mean
+ *       latency if that is longer.
  *   <li>{@code setMaxRetryAfter}: 1 minute; The longest {@code Retry-After} that is honored.
  * </ul>
  *

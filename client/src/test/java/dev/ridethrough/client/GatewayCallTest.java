@@ -132,11 +132,21 @@ class GatewayCallTest {
       long nowNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(timeMillis);
       policy.recordLatency(timeMillis < 10_000 ? 90 : 1_000, nowNanos);
       if (timeMillis < 11_500) {
-        assertThat(policy.getDelayMillis()).isEqualTo(200);
+        assertThat(policy.getAttemptDelayMillis()).isEqualTo(200);
       }
     }
 
-    assertThat(policy.getDelayMillis()).isBetween(1_900L, 2_000L);
+    assertThat(policy.getAttemptDelayMillis()).isBetween(1_900L, 2_000L);
+  }
+
+  @Test
+  void suspectsNoGatewayThatRespondsWithinTwiceTheMeanLatency() throws Exception {
+    HedgePolicy policy = new HedgePolicy(Duration.ofMillis(1), 2);
+    policy.recordLatency(TimeUnit.HOURS.toMillis(1), System.nanoTime());
+    Attempt<Response> attempt = createAttempt();
+    Thread.sleep(5);
+
+    assertThat(policy.isSilent(attempt)).isFalse();
   }
 
   private static Attempt<Response> createAttempt() {
