@@ -16,10 +16,10 @@ Each figure is one run of 40 s of overload. In every run, all values were right,
 | 4M readings/s into a shared disk that allows 0.6M | acknowledged, M/s | 0.29 | 0.54 |
 | | refusals at the first gateway | 341 with 429, 244 with 503 | 18,952 with 429 |
 | | a gateway's memory, MB | 1,257 | 911 |
-| 8M readings/s into eight nodes on one core | acknowledged, M/s | 0.38 | 0.52 and 0.31 |
+| 8M readings/s into eight nodes on one core | acknowledged, M/s | 0.38 | 0.52 and 0.34 |
 | | evictions | none | none, and one gateway |
 
-In the first case before the fix, the 429s took 1.4 s each, and after it 1 ms. Two or three reads failed in each run, with or without the fix.
+In the first case before the fix, the 429s took 1.4 s each, and after it 1 ms. One to three of the checker's requests went unanswered in each run, with or without the fix.
 
 **It does not help on the one core.** The workers' event loops took 26% of that core and Raft 17%, although little arrived. We suspect the polling before a close, which lasts for as long as a window is held.
 Reading bodies, most of them refused, took 16%. With JVMs that were sized for eight cores, and without the fix, two gateways were evicted and the log had three elections.
