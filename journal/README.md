@@ -49,6 +49,9 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A sink that writes rows](row-sink.md)
 - [Kafka records what a sink's topic holds](sink-topic-content.md)
 - [A compiler for PostgreSQL's queries](postgres-compiler.md)
+- [The speed of exact PostgreSQL expressions](postgres-speed.md)
+- [One merge for a close](one-merge-for-a-close.md)
+- [From the root to the subscribers](result-delivery.md)
 
 ## Cluster
 
@@ -74,6 +77,9 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Aligned timers, and an idle worker](aligned-timers.md)
 - [The Python package and the Helm chart](python-and-helm.md)
 - [Named tokens for teams](team-tokens.md)
+- [600 workers on machines of uneven speed](slow-machines.md)
+- [Roles on slow workers, and a shorter catch-up](slow-workers.md)
+- [Fewer default partitions among many jobs](default-partitions.md)
 
 ## The log
 
@@ -111,6 +117,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 
 - [The block format](block-format.md)
 - [Closing a window in two steps](closing-windows.md)
+- [From the last request to the close](one-commit-close.md)
 - [The waits for a frozen gateway](ingest-waits.md)
 - [Draining a backlog](append-backlog.md)
 - [Where a producer's sequences start](first-sequence.md)
@@ -194,6 +201,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Compiler options that did not help](compiler-options.md)
 - [Where a draining worker's CPU goes](drain-profile.md)
 - [Direct request bodies, and what still limits the CPU of a reading](direct-bodies.md)
+- [The fleet's tail on one machine](shared-hosts.md)
+- [Why a small worker ran 85 ms for a partial of 4 ms](small-worker-cpu.md)
 
 ## Proofs
 
