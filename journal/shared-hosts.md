@@ -59,3 +59,18 @@ One late producer holds every window, so a fleet needs about one shared vCPU for
 | An oracle that adds rows on all its threads, with compare-and-set | For 160M readings of 9M meters, 4.4 s against 4.5, with 41% more CPU. With 100M meters, 6.5 s against 8.4. Dropped. |
 
 An oracle that lags delays only the end of a run. The checker now waits while it advances; before, it reported unanswered batches after 60 s.
+
+## The cost on one machine
+
+Three alternating runs with six workers and the log in memory. `gridwell --long-window 60s` ran on 10 cores, beside `rack-loss-all-roles --losses 2 --long-window 20s` on 22.
+
+| measure | 2290b97f | effe0fde |
+| --- | --- | --- |
+| 2M/s: median, ms | 590, 567, 574 | 542, 541, 545 |
+| 2M/s: at the loss, ms | 599, 587, 582 | 544, 547, 541 |
+| 2M/s: readings per CPU-second | 1.06M, 1.53M, 1.40M | 1.45M, 1.46M, 1.34M |
+| 8M/s: median, ms | 562, 576, 579 | 540, 538, 537 |
+| 8M/s: worst loss, ms | 767, 641, 664 | 740, 569, 601 |
+| 8M/s: cores of all nodes | 2.87, 2.90, 3.00 | 2.69, 3.08, 3.35 |
+
+The median delay fell by about 35 ms. The CPU times overlap, so these runs cannot exclude a rise of a few percent at 8M/s.
