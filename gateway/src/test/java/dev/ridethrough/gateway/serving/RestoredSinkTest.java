@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sink's topic and position outlast a restore of the log, which a second fixture stands for. */
 class RestoredSinkTest {
@@ -100,6 +101,21 @@ class RestoredSinkTest {
     legacyTopic.isReset = true;
     legacyTopic.copyResults(restored);
     assertThat(legacyTopic.listWindowNumbers()).hasSize(28);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an expired window has no closing time to compare",
+      withExceptions = AssertionError.class)
+  void refusesTheLastMessageOfAnEarlierReleaseWhoseRewrittenWindowHasExpired() {
+    SimulatedSinkTopic legacyTopic = createLegacyTopic(20, 22, EXACT, 1, 0);
+    var expired = new ResultFixture(1, 1_000);
+    IntStream.rangeClosed(2, 50)
+        .forEach(number -> expired.publishResult(number * WINDOW_MILLIS, EXACT, "later"));
+    expired.scheduler.runFor(120_000);
+    expired.publishResult(51 * WINDOW_MILLIS, EXACT, "later");
+
+    assertThatThrownBy(() -> legacyTopic.copyResults(expired)).hasMessageContaining("restore");
   }
 
   /** The log has an exact version of window 22, which the topic lacks. */

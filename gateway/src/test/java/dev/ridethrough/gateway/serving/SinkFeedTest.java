@@ -3,6 +3,7 @@ package dev.ridethrough.gateway.serving;
 import static dev.ridethrough.core.result.ResultStatus.EXACT;
 import static dev.ridethrough.gateway.serving.ResultFixture.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.result.ResultStatus;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SinkFeedTest {
   private final ResultFixture fixture = new ResultFixture(1, 86_400_000);
@@ -99,6 +101,18 @@ class SinkFeedTest {
 
     assertThat(topic.listWindowNumbers()).containsExactly(1, 2);
     assertThat(topic.target.hasLostTransaction()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without the job's age or Kafka's retention, an old backup looks the same",
+      withExceptions = AssertionError.class)
+  void startsInATopicWithDeletedMessagesAfterARestartBeforeItsFirstTransaction() {
+    publishWindow(1);
+    topic.mayLackMessages = true;
+    topic.mayBeRestored = true;
+
+    assertThatCode(() -> topic.copyResults(fixture)).doesNotThrowAnyException();
   }
 
   @Test
