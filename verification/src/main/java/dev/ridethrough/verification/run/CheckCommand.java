@@ -71,13 +71,21 @@ public final class CheckCommand implements Callable<Integer> {
     Workload workload = load.createWorkload();
     Delivery delivery = load.createDelivery();
     JobShape shape = job.createShape();
+    long endMillis = shape.findShortWindowEnd(workload.startMillis() + duration.toMillis());
+    long alignedMillis = endMillis - workload.startMillis();
+    boolean hasOtherShards = delivery.shardCount() > 1 || delivery.shardIndex() > 0;
+    // `ridethrough generate` would stop inside the last window, whose rows the oracle expects.
+    if (hasOtherShards && alignedMillis != duration.toMillis()) {
+      throw new IllegalArgumentException(
+          "--duration=%dms ends inside a short window; give every shard --duration=%dms"
+              .formatted(duration.toMillis(), alignedMillis));
+    }
     ApiClient gateway = new ApiClient(delivery.gatewayUrls().getFirst(), delivery.credentials());
     if (submitsJob) {
       gateway
           .submitJob(job.formatYaml(delivery.job(), workload.population().schema()))
           .requireStatus(201);
     }
-    long endMillis = shape.findShortWindowEnd(workload.startMillis() + duration.toMillis());
     try (CheckedRun run =
         new CheckedRun(workload, delivery, shape, endMillis, Duration.ofSeconds(1), null)) {
       run.ignoreDelaysThrough(workload.startMillis() + warmUp.toMillis());
