@@ -99,3 +99,5 @@ Each repaired test passes, and was run with its mechanism broken in a temporary 
 | `DiscardedDiskTest`, `RestoredSinkTest`, `TableTopicReaderTest`, `TableErrorTest`, `JsonSchemaReferenceTest`, `RecoveryWithoutBackupTest`, `SinkTopicTest` | The first reader found them stricter. |
 | `LateRowMemoryTest` | It has not changed in this range. |
 | The others | They have only additions, changed signatures or shared fixtures. The samples of the unreleased ledger version 7 were written again. |
+
+A third model read the repaired tests and `DiscardedDiskTest`, and found them as strict or stricter, with one gap: no test limits the merge traffic of the default path while the root stalls.

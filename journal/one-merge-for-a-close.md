@@ -85,7 +85,7 @@ For 25 partials of a top 20 in 200 groups, with the JVM options of a small worke
 - A normal close of 600 workers still sends 95 MB: two copies of 37 MB, and about a quarter more from the standbys that duplicate slow workers. Repetitions raise that to 160 to 430 MB at the peak.
 - **Ten times the groups, with string IDs, in 96 MB heaps.** At 3f3079e8, results took 2 to 36 s; 2290b97f delivered 4 of 17 windows. The leaves were done at 600 to 900 ms.
   But each root got two operators from 24 leaves in two replicas, at 790 KB each: 76 MB. It collected for up to 7.5 s of a 10 s window, and ran out of direct memory.
-  A window now merges early only if a merger's inputs take at most a sixteenth of its memory. That has not run in a fleet, and 38 MB still pass through one root. The fix is to divide the groups among several roots (`LargeEarlyPartialTest`).
-- With `--running-total 24h`, the targets were missed at d7ae1524, and no later build had been measured when this was written.
+  A window now merges early only if a merger's inputs take at most a sixteenth of its memory. Results then took [1.3 to 7.7 s](slow-machines.md#limits), and 38 MB still pass through one root. The fix is to divide the groups among several roots (`LargeEarlyPartialTest`).
+- With `--running-total 24h`, the targets were missed at d7ae1524, and [later only by the worst window](slow-machines.md#limits).
 - Hopping windows, sharded queries, jobs with `allowed_lateness` and partials above 1 MiB still merge once, after the seal, with no second replica.
 - 48 of the 600 workers are both a partition's primary and a leaf. They receive 3 MB during their own close.
