@@ -14,3 +14,8 @@ The first version counted the keys of an abandoned load against the limit of the
 **Cost.** Workers hold the encoded rows of a staged load until it ends. Those of an abandoned load stay until the job's tables change again, over 10 minutes later.
 
 **Test.** `TableLoadTest`.
+
+## The Python package
+
+**Found by** a model that tested clients. The fix had reached only the command line: `Client.load_table` sent a frame of over 960 kB as separate changes, with both effects.
+It now sends one load. `test_applies_all_requests_of_a_table_load_at_one_time` failed before that.

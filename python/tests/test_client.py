@@ -4,6 +4,7 @@ import contextlib
 import csv
 import http.server
 import io
+import json
 import math
 import os
 import threading
@@ -31,6 +32,10 @@ source:
   partitions: 2
 tables:
   meters: {{columns: {{meter: VARCHAR, factor: INT}}, primary_key: meter}}
+  tariffs:
+    columns: {{meter: VARCHAR, since: TIMESTAMP, price: INT}}
+    primary_key: meter
+    valid_from: since
 queries:
   totals:
     sql: >
@@ -147,6 +152,23 @@ class ClusterTest(unittest.TestCase):
             ],
             [(30_000, math.fsum(rows.volts), 33_000) for _, rows in windows],
         )
+
+    def test_applies_all_requests_of_a_table_load_at_one_time(self):
+        send_request("DELETE", f"/v1/jobs/{self.job}")
+        self.submit_job("  mode: live\n")
+        with self.client.create_producer(self.job, event_time="ts") as producer:
+            producer.send_frame(create_readings(1).assign(ts=pandas.Timestamp.now("UTC")))
+        old_row_count = MAX_BATCH_BYTES // 10
+        tariffs = {
+            "meter": ["meter-1"] * (1 + old_row_count),
+            "since": [START] + [START - pandas.Timedelta(days=1)] * old_row_count,
+            "price": [2] + [1] * old_row_count,
+        }
+
+        self.assertEqual(self.client.load_table(self.job, "tariffs", tariffs), 1 + old_row_count)
+
+        row = send_request("GET", f"/v1/jobs/{self.job}/tables/tariffs/rows?key=meter-1")
+        self.assertEqual(json.loads(row)["price"], 2)
 
     def test_reports_rejected_rows_by_their_index_in_the_frame(self):
         readings = create_readings(3).assign(ts=[START + pandas.Timedelta(seconds=1), START, START])

@@ -71,7 +71,7 @@ class BatchSender:
         self._job_headers = {"Job-Id": definition["id"]}
         self.timestamp_format: str | None = definition.get("timestamp_format")
 
-    def send_batch(self, path_segments: list[str], body: bytes) -> Any:
+    def send_batch(self, path_segments: list[str], body: bytes, query: str = "") -> Any:
         headers = {
             **self._job_headers,
             "Content-Type": "application/vnd.apache.arrow.stream",
@@ -79,7 +79,7 @@ class BatchSender:
             "Producer-Sequence": str(self._next_sequence),
         }
         self._next_sequence += 1
-        path = format_path("jobs", self._job, *path_segments)
+        path = format_path("jobs", self._job, *path_segments) + query
         return self._transport.send_request("POST", path, headers, body)
 
     def delete_producer(self) -> None:

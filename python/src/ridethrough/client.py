@@ -44,18 +44,20 @@ class Client:
         return Producer(BatchSender(self._transport, job, name), event_time)
 
     def load_table(self, job: str, table: str, frame: Any) -> int:
-        """Upserts the rows in order, and returns their number. It is safe to repeat."""
+        """Upserts the rows as one load, and returns their number. It is safe to repeat."""
         sender = BatchSender(self._transport, job, "table-load")
+        path_segments = ["tables", table, "rows"]
         row_count = 0
         for _, body in encode_batches(convert_frame(frame)):
             try:
-                reply = sender.send_batch(["tables", table, "rows"], body)
+                reply = sender.send_batch(path_segments, body, "?part=more")
             except RidethroughError as error:
                 message = f"{error}; the request started at the frame's index={row_count}"
                 raise RidethroughError(message, error.status) from error
             row_count += reply["accepted"]
             for warning in reply.get("warnings", []):
                 warnings.warn(warning, stacklevel=2)
+        sender.send_batch(path_segments, b"", "?part=last")
         return row_count
 
     def close_windows(self, job: str, end_time: datetime) -> None:
