@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <!-- Inherits the checks, but is no module of the parent, so that CI does not download Flink. -->
+  <!-- Inherits the checks, but is no module of the parent, so that `mvn verify` does not download Flink. -->
   <parent>
     <groupId>dev.ridethrough</groupId>
     <artifactId>ridethrough</artifactId>
@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>ridethrough-flink-baseline</artifactId>
-  <description>The Gridwell job on Apache Flink, in SQL and hand-written.</description>
+  <description>The Gridwell job on Apache Flink, in SQL and hand-written, and a comparison of both engines' SQL.</description>
 
   <properties>
     <!-- The class file version that Flink 2.2 supports. The jobs run on the same JDK as Ridethrough. -->
@@ -63,6 +63,17 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <version>${slf4j.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-connector-files</artifactId>
+      <version>${flink.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

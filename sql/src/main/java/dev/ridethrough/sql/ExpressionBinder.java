@@ -2,7 +2,6 @@ package dev.ridethrough.sql;
 
 import static dev.ridethrough.sql.QueryException.refuseConstruct;
 
-import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.PlanNode.TopN.RankFunction;
 import dev.ridethrough.core.plan.SortKey;
@@ -110,10 +109,7 @@ final class ExpressionBinder {
         }
         Expression expression = bindCall(call, scope);
         depth--;
-        if (call.getKind() == SqlKind.DIVIDE
-            && expression.type().kind() == ColumnType.Kind.DECIMAL) {
-          state.reportDifference(FlinkDifference.QUOTIENT_SCALE);
-        }
+        FlinkDifferenceCheck.checkCall(call, expression, state);
         yield expression;
       }
       case SqlCall call -> throw refuseConstruct(call, "a subquery in an expression");

@@ -207,6 +207,7 @@ final class QueryBinder {
   private Stage bindWindow(SqlCall call, List<SqlWithItem> views) {
     WindowFunction function = WindowFunction.parseCall(call, timeZone);
     Stage stage = bindRelation(function.table(), views);
+    FlinkDifferenceCheck.checkWindow(function.window(), stage.state());
     if (stage.state().hasAggregatedRows()) {
       return StageCombiner.cascadeWindow(call, function, stage);
     }

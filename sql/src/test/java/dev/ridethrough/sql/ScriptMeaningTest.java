@@ -142,6 +142,14 @@ class ScriptMeaningTest {
           """
           SUM(wh) | AVG(wh) | query totals: AVG and variances of integers
           SUM(wh) | VAR_POP(wh) | query totals: AVG and variances of integers
+          SUM(wh) | SUM(price) * 0.00001 | query totals: a decimal product
+          SUM(wh) | SUM(CAST(wh AS FLOAT)) | query totals: a CAST to FLOAT
+          SUM(wh) | COUNT(DISTINCT CAST(created AS STRING)) | three fractional digits
+          SUM(wh) | MAX(EXTRACT(EPOCH FROM created)) | query totals: EXTRACT(EPOCH)
+          SUM(wh) | COUNT(DISTINCT CAST(created AS TIMESTAMP(0))) | are instants
+          SUM(wh) | SUM(wh) / TIMESTAMPDIFF(HOUR, window_start, window_end) | are instants
+          SUM(wh) | COUNT(REGEXP_EXTRACT(label, '[a-z&&[^e]]')) | RE2's syntax
+          INTERVAL '1' DAY | INTERVAL '15' MINUTE | an hour that a clock change repeats
           SUM(wh) | SUM(wh / 1000.0) | query totals: a decimal quotient
           window_end, r.id; | window_end, r.id QUALIFY RANK() OVER (PARTITION BY window_end ORDER BY SUM(wh)) <= 1; | a NULL aggregate ranks last
           ~AS r~ | AS r JOIN meters AS m ON r.id = m.id | a change of a table applies
