@@ -19,7 +19,11 @@ import java.util.TreeMap;
 public final class RowBuffer {
   private static final int MIN_BUFFERED_ROW_COUNT = 16_384;
   private static final int MAX_BUFFERED_ROW_COUNT = 262_144;
-  private static final int MAX_BYTES = 4 << 20;
+
+  /** Between these limits, the rows may take twice the memory of the state that they update. */
+  private static final int MIN_LIMIT_BYTES = 256 << 10;
+
+  private static final int MAX_LIMIT_BYTES = 4 << 20;
 
   /** Narrow rows wait until they and their key IDs take this much, which spreads a pass's cost. */
   private static final int TARGET_BYTES_PER_KEY = 16;
@@ -36,6 +40,7 @@ public final class RowBuffer {
 
   private int sliceCount;
   private int rowCount;
+  private int limitBytes = MIN_LIMIT_BYTES;
 
   public RowBuffer(SegmentOwner state, List<Column> logColumns, int partition) {
     this.state = state;
@@ -149,9 +154,20 @@ public final class RowBuffer {
   private boolean isAggregationDue() {
     int keyCount = computeStaggeredKeyCount();
     int byteCount = countQueuedBytes();
-    return byteCount >= MAX_BYTES
+    if (byteCount >= limitBytes) {
+      limitBytes = computeLimitBytes();
+    }
+    return byteCount >= limitBytes
         || (rowCount >= keyCount
             && byteCount + Integer.BYTES * rowCount >= TARGET_BYTES_PER_KEY * keyCount);
+  }
+
+  private int computeLimitBytes() {
+    KeyDictionary dictionary = state.getDictionary();
+    long measureBytes =
+        (long) Long.BYTES * state.getSchema().getMeasureCount() * dictionary.getKeyCount();
+    return Math.clamp(
+        2 * (dictionary.getRetainedBytes() + measureBytes), MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
   }
 
   /** Partitions fill at the same rate, so their thresholds differ to keep their passes apart. */
