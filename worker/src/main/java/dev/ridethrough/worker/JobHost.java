@@ -17,8 +17,8 @@ import org.slf4j.event.Level;
 
 /**
  * One job on one worker, which either has a runner or is suspended, for lack of memory or because
- * the runner threw. If that ended the worker, the job's roles would move on and end every other
- * one.
+ * the runner threw, which includes an {@link OutOfMemoryError}. If that ended the worker, the job's
+ * roles would move on and end every other one.
  */
 final class JobHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobHost.class);
@@ -43,6 +43,9 @@ final class JobHost {
 
   /** The reason of the last suspension, until a retry has passed {@link #suspendedTimeMillis}. */
   private @Nullable String retryReason;
+
+  /** The policy with which that retry has started. A runner relaxes it after its backlog. */
+  private PassPolicy retryPolicy = PassPolicy.CONCURRENT;
 
   /** The job's closed time at the last suspension. */
   private long suspendedTimeMillis;
@@ -75,6 +78,7 @@ final class JobHost {
     JobRunner current = runner;
     if (current != null) {
       latch.runAction(() -> action.accept(current));
+      suspendIfFailed();
     }
   }
 
@@ -104,11 +108,21 @@ final class JobHost {
     planVersion = version;
   }
 
-  /** Drops some of the job's expendable state or, if it holds none, suspends the job. */
-  void releaseMemory(long requiredBytes) {
-    if (runner != null && !latch.computeValue(runner::dropExpendableState, false)) {
-      suspendJob(requiredBytes);
-    }
+  boolean hasBackgroundBuild() {
+    return runner != null && runner.getMemory().hasBackgroundBuild();
+  }
+
+  /** Returns false if the job holds no expendable state. */
+  boolean dropExpendableState() {
+    return runner != null && latch.computeValue(runner::dropExpendableState, false);
+  }
+
+  /** Returns whether the job has given up the result build that it has requested memory for. */
+  boolean refuseDeniedBuild() {
+    JobRunner current = runner;
+    return current != null
+        && latch.computeValue(
+            () -> current.refuseDeniedBuild(getAttemptPolicy() == PassPolicy.MINIMAL), false);
   }
 
   void wakeUp() {
@@ -146,6 +160,12 @@ final class JobHost {
     }
   }
 
+  void suspendIfFailed() {
+    if (latch.findFailure() != null) {
+      suspendJob(0);
+    }
+  }
+
   void close() {
     if (runner != null) {
       runner.close();
@@ -162,33 +182,34 @@ final class JobHost {
   }
 
   private void resumeJob() {
-    PassPolicy policy =
+    retryPolicy =
         Objects.requireNonNull(lastSuspension)
             .selectRetryPolicy(getAvailableBytes(), countAssignments());
     LOGGER.info(
         "Resuming job={} with availableBytes={} passPolicy={}",
         job.getPlan().name(),
         getAvailableBytes(),
-        policy);
+        retryPolicy);
     createRunner();
-    callRunner(current -> current.setPassPolicy(policy));
+    callRunner(current -> current.setPassPolicy(retryPolicy));
     callRunner(current -> current.handleJobChange(job));
+  }
+
+  private PassPolicy getAttemptPolicy() {
+    if (runner == null) {
+      return PassPolicy.CONCURRENT;
+    }
+    return retryReason == null ? runner.getPassPolicy() : retryPolicy;
   }
 
   private void createRunner() {
     latch.runAction(() -> runner = runnerFactory.apply(job, latch));
   }
 
-  private void suspendIfFailed() {
-    if (latch.findFailure() != null) {
-      suspendJob(0);
-    }
-  }
-
   /** Closing changes only the worker's shared state, so an exception from it halts the node. */
-  private void suspendJob(long requiredBytes) {
+  void suspendJob(long requiredBytes) {
     Throwable failure = latch.findFailure();
-    PassPolicy policy = runner == null ? PassPolicy.CONCURRENT : runner.getPassPolicy();
+    PassPolicy policy = getAttemptPolicy();
     boolean hasProgressed =
         lastSuspension != null && job.findUnfinishedStartMillis() > unfinishedStartMillis;
     boolean hasSmallerRetry =

@@ -88,7 +88,7 @@ final class JobRunner {
     timerTask =
         scheduler.addTask(
             background,
-            () -> latch.computeValue(this::runTimers, 0),
+            () -> runLatchedStep(this::runTimers),
             () -> deferIfDormant(nextTimerMillis, QUIET_MAINTENANCE_INTERVAL_MILLIS));
     addTask(
         live::getPriority,
@@ -193,10 +193,10 @@ final class JobRunner {
   }
 
   void close() {
+    context.memory().close();
     timerTask.close();
     tasks.forEach(WorkScheduler.Task::close);
     components.forEach(JobComponent::close);
-    context.memory().recordUsage(new MemoryUsage());
   }
 
   /** Frees some of the first kind of expendable state that the job holds, or returns false. */
@@ -207,6 +207,18 @@ final class JobRunner {
     measureMemory();
     wakeUp();
     return hasDropped;
+  }
+
+  /**
+   * Makes a window that does not fit beside the job's state oversized, or returns false. Unless
+   * {@code isLastAttempt}, a job with a backlog is rather retried with less state.
+   */
+  boolean refuseDeniedBuild(boolean isLastAttempt) {
+    return (isLastAttempt || !context.replay().isActive())
+        && context
+            .memory()
+            .refuseDeniedBuild(
+                isLastAttempt ? Long.MIN_VALUE : applied.getJob().getClosedTimeMillis());
   }
 
   /** Returns whether the windows up to {@code timeMillis} are finished, and the next pane read. */
@@ -289,11 +301,20 @@ final class JobRunner {
     tasks.add(
         scheduler.addTask(
             priority,
-            () -> latch.computeValue(() -> runStep(step), 0),
+            () -> runLatchedStep(() -> runStep(step)),
             () ->
                 deferIfDormant(
                     latch.computeValue(deadline::getAsLong, Long.MAX_VALUE),
                     DORMANT_INTERVAL_MILLIS)));
+  }
+
+  /** After a failure no other step may run, until the job's memory has been freed. */
+  private int runLatchedStep(IntSupplier step) {
+    int workCount = latch.computeValue(step::getAsInt, 0);
+    if (latch.findFailure() != null) {
+      scheduler.endBatch();
+    }
+    return workCount;
   }
 
   /** Among many jobs, one that has had no work for a while plans and measures less often. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param load the job's partitions and mergers on this worker at that time
  * @param passPolicy that of the attempt that failed
  * @param retryDelayMillis the time after which the job runs again although nothing has changed
- * @param failure what the job's computation threw, or null if it lacked memory
+ * @param failure what the job's computation threw, or null if the pool lacked memory
  */
 record JobSuspension(
     long requiredBytes,
@@ -89,7 +89,7 @@ record JobSuspension(
   /** Unless memory has been freed, a retry needs less than the attempt that failed. */
   PassPolicy selectRetryPolicy(long availableBytes, Load currentLoad) {
     if (failure != null) {
-      return passPolicy;
+      return failure instanceof OutOfMemoryError ? passPolicy.selectSmallerPolicy() : passPolicy;
     }
     return hasRoom(availableBytes, currentLoad)
         ? PassPolicy.CONCURRENT
@@ -105,6 +105,17 @@ record JobSuspension(
   }
 
   String describeReason(String workerId, long availableBytes, long heapBytes) {
+    if (failure instanceof OutOfMemoryError) {
+      return ("the %d MiB heap of %s was exhausted in a step of this job, which has %d partitions"
+              + " and %d mergers there; add workers or partitions, restart the workers with a larger"
+              + " -Xmx, or cancel another job. The input is kept, and the job is retried after %d s")
+          .formatted(
+              heapBytes >> 20,
+              workerId,
+              load.partitionCount,
+              load.mergerCount,
+              retryDelayMillis / 1_000);
+    }
     if (failure != null) {
       return ("the job's computation failed on %s with %.300s; that worker's log has the stack"
               + " trace. The input is kept, and the job is retried after %d s, or at its next"

@@ -1,9 +1,9 @@
 package dev.ridethrough.worker;
 
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.worker.memory.BuildMemory;
 import dev.ridethrough.worker.memory.HeapGuard;
 import dev.ridethrough.worker.memory.HeapMonitor;
-import dev.ridethrough.worker.memory.JobMemory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -30,6 +30,9 @@ final class MemoryReclaimer {
 
   void reclaimMemory(Collection<JobHost> jobs) {
     heapGuard.updateReservation();
+    if (heapGuard.getReservedBytes() > 0) {
+      reclaimFromBuilds(jobs);
+    }
     heapGuard.collectIfIdle(() -> jobs.stream().allMatch(MemoryReclaimer::allowsPause));
     if (pool.getReservedBytes() <= pool.getCapacityBytes() && !hasDenial(jobs)) {
       return;
@@ -39,7 +42,7 @@ final class MemoryReclaimer {
       long deniedBytes = job.takeDeniedBytes();
       // A request that is denied during a result build is repeated after it.
       demands.add(
-          new Demand(job, deniedBytes > 0 && JobMemory.isBuildingResult(pool) ? 0 : deniedBytes));
+          new Demand(job, deniedBytes > 0 && BuildMemory.isAnyBuildRunning(pool) ? 0 : deniedBytes));
     }
     while (exceedsCapacity(demands)) {
       Demand largest =
@@ -47,11 +50,41 @@ final class MemoryReclaimer {
       if (largest == null || largest.getRequiredBytes() == 0) {
         return;
       }
-      largest.job.releaseMemory(largest.getRequiredBytes() + heapGuard.getReservedBytes());
-      if (largest.job.findRunner() == null) {
-        heapGuard.releaseReservation();
+      if (largest.job.dropExpendableState()) {
+        continue;
+      }
+      if (largest.deniedBytes > 0 && largest.job.refuseDeniedBuild()) {
+        demands.set(demands.indexOf(largest), new Demand(largest.job, 0));
+      } else {
+        suspendJob(largest);
       }
     }
+  }
+
+  /**
+   * Unaccounted objects probably belong to a running build, which continues to allocate while other
+   * jobs give way. A suspension cancels it.
+   */
+  private void reclaimFromBuilds(Collection<JobHost> jobs) {
+    if (pool.getReservedBytes() <= pool.getCapacityBytes() || !BuildMemory.isAnyBuildRunning(pool)) {
+      return;
+    }
+    for (JobHost job : jobs) {
+      while (job.hasBackgroundBuild() && pool.getReservedBytes() > pool.getCapacityBytes()) {
+        if (!job.dropExpendableState()) {
+          suspendJob(new Demand(job, BuildMemory.sumReservedBytes(pool)));
+        }
+      }
+    }
+    if (jobs.stream().noneMatch(JobHost::hasBackgroundBuild)) {
+      heapGuard.releaseReservation();
+    }
+  }
+
+  private void suspendJob(Demand demand) {
+    long requiredBytes = demand.getRequiredBytes() + heapGuard.getReservedBytes();
+    heapGuard.releaseReservation();
+    demand.job.suspendJob(requiredBytes);
   }
 
   private static boolean allowsPause(JobHost job) {

@@ -126,6 +126,7 @@ final class WorkScheduler {
   /** Whether a sort key may have changed, or a task has woken, since the latest sort. */
   private boolean isOrderStale;
 
+  private boolean isBatchEnded;
   private long createdTaskCount;
   private long cycle;
   private long cycleEndNanos;
@@ -184,8 +185,23 @@ final class WorkScheduler {
     do {
       stepWorkCount = runNextStep();
       workCount += stepWorkCount;
-    } while (stepWorkCount > 0 && clock.getNanos() - endNanos < 0 && mayContinue.getAsBoolean());
+    } while (stepWorkCount > 0
+        && !isBatchEnded
+        && clock.getNanos() - endNanos < 0
+        && mayContinue.getAsBoolean());
     return workCount;
+  }
+
+  /** Makes the current step the last of its {@link #runSteps}, and counts it as work. */
+  void endBatch() {
+    isBatchEnded = true;
+  }
+
+  /** Returns whether {@link #endBatch} was called since the previous call. */
+  boolean takeBatchEnd() {
+    boolean wasEnded = isBatchEnded;
+    isBatchEnded = false;
+    return wasEnded;
   }
 
   /** Runs one step of the first task that has work, and returns its work count, or 0. */
@@ -269,8 +285,8 @@ final class WorkScheduler {
           virtualNanos != previousVirtualNanos
               || priority != task.knownPriority
               || task.getRank() != task.rank;
-      if (workCount > 0) {
-        return workCount;
+      if (workCount > 0 || isBatchEnded) {
+        return Math.max(1, workCount);
       }
       task.deadlineMillis = task.deadline.getAsLong();
       if (task.deadlineMillis > clock.getMonotonicMillis()) {

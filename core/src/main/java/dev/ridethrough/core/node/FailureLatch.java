@@ -24,7 +24,7 @@ public final class FailureLatch {
     if (failure == null) {
       try {
         return action.get();
-      } catch (RuntimeException | AssertionError | StackOverflowError cause) {
+      } catch (RuntimeException | AssertionError | StackOverflowError | OutOfMemoryError cause) {
         failure = cause;
       }
     }

@@ -126,9 +126,10 @@ public final class MemoryPool {
       }
       synchronized (MemoryPool.this) {
         long deltaBytes = byteCount - sizeBytes;
+        // The only allocation comes first, so that an OutOfMemoryError changes nothing.
+        reservedBytesByOwner.merge(owner, deltaBytes, Long::sum);
         sizeBytes = byteCount;
         reservedBytes += deltaBytes;
-        reservedBytesByOwner.merge(owner, deltaBytes, Long::sum);
         reservedBytesByOwner.remove(owner, 0L);
       }
     }

@@ -10,6 +10,7 @@ import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.node.NodeConfig;
 import dev.ridethrough.runtime.node.NodeDrain;
 import dev.ridethrough.runtime.node.NodeRuntime;
+import dev.ridethrough.runtime.node.ProcessExit;
 import dev.ridethrough.worker.WorkerMetrics;
 import dev.ridethrough.worker.WorkerNode;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one {@link WorkerNode} on each of a process's threads, and serves their metrics and health
@@ -53,6 +55,7 @@ public final class WorkerServer {
   public static void startWorkers(
       NodeConfig config, int threadCount, Duration minFailureTimeout, Future<?> warmUp) {
     checkThreadCount(config, threadCount);
+    Thread.setDefaultUncaughtExceptionHandler(WorkerServer::handleUncaughtFailure);
     ArrayFootprint.setRegionBytes(readRegionBytes());
     List<Worker> workers =
         IntStream.range(0, threadCount)
@@ -70,6 +73,14 @@ public final class WorkerServer {
       worker.runtime.startAgent(worker.node);
       NodeDrain.installShutdownHook(worker.runtime, worker.node.getMember(), () -> {});
     }
+  }
+
+  /** The JVM of a worker does not exit on an OutOfMemoryError, which only a job can survive. */
+  private static void handleUncaughtFailure(Thread thread, Throwable failure) {
+    if (failure instanceof OutOfMemoryError) {
+      ProcessExit.haltAfterFailure(failure);
+    }
+    LoggerFactory.getLogger(WorkerServer.class).error("thread={} has failed", thread, failure);
   }
 
   private static void checkThreadCount(NodeConfig config, int threadCount) {

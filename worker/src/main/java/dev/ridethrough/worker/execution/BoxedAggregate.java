@@ -51,6 +51,7 @@ final class BoxedAggregate implements IntervalColumn {
 
   @Override
   public @Nullable Object getValue(int group) {
+    BuildBudget.checkCancellation();
     boolean isCached = input.starts[group + 1] - input.starts[group] >= MIN_CACHED_ROW_COUNT;
     return (isCached
             ? cachedGroups.computeIfAbsent(group, this::accumulateGroup)

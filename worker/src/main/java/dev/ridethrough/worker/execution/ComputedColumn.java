@@ -25,6 +25,7 @@ final class ComputedColumn implements IntervalColumn {
 
   @Override
   public @Nullable Object getValue(int row) {
+    BuildBudget.checkCancellation();
     return longs == null || longs.unresolvedRows().get(row)
         ? compiled.evaluateRow(row)
         : longs.decodeValue(row, expression.type());

@@ -14,6 +14,7 @@ public interface IntervalColumn {
     return new IntervalColumn() {
       @Override
       public @Nullable Object getValue(int row) {
+        BuildBudget.checkCancellation();
         return longs.unresolvedRows().get(row)
             ? otherValues.getValue(row)
             : longs.decodeValue(row, type);

@@ -22,8 +22,8 @@ import java.util.stream.Stream;
  * certain match is also output alone, and that is uncertain if it has a possible match.
  */
 public record JoinOperator(JoinType type, Expression condition) implements TableOperator {
-  /** How many more rows than both inputs the output may have. The root reserves their memory. */
-  public static final int MAX_ADDED_ROW_COUNT = 20_000;
+  /** The root reserves this many more rows than both inputs have, and the join any further ones. */
+  public static final int ESTIMATED_ADDED_ROW_COUNT = 20_000;
 
   /** Bounds the time of a join with few equalities. */
   private static final long MAX_ADDED_PAIR_COUNT = 16_000_000;
@@ -37,6 +37,7 @@ public record JoinOperator(JoinType type, Expression condition) implements Table
     final IntArrayList leftRows = new IntArrayList();
     final IntArrayList rightRows = new IntArrayList();
     final BitVector uncertainPairs = new BitVector();
+    long chargedCount;
 
     void addPair(int leftRow, int rightRow, boolean isUncertain) {
       if (isUncertain) {
@@ -68,7 +69,7 @@ public record JoinOperator(JoinType type, Expression condition) implements Table
     if (type == JoinType.FULL) {
       addUnmatchedRows(pairs, matchCount, right, false);
     }
-    checkRowCount(pairs, left, right);
+    chargeAddedRows(pairs, left, right);
     return pairs.createTable(left, right);
   }
 
@@ -112,6 +113,7 @@ public record JoinOperator(JoinType type, Expression condition) implements Table
   }
 
   private void testPairs(Pairs batch, IntervalTable left, IntervalTable right, Pairs matches) {
+    BuildBudget.checkCancellation();
     BitVector uncertainIndexes = new BitVector();
     int[] pairs =
         new FilterOperator(condition).findRows(batch.createTable(left, right), uncertainIndexes);
@@ -121,7 +123,7 @@ public record JoinOperator(JoinType type, Expression condition) implements Table
           batch.rightRows.getInt(pairs[index]),
           uncertainIndexes.isSet(index));
     }
-    checkRowCount(matches, left, right);
+    chargeAddedRows(matches, left, right);
   }
 
   /** Groups the left rows followed by the right ones, and sets the left rows with a NULL key. */
@@ -227,12 +229,10 @@ public record JoinOperator(JoinType type, Expression condition) implements Table
     }
   }
 
-  private static void checkRowCount(Pairs pairs, IntervalTable left, IntervalTable right) {
-    long inputRowCount = (long) left.rowCount() + right.rowCount();
-    if (pairs.leftRows.size() > inputRowCount + MAX_ADDED_ROW_COUNT) {
-      throw new UnavailableTableException(
-          "a join has over %d more rows than its %d input rows, which is the limit; add an equality of keys to ON"
-              .formatted(MAX_ADDED_ROW_COUNT, inputRowCount));
-    }
+  private static void chargeAddedRows(Pairs pairs, IntervalTable left, IntervalTable right) {
+    long estimatedCount = (long) left.rowCount() + right.rowCount() + ESTIMATED_ADDED_ROW_COUNT;
+    long excessCount = Math.max(0, pairs.leftRows.size() - estimatedCount);
+    BuildBudget.chargeJoinRows(excessCount - pairs.chargedCount);
+    pairs.chargedCount = excessCount;
   }
 }

@@ -1,7 +1,9 @@
 package dev.ridethrough.worker.execution;
 
 import dev.ridethrough.core.expression.Uncertain;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.PlanValidator;
@@ -64,16 +66,6 @@ public final class ResultBuilder {
    */
   public WindowResult buildResult(
       long windowEndMillis, long closedAtMillis, boolean exact, List<IntervalTable> tables) {
-    return buildResult(windowEndMillis, closedAtMillis, exact, tables, Long.MAX_VALUE);
-  }
-
-  /** Returns an unavailable result instead of building more than {@code maxRowCount} rows. */
-  public WindowResult buildResult(
-      long windowEndMillis,
-      long closedAtMillis,
-      boolean exact,
-      List<IntervalTable> tables,
-      long maxRowCount) {
     Function<String, WindowResult> createUnavailableResult =
         reason ->
             new WindowResult(
@@ -89,10 +81,7 @@ public final class ResultBuilder {
     TimeRange window = new TimeRange(query.window().getStart(windowEndMillis), windowEndMillis);
     List<Group> groups;
     try {
-      IntervalTable table = computeTable(tables, window);
-      if (table.rowCount() > maxRowCount) {
-        return createUnavailableResult.apply("the result exceeds maxRowCount=" + maxRowCount);
-      }
+      IntervalTable table = meterOutput(computeTable(tables, window));
       if (exact
           && ExactResultEncoder.encodeGroups(query, table, hasRowNumbers())
               instanceof EncodedGroups encoded) {
@@ -123,6 +112,19 @@ public final class ResultBuilder {
     return TableOperator.createOperator(query.root())
         .computeTable(List.of(ranked), window)
         .appendColumns(List.of(ranked.columns().get(rankIndex)));
+  }
+
+  private IntervalTable meterOutput(IntervalTable table) {
+    BuildBudget.chargeOutputRows(table.rowCount());
+    List<IntervalColumn> columns = new ArrayList<>(table.columns());
+    List<Expression> expressions = query.root().listExpressions();
+    for (int index = 0; index < expressions.size(); index++) {
+      if (expressions.get(index).type().kind() == ColumnType.Kind.VARCHAR) {
+        columns.set(index, BuildBudget.meterOutputTexts(columns.get(index)));
+      }
+    }
+    return new IntervalTable(
+        table.rowCount(), columns, table.uncertainRows(), table.unlistedBounds());
   }
 
   private List<Group> buildGroups(IntervalTable table, boolean exact) {

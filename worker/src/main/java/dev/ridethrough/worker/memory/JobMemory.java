@@ -1,11 +1,12 @@
 package dev.ridethrough.worker.memory;
 
 import dev.ridethrough.core.node.MemoryPool;
+import org.jspecify.annotations.Nullable;
 
 /** One job's reservation in its worker's memory pool. */
 public final class JobMemory {
-  /** Builds have their own owner, because one may outlast the job that started it. */
-  private static final String RESULT_BUILD_OWNER = "result builds";
+  /** The exact result of one query's window. */
+  public record BuildKey(int queryIndex, long endMillis) {}
 
   private static final double LARGE_PARTITION_SHARE = 0.125;
   private static final long MAX_REVISION_BYTES = 32 << 20;
@@ -15,19 +16,24 @@ public final class JobMemory {
   private long stateBytes;
   private long stepBytes;
   private long deniedBytes;
+  private @Nullable BuildKey deniedBuild;
+  private long deniedBuildBytes;
+  private @Nullable BuildKey refusedBuild;
+  private int backgroundBuildCount;
+  private volatile boolean isClosed;
 
   public JobMemory(MemoryPool pool, String jobName) {
     this.pool = pool;
     reservation = pool.createReservation("job " + jobName, 1);
   }
 
-  /** Returns whether a result build holds memory of {@code pool}, which it will release. */
-  public static boolean isBuildingResult(MemoryPool pool) {
-    return pool.getReservedBytesByOwner().containsKey(RESULT_BUILD_OWNER);
+  /** Returns whether any job's result build holds memory, which it will release. */
+  public boolean isBuildingResult() {
+    return BuildMemory.isAnyBuildRunning(pool);
   }
 
-  public boolean isBuildingResult() {
-    return isBuildingResult(pool);
+  public boolean hasBackgroundBuild() {
+    return backgroundBuildCount > 0;
   }
 
   public long getReservedBytes() {
@@ -103,10 +109,61 @@ public final class JobMemory {
     return byteCount;
   }
 
-  /** Reserves {@code byteCount} bytes, for which the caller has found room. */
-  public MemoryPool.Reservation reserveResultBuild(long byteCount) {
-    MemoryPool.Reservation build = pool.createReservation(RESULT_BUILD_OWNER, 1);
-    build.forceResize(byteCount);
-    return build;
+  /** As {@link #requestRoom}, for a build that {@link #refuseDeniedBuild} may give up. */
+  public boolean requestBuildRoom(BuildKey build, long byteCount) {
+    boolean isGranted = requestRoom(byteCount);
+    if (!isGranted) {
+      deniedBuild = build;
+      deniedBuildBytes = byteCount;
+    } else if (build.equals(deniedBuild)) {
+      deniedBuild = null;
+    }
+    return isGranted;
+  }
+
+  /**
+   * Gives up the denied build, if its window ends at or after {@code minEndMillis}, and it would
+   * not fit beside this job's state even without any other job. Returns whether it did.
+   */
+  public boolean refuseDeniedBuild(long minEndMillis) {
+    if (deniedBuild == null
+        || deniedBuild.endMillis < minEndMillis
+        || getReservedBytes() + deniedBuildBytes <= getCapacityBytes()) {
+      return false;
+    }
+    refusedBuild = deniedBuild;
+    deniedBuild = null;
+    return true;
+  }
+
+  /** Returns true once after {@link #refuseDeniedBuild} has given up {@code build}. */
+  public boolean takeRefusal(BuildKey build) {
+    boolean isRefused = build.equals(refusedBuild);
+    refusedBuild = isRefused ? null : refusedBuild;
+    return isRefused;
+  }
+
+  /** Returns the empty reservation of a build that needs {@code byteCount} of the free bytes. */
+  public BuildMemory createBuildMemory(long byteCount) {
+    return new BuildMemory(this, pool, getFreeBytes() - byteCount);
+  }
+
+  /** Releases the reservation, and cancels the job's builds. */
+  public void close() {
+    isClosed = true;
+    reservation.close();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void addBackgroundBuild(long inputBytes) {
+    backgroundBuildCount++;
+    reservation.forceResize(Math.max(0, getReservedBytes() - inputBytes));
+  }
+
+  void removeBackgroundBuild() {
+    backgroundBuildCount--;
   }
 }

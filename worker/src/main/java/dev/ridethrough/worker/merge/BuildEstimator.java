@@ -1,12 +1,16 @@
 package dev.ridethrough.worker.merge;
 
+import static dev.ridethrough.worker.execution.BuildBudget.PAYLOAD_FACTOR;
+import static dev.ridethrough.worker.execution.BuildBudget.STRING_FACTOR;
+
 import dev.ridethrough.core.plan.ColumnLineage;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Lookup;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.QueryPlan;
-import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.worker.execution.BuildBudget;
+import dev.ridethrough.worker.memory.BuildMemory;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -34,15 +38,6 @@ final class BuildEstimator {
 
   /** The join index and the distinct count of a row in each reduction. */
   private static final long JOINED_ROW_BYTES = 2 * Integer.BYTES;
-
-  /** A string with any character beyond Latin-1 takes two bytes for each ASCII character too. */
-  private static final long STRING_FACTOR = 2;
-
-  /** The payload's buffer has up to twice its length, and is then copied. */
-  private static final long PAYLOAD_FACTOR = 3;
-
-  /** The memory for each UTF-8 byte of a joined text that is served. */
-  static final long JOINED_TEXT_FACTOR = STRING_FACTOR + PAYLOAD_FACTOR;
 
   private final QueryPlan query;
   private final ToLongFunction<Lookup> lookupBytes;
@@ -101,6 +96,37 @@ final class BuildEstimator {
     return estimator.estimateMaxPayloadBytes() + estimator.rowCount * getDroppableRowBytes(query);
   }
 
+  /** Returns the part of {@link #estimateBytes} that a {@link BuildBudget} charges for. */
+  static long estimateOutputBytes(
+      QueryPlan query,
+      List<@Nullable PartialMerger> allMergers,
+      ToLongFunction<Lookup> lookupBytes) {
+    if (TreeEstimator.isNeeded(query)) {
+      return estimateOutputBytes(query, new TreeEstimator(query, allMergers, true, lookupBytes));
+    }
+    List<PartialMerger> mergers = listPresentMergers(allMergers);
+    if (mergers.isEmpty()) {
+      return 0;
+    }
+    BuildEstimator estimator = new BuildEstimator(query, mergers.getFirst(), lookupBytes);
+    return estimator.rowCount * getDroppableRowBytes(query)
+        + (STRING_FACTOR + PAYLOAD_FACTOR) * estimator.estimateOutputTextBytes();
+  }
+
+  /** {@code prepaidBytes} is the part of the reserved estimate that covers the output. */
+  static BuildBudget createBudget(
+      QueryPlan query,
+      List<@Nullable PartialMerger> mergers,
+      boolean isExact,
+      BuildMemory memory,
+      long prepaidBytes) {
+    return new BuildBudget(
+        memory,
+        prepaidBytes,
+        TreeEstimator.estimateJoinRowBytes(query, mergers, isExact),
+        getDroppableRowBytes(query));
+  }
+
   private static long estimateOutputBytes(QueryPlan query, TreeEstimator tree) {
     return tree.getMaxOutputRowCount() * getDroppableRowBytes(query)
         + tree.estimateOutputTextBytes(query);
@@ -110,37 +136,20 @@ final class BuildEstimator {
     return mergers.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
   }
 
-  /** Returns the part of {@link #estimateDroppableBytes} that the rows of {@code result} take. */
-  static long estimateKeptBytes(QueryPlan query, WindowResult result) {
-    long textBytes = 0;
-    for (WindowResult.Group group : result.groups()) {
-      textBytes += countValueBytes(group.key());
-      for (WindowResult.Row row : group.rows()) {
-        textBytes += countValueBytes(row.values());
-      }
-    }
-    return PAYLOAD_FACTOR * textBytes + result.groups().size() * getDroppableRowBytes(query);
-  }
-
   /** A ranking has objects for each of its groups before it drops any row. */
-  static long getDroppableRowBytes(QueryPlan query) {
+  private static long getDroppableRowBytes(QueryPlan query) {
     if (TreeEstimator.isNeeded(query)) {
       return ROW_BYTES + (VALUE_BYTES + 2 * BOUND_BYTES) * query.root().listExpressions().size();
     }
     return query.findRanking().isEmpty() ? OUTPUT_ROW_BYTES : 0;
   }
 
-  private static long countValueBytes(List<@Nullable Object> values) {
-    return values.stream()
-        .mapToLong(
-            value ->
-                value instanceof String text ? text.getBytes(StandardCharsets.UTF_8).length : 0)
-        .sum();
+  private long estimateMaxPayloadBytes() {
+    return PAYLOAD_FACTOR * estimateOutputTextBytes();
   }
 
-  private long estimateMaxPayloadBytes() {
-    return PAYLOAD_FACTOR
-        * textBytes.describeColumns(query.root()).stream()
+  private long estimateOutputTextBytes() {
+    return textBytes.describeColumns(query.root()).stream()
             .limit(countColumns())
             .mapToLong(Long::longValue)
             .sum();

@@ -14,9 +14,11 @@ import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.execution.BuildBudget;
 import dev.ridethrough.worker.execution.IntervalTable;
 import dev.ridethrough.worker.execution.ResultBuilder;
 import dev.ridethrough.worker.execution.ResultTables;
+import dev.ridethrough.worker.memory.BuildMemory;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.state.partial.PartialMerger;
 import dev.ridethrough.worker.table.CopiedTables;
@@ -84,14 +86,14 @@ final class QueryAssembler {
    * A window's result before it is built.
    *
    * @param isInline whether it is built in one step of the event loop
-   * @param buildBytes the memory that building and encoding it takes
+   * @param memory must be closed once the result is encoded
    * @param resultBuilder may run on any thread. It returns null if there is nothing to publish, and
    *     an unavailable result that names the required heap if the window is oversized.
    * @param finishedEnds the windows that are finished once the result is durable
    */
   record Candidate(
       boolean isInline,
-      long buildBytes,
+      BuildMemory memory,
       Supplier<@Nullable WindowResult> resultBuilder,
       TimeRanges finishedEnds) {}
 
@@ -99,7 +101,7 @@ final class QueryAssembler {
    * The mergers of a window's reductions; null stands for one without rows.
    *
    * @param uncertainBytes needed beyond {@code buildBytes} if HAVING and the ranking drop no row,
-   *     and each row joins a table's longest text
+   *     and each row joins a table's longest text. The build reserves as much of it as it uses.
    * @param hasUncertainTexts whether joined texts are a part of {@code uncertainBytes}
    */
   private record WindowInput(
@@ -113,6 +115,12 @@ final class QueryAssembler {
       boolean hasUncertainTexts) {
     boolean isInline() {
       return QueryAssembler.isInline(query, mergers, buildBytes + uncertainBytes);
+    }
+
+    long countInputBytes() {
+      return mergers.stream()
+          .mapToLong(merger -> merger == null ? 0 : merger.getRetainedBytes())
+          .sum();
     }
   }
 
@@ -236,36 +244,53 @@ final class QueryAssembler {
       return null;
     }
     WindowInput window = hasRows ? collectWindow(endMillis, true) : null;
-    if (window != null && fitsHeap(window) && !memory.requestRoom(computeUnreservedBytes(window))) {
+    JobMemory.BuildKey key = new JobMemory.BuildKey(queryIndex, endMillis);
+    boolean isBuildable = window != null && fitsHeap(window) && !memory.takeRefusal(key);
+    if (window != null
+        && isBuildable
+        && !memory.requestBuildRoom(key, computeUnreservedBytes(window))) {
       return null;
     }
     TimeRanges finishedEnds = TimeRanges.of(range.startMillis(), endMillis + 1);
     dropWindows(finishedEnds);
-    if (window == null) {
-      return new Candidate(true, 0, () -> null, finishedEnds);
-    }
-    if (!fitsHeap(window)) {
-      WindowResult result = createOversizedResult(window);
-      return new Candidate(true, 0, () -> result, finishedEnds);
+    if (window == null || !isBuildable) {
+      return createBuiltCandidate(
+          window == null ? null : createOversizedResult(window), finishedEnds);
     }
     return createCandidate(window, ResultStatus.EXACT, finishedEnds);
   }
 
-  /** The pool has room for the window's buildBytes. Its uncertainBytes get half of the rest. */
+  private Candidate createBuiltCandidate(@Nullable WindowResult result, TimeRanges finishedEnds) {
+    return new Candidate(true, memory.createBuildMemory(0), () -> result, finishedEnds);
+  }
+
+  /** The pool has room for the window's buildBytes. */
   private Candidate createCandidate(
       WindowInput window, ResultStatus status, TimeRanges finishedEnds) {
     if (earlyResults.takeResult(queryIndex, window.endMillis, window.closedAtMillis, window.mergers)
         instanceof WindowResult result) {
-      return new Candidate(true, 0, () -> result, finishedEnds);
+      return createBuiltCandidate(result, finishedEnds);
+    }
+    boolean isExact = status == ResultStatus.EXACT;
+    BuildMemory buildMemory = memory.createBuildMemory(computeUnreservedBytes(window));
+    if (!window.isInline()) {
+      // The input of an approximation stays with this assembler.
+      buildMemory.startBackgroundBuild(window.buildBytes, isExact ? window.countInputBytes() : 0);
     }
     long outputBytes =
-        Math.min(
-            window.uncertainBytes, (memory.getFreeBytes() - computeUnreservedBytes(window)) / 2);
+        BuildEstimator.estimateOutputBytes(query, window.mergers, tables::getMaxTextBytes);
+    BuildBudget budget =
+        BuildEstimator.createBudget(
+            query,
+            window.mergers,
+            isExact,
+            buildMemory,
+            Math.max(0, outputBytes - window.uncertainBytes));
     TableReader reader = tables.openReader();
     return new Candidate(
         window.isInline(),
-        window.buildBytes + outputBytes,
-        () -> buildJoinedResult(window, status, outputBytes, reader),
+        buildMemory,
+        () -> buildResult(window, isExact, budget, reader),
         finishedEnds);
   }
 
@@ -332,37 +357,24 @@ final class QueryAssembler {
         : window;
   }
 
-  private @Nullable WindowResult buildJoinedResult(
-      WindowInput window, ResultStatus expectedStatus, long outputBytes, TableReader reader) {
-    try {
-      return ResultTables.buildWithTables(
-          window.hasUncertainTexts ? new LimitedTableReader(reader, outputBytes) : reader,
-          () -> buildResult(window, expectedStatus, outputBytes));
-    } catch (LimitedTableReader.LimitExceededException _) {
-      return expectedStatus == ResultStatus.EXACT ? createOversizedResult(window) : null;
-    }
-  }
-
   /** Returns null if an approximation is unavailable. */
   private @Nullable WindowResult buildResult(
-      WindowInput window, ResultStatus expectedStatus, long outputBytes) {
-    List<IntervalTable> tables = buildTables(window.query, window.mergers);
-    boolean exact = expectedStatus == ResultStatus.EXACT;
-    boolean isLimited = outputBytes < window.uncertainBytes;
-    long rowBytes = isLimited ? BuildEstimator.getDroppableRowBytes(window.query) : 0;
-    WindowResult result =
-        window.builder.buildResult(
-            window.endMillis,
-            window.closedAtMillis,
-            exact,
-            tables,
-            rowBytes == 0 ? Long.MAX_VALUE : outputBytes / rowBytes);
-    if (isLimited
-        && (result.status() == ResultStatus.UNAVAILABLE
-            || BuildEstimator.estimateKeptBytes(window.query, result) > outputBytes)) {
-      return exact ? createOversizedResult(window) : null;
+      WindowInput window, boolean isExact, BuildBudget budget, TableReader reader) {
+    Supplier<WindowResult> builder =
+        () ->
+            window.builder.buildResult(
+                window.endMillis,
+                window.closedAtMillis,
+                isExact,
+                buildTables(window.query, window.mergers));
+    TableReader meteredReader = window.hasUncertainTexts ? budget.meterLookups(reader) : reader;
+    try {
+      WindowResult result =
+          budget.runBuild(() -> ResultTables.buildWithTables(meteredReader, builder));
+      return !isExact && result.status() == ResultStatus.UNAVAILABLE ? null : result;
+    } catch (BuildBudget.LimitExceededException _) {
+      return isExact ? createOversizedResult(window) : null;
     }
-    return !exact && result.status() == ResultStatus.UNAVAILABLE ? null : result;
   }
 
   /** Returns whether a result is small enough to be built in one step of the event loop. */
@@ -404,21 +416,19 @@ final class QueryAssembler {
 
   /** The build and its merged input must both fit the memory pool. */
   private long computeRequiredHeapBytes(WindowInput window, long addedBytes) {
-    long inputBytes =
-        window.mergers.stream()
-            .mapToLong(merger -> merger == null ? 0 : merger.getRetainedBytes())
-            .sum();
-    return MemoryPool.computeHeapBytes(window.buildBytes + addedBytes + inputBytes);
+    return MemoryPool.computeHeapBytes(window.buildBytes + addedBytes + window.countInputBytes());
   }
 
   private WindowResult createOversizedResult(WindowInput window) {
+    long requiredBytes = computeRequiredHeapBytes(window, window.uncertainBytes);
+    String shortage =
+        requiredBytes > tasks.getHeapBytes()
+            ? "which need a worker heap of %d MiB".formatted(Math.ceilDiv(requiredBytes, 1 << 20))
+            : "whose result does not fit beside the jobs' state";
     String reason =
-        ("the window has %d rows, which need a worker heap of %d MiB, and the worker has %d MiB;"
+        ("the window has %d rows, %s, and the worker has %d MiB;"
                 + " the exact result follows once the workers have restarted with a larger -Xmx")
-            .formatted(
-                countRows(window.mergers),
-                Math.ceilDiv(computeRequiredHeapBytes(window, window.uncertainBytes), 1 << 20),
-                tasks.getHeapBytes() >> 20);
+            .formatted(countRows(window.mergers), shortage, tasks.getHeapBytes() >> 20);
     return new WindowResult(
         queryIndex,
         window.endMillis,

@@ -37,6 +37,7 @@ final class TreeEstimator {
   private final Iterator<@Nullable PartialMerger> mergers;
   private final ToLongFunction<Lookup> lookupBytes;
   private final boolean isExact;
+  private final int furtherJoinRowCount;
   private final long outputRowCount;
   private long workBytes;
   private long textBytesPerRow;
@@ -47,6 +48,16 @@ final class TreeEstimator {
       List<@Nullable PartialMerger> mergers,
       boolean isExact,
       ToLongFunction<Lookup> lookupBytes) {
+    this(query, mergers, isExact, lookupBytes, 0);
+  }
+
+  private TreeEstimator(
+      QueryPlan query,
+      List<@Nullable PartialMerger> mergers,
+      boolean isExact,
+      ToLongFunction<Lookup> lookupBytes,
+      int furtherJoinRowCount) {
+    this.furtherJoinRowCount = furtherJoinRowCount;
     this.lookupBytes = lookupBytes;
     this.mergers = mergers.iterator();
     this.isExact = isExact;
@@ -68,6 +79,15 @@ final class TreeEstimator {
                       exchange.reduction() instanceof Reduction.LocalTable;
                   default -> false;
                 });
+  }
+
+  /** Returns the working memory that one further row of each join adds. */
+  static long estimateJoinRowBytes(
+      QueryPlan query, List<@Nullable PartialMerger> mergers, boolean isExact) {
+    return query.root().listNodes(PlanNode.Join.class).isEmpty()
+        ? 0
+        : new TreeEstimator(query, mergers, isExact, _ -> 0, 1).workBytes
+            - new TreeEstimator(query, mergers, isExact, _ -> 0, 0).workBytes;
   }
 
   long getWorkBytes() {
@@ -121,7 +141,8 @@ final class TreeEstimator {
                   .sum();
           case PlanNode.Join _ ->
               inputCount
-                  + Math.min(inputCounts[0] * inputCounts[1], JoinOperator.MAX_ADDED_ROW_COUNT);
+                  + Math.min(inputCounts[0] * inputCounts[1], JoinOperator.ESTIMATED_ADDED_ROW_COUNT)
+                  + furtherJoinRowCount;
           default -> inputCount;
         };
     rowCount = Math.min(rowCount, Integer.MAX_VALUE);

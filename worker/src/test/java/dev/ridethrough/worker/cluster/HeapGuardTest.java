@@ -88,6 +88,24 @@ class HeapGuardTest extends WorkerFixture {
   }
 
   @Test
+  void suspendsJobWithRunningBuildInsteadOfLargestJob() {
+    JobState buildingJob =
+        submitJob(formatJob("building", 2, "", formatQuery(", id", "COUNT(*) AS n", "'1' MINUTE")));
+    ingestRows(largeJob, 200_000, id -> List.of(id * 1_000_033, 1L, 0L));
+    ingestRows(buildingJob, 21_000, id -> List.of(id, 1L, 0L));
+    closeWindows(buildingJob, 60_000);
+    assertThat(scheduler.runUntil(() -> workers.getFirst().getBackgroundTaskCount() > 0, 5_000))
+        .isTrue();
+
+    heap.liveBytes = 95 << 20;
+    heap.collectionCount++;
+    scheduler.runFor(1_500);
+
+    assertThat(fetchStatus(buildingJob).suspensionReason()).contains("larger -Xmx");
+    assertThat(fetchStatus(largeJob).suspensionReason()).isNull();
+  }
+
+  @Test
   void suspendsNoJobForGarbage() {
     finishCollection(60 << 20, 35 << 20);
 

@@ -2,18 +2,14 @@ package dev.ridethrough.worker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.gateway.batch.BatchRequest;
-import dev.ridethrough.gateway.batch.IngestReply;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows whose estimated build exceeds the root's heap. */
 class OversizedWindowTest extends WorkerFixture {
@@ -43,22 +39,34 @@ class OversizedWindowTest extends WorkerFixture {
   }
 
   @Test
+  void buildsJoinWithManyMoreRowsThanItsInputs() {
+    WindowResult result = computeCrossJoin(200, 1 << 30);
+
+    assertThat(result.status()).as("reason=%s", result.reason()).isEqualTo(ResultStatus.EXACT);
+    assertThat(result.groups()).hasSize(200).allMatch(group -> group.rows().size() == 200);
+  }
+
+  @Test
+  void refusesJoinWhoseRowsExceedTheHeap() {
+    assertThat(computeCrossJoin(2_000, 64 << 20).reason()).contains("larger -Xmx");
+  }
+
+  @Test
   void namesLimitOfJoinAndServesOtherQueries() {
-    addWorkers(2, 1 << 30);
+    assertThat(computeCrossJoin(5_000, 1 << 30).reason()).contains("add an equality of keys to ON");
+  }
+
+  @Test
+  void refusesJoinThatRepeatsOneLongText() {
+    addWorkers(1, 64 << 20);
     String join =
-        "WITH a AS (%s) SELECT a.id, b.n FROM a JOIN a AS b ON a.window_end = b.window_end"
-            .formatted(formatQuery(", id", "COUNT(*) AS n", "'5' SECOND"));
-    JobState job =
-        submitJob(formatJob("job", 2, "", join, formatQuery("", "COUNT(*) AS n", "'5' SECOND")));
-    ingestRows(job, 200, id -> List.of(id, 1L, scheduler.getEpochMillis()));
+        ("WITH a AS (%s) SELECT l.id, r.id AS longest, l.n FROM a AS l JOIN a AS r"
+                + " ON l.window_end = r.window_end AND l.n + 1 = r.n")
+            .formatted(formatQuery(", id", "COUNT(*) AS n", "'1' MINUTE"));
+    JobState job = submitJob(formatJob("job", 4, "", join).replace("id: BIGINT", "id: VARCHAR"));
+    ingestTextKeys(job, 2_002, index -> index < 2 ? "x".repeat(30_000) : "key " + index);
 
-    scheduler.runFor(20_000);
-
-    assertThat(listResults(job, 0))
-        .singleElement()
-        .matches(
-            result -> String.valueOf(result.reason()).contains("add an equality of keys to ON"));
-    assertThat(getFirstValue(listResults(job, 1).getFirst())).isEqualTo(200);
+    assertThat(getResult(job, 0).reason()).contains("larger -Xmx");
   }
 
   @Test
@@ -127,14 +135,30 @@ class OversizedWindowTest extends WorkerFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a build that fits the heap alone waits for memory, which suspends its job",
-      withExceptions = AssertionError.class)
   void servesOtherQueryBesideAWindowThatFitsOnlyWithoutThePartitions() {
-    assertOtherQueryIsServed(7_650);
+    JobState job = assertOtherQueryIsServed(7_650);
+
+    assertThat(listResults(job, 0).getFirst().reason()).contains("beside the jobs' state");
   }
 
-  private void assertOtherQueryIsServed(int groupCount) {
+  /** Also asserts that the job's other query gets its result. */
+  private WindowResult computeCrossJoin(int keyCount, long heapBytes) {
+    addWorkers(2, heapBytes);
+    String join =
+        "WITH a AS (%s) SELECT a.id, b.n FROM a JOIN a AS b ON a.window_end = b.window_end"
+            .formatted(formatQuery(", id", "COUNT(*) AS n", "'5' SECOND"));
+    JobState job =
+        submitJob(formatJob("job", 2, "", join, formatQuery("", "COUNT(*) AS n", "'5' SECOND")));
+    ingestRows(job, keyCount, id -> List.of(id, 1L, scheduler.getEpochMillis()));
+
+    scheduler.runFor(20_000);
+
+    assertThat(getFirstValue(listResults(job, 1).getFirst())).isEqualTo(keyCount);
+    assertThat(listResults(job, 0)).hasSize(1);
+    return listResults(job, 0).getFirst();
+  }
+
+  private JobState assertOtherQueryIsServed(int groupCount) {
     addWorkers(1, 8 << 20);
     JobState job =
         submitJob(
@@ -151,6 +175,7 @@ class OversizedWindowTest extends WorkerFixture {
     scheduler.runFor(300_000);
 
     assertThat(listResults(job, 1)).map(WindowResult::status).containsExactly(ResultStatus.EXACT);
+    return job;
   }
 
   private WindowResult computeResultWithHaving(int maxDroppedCount) {
@@ -161,22 +186,15 @@ class OversizedWindowTest extends WorkerFixture {
             + " HAVING COUNT(*) > "
             + maxDroppedCount;
     JobState job = submitJob(formatJob("job", 4, "", query).replace("id: BIGINT", "id: VARCHAR"));
-    RowBatch rows =
-        RowBatch.fromRows(
-            job.getPlan(),
-            IntStream.rangeClosed(0, keyCount)
-                .mapToObj(index -> List.<Object>of("%100d".formatted(index % keyCount), 1L, 0L))
-                .toList());
-    this.<IngestReply>callGateway(
-        callback ->
-            gateway
-                .getIngestService()
-                .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, callback));
+    ingestTextKeys(job, keyCount + 1, index -> "%100d".formatted(index % keyCount));
+    return getResult(job, 0);
+  }
 
+  /** Also closes the rows' window. */
+  private void ingestTextKeys(JobState job, int rowCount, LongFunction<String> keyFactory) {
+    ingestRows(job, rowCount, index -> List.of(keyFactory.apply(index), 1L, 0L));
     closeWindows(job, 60_000);
     scheduler.runFor(15_000);
-
-    return getResult(job, 0);
   }
 
   private void ingestUntil(JobState job, long endMillis) {

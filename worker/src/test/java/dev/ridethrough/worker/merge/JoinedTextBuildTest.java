@@ -1,6 +1,7 @@
 package dev.ridethrough.worker.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.BlockEncoder;
@@ -16,6 +17,7 @@ import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulator.SimulatedCluster;
+import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.worker.WorkerNode;
@@ -27,7 +29,9 @@ import dev.ridethrough.worker.table.CopiedTables;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -77,6 +81,10 @@ class JoinedTextBuildTest {
     }
   }
 
+  private final SimulatedProcess<WorkerNode> worker =
+      new SimulatedCluster(1).startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+  private final JobMemory memory = new JobMemory(worker.getMemoryPool(), "job");
+
   @ParameterizedTest
   @ValueSource(strings = {"COUNT(*)", "MEDIAN(id)"})
   void namesTheRequiredHeapIfTheTextsDoNotFit(String aggregate) {
@@ -95,13 +103,23 @@ class JoinedTextBuildTest {
     assertThat(result.groups()).hasSize(GROUP_COUNT);
   }
 
-  private static WindowResult buildResult(String aggregate, int longTextCount) {
-    var worker =
-        new SimulatedCluster(1).startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+  @Test
+  void endsTheBuildOfASuspendedJob() {
+    QueryAssembler.Candidate candidate = createCandidate("COUNT(*)", 10);
+
+    memory.close();
+
+    assertThatThrownBy(candidate.resultBuilder()::get).isInstanceOf(CancellationException.class);
+  }
+
+  private WindowResult buildResult(String aggregate, int longTextCount) {
+    return createCandidate(aggregate, longTextCount).resultBuilder().get();
+  }
+
+  private QueryAssembler.Candidate createCandidate(String aggregate, int longTextCount) {
     worker.setHeapBytes(64 << 20);
     JobPlan plan = JobPlanner.planJob(JOB_FILE.formatted(aggregate), new ClusterSize(1, 1));
     List<OperatorPlan> operators = OperatorPlan.listOperators(plan);
-    JobMemory memory = new JobMemory(worker.getMemoryPool(), "job");
     QueryAssembler assembler =
         new QueryAssembler(
             plan, 0, operators, worker, memory, new Sites(longTextCount), new EarlyResults(memory));
@@ -115,7 +133,7 @@ class JoinedTextBuildTest {
               true,
               new TreeMap<>(Map.of(1_000L, new MergedBatch.Window(1_500, mergers)))));
     }
-    return assembler.pollCandidate().resultBuilder().get();
+    return assembler.pollCandidate();
   }
 
   private static PartialMerger mergeRows(JobPlan plan, Reduction reduction) {

@@ -7,6 +7,7 @@ import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.worker.execution.BuildBudget;
 import dev.ridethrough.worker.execution.IntervalColumn;
 import dev.ridethrough.worker.execution.IntervalTable;
 import dev.ridethrough.worker.execution.LocalPlanSlices;
@@ -24,6 +25,7 @@ public final class PartialColumns {
   record KeyColumn(ValueVector vector, ColumnType type) implements IntervalColumn {
     @Override
     public @Nullable Object getValue(int row) {
+      BuildBudget.checkCancellation();
       Object value = vector.getValue(row);
       return value instanceof Long stored ? Values.decodeLong(stored, type) : value;
     }
@@ -41,6 +43,7 @@ public final class PartialColumns {
   record ValueColumn(MeasureColumn measure, ColumnType type) implements IntervalColumn {
     @Override
     public @Nullable Object getValue(int row) {
+      BuildBudget.checkCancellation();
       return measure.decodeValue(row, type);
     }
 
