@@ -99,9 +99,6 @@ final class JobHost {
   void handleJobChange(JobState changedJob) {
     job = changedJob;
     suspendIfFailed();
-    if (runner != null && isSuspendedInCluster()) {
-      suspendJob(job.getExhaustedHeapBytes());
-    }
     callRunner(current -> current.handleJobChange(job));
     int version = job.getPlan().getVersion();
     // The update may have discarded the query that did not fit.
@@ -184,14 +181,7 @@ final class JobHost {
     return stallReason == null ? retryReason : stallReason;
   }
 
-  private boolean isSuspendedInCluster() {
-    return job.getExhaustedHeapBytes() >= environment.tasks().getHeapBytes();
-  }
-
   private void resumeJob() {
-    if (isSuspendedInCluster()) {
-      return;
-    }
     retryPolicy =
         Objects.requireNonNull(lastSuspension)
             .selectRetryPolicy(getAvailableBytes(), countAssignments());

@@ -107,8 +107,9 @@ record JobSuspension(
   String describeReason(String workerId, long availableBytes, long heapBytes) {
     if (failure instanceof OutOfMemoryError) {
       return ("the %d MiB heap of %s was exhausted in a step of this job, which has %d partitions"
-              + " and %d mergers there; add workers or partitions, restart the workers with a larger"
-              + " -Xmx, or cancel another job. The input is kept, and the job is retried after %d s")
+              + " and %d mergers there; add workers or partitions, restart the workers with a"
+              + " larger -Xmx, or cancel another job. The input is kept, and the job is retried"
+              + " after %d s")
           .formatted(
               heapBytes >> 20,
               workerId,

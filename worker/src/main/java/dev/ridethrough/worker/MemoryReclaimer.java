@@ -42,7 +42,8 @@ final class MemoryReclaimer {
       long deniedBytes = job.takeDeniedBytes();
       // A request that is denied during a result build is repeated after it.
       demands.add(
-          new Demand(job, deniedBytes > 0 && BuildMemory.isAnyBuildRunning(pool) ? 0 : deniedBytes));
+          new Demand(
+              job, deniedBytes > 0 && BuildMemory.isAnyBuildRunning(pool) ? 0 : deniedBytes));
     }
     while (exceedsCapacity(demands)) {
       Demand largest =
@@ -66,7 +67,8 @@ final class MemoryReclaimer {
    * jobs give way. A suspension cancels it.
    */
   private void reclaimFromBuilds(Collection<JobHost> jobs) {
-    if (pool.getReservedBytes() <= pool.getCapacityBytes() || !BuildMemory.isAnyBuildRunning(pool)) {
+    if (pool.getReservedBytes() <= pool.getCapacityBytes()
+        || !BuildMemory.isAnyBuildRunning(pool)) {
       return;
     }
     for (JobHost job : jobs) {

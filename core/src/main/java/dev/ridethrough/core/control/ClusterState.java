@@ -205,8 +205,6 @@ public final class ClusterState {
     switch (record) {
       case JobSubmitted submission -> addJob(submission, offset, placement);
       case ControlRecord.JobUpdated update -> jobs.applyUpdate(update, placement);
-      case ControlRecord.HeapExhausted report ->
-          jobs.updateJob(report.jobId(), job -> job.recordExhaustedHeap(report.heapBytes()));
       case JobDeleted deletion -> retireJob(deletion.jobId());
       case JobAbandoned(UUID jobId) -> {
         if (findJob(jobId) == null) {

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlRecord.JobUpdated.class, name = "job_updated"),
   @JsonSubTypes.Type(value = ControlRecord.JobDeleted.class, name = "job_deleted"),
   @JsonSubTypes.Type(value = ControlRecord.JobAbandoned.class, name = "job_abandoned"),
-  @JsonSubTypes.Type(value = ControlRecord.HeapExhausted.class, name = "heap_exhausted"),
   @JsonSubTypes.Type(value = ControlRecord.JobClosed.class, name = "job_closed"),
   @JsonSubTypes.Type(value = ControlRecord.PanesLost.class, name = "panes_lost"),
   @JsonSubTypes.Type(value = ControlRecord.JobProgress.class, name = "job_progress"),
@@ -69,9 +68,6 @@ public sealed interface ControlRecord {
 
   /** Publishes a version that the job's ledger has accepted. An older version is ignored. */
   record JobUpdated(UUID jobId, String sourceText, JobPlan plan) implements ControlRecord {}
-
-  /** The last record of a worker whose heap a step of this job has exhausted. */
-  record HeapExhausted(UUID jobId, long heapBytes) implements ControlRecord {}
 
   /** Deletes a job. */
   record JobDeleted(UUID jobId) implements ControlRecord {}

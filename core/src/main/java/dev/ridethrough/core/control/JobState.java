@@ -42,7 +42,6 @@ public final class JobState {
   private volatile JobPlan plan;
   private volatile ControlRecord.@Nullable JobUpdated update;
   private long changeVersion;
-  private long exhaustedHeapBytes;
   private volatile boolean isNameReused;
   private @Nullable Long timeToLiveMillis;
 
@@ -162,15 +161,6 @@ public final class JobState {
   /** Returns the windows that have a durable exact result, are empty, or are not published. */
   public TimeRanges getFinishedEnds(int queryIndex) {
     return getProgress().getFinishedEnds(queryIndex);
-  }
-
-  /** Returns the largest heap that a step of this job has exhausted, or 0. No snapshot has it. */
-  public long getExhaustedHeapBytes() {
-    return job.exhaustedHeapBytes;
-  }
-
-  void recordExhaustedHeap(long heapBytes) {
-    job.exhaustedHeapBytes = Math.max(job.exhaustedHeapBytes, heapBytes);
   }
 
   public OversizedWindows getOversizedWindows() {

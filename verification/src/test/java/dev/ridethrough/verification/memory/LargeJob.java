@@ -162,7 +162,10 @@ final class LargeJob {
           ("SELECT %s, a.id, t.notes, a.n FROM (SELECT %1$s, window_time, id, site, COUNT(*) AS n"
                   + " FROM %s GROUP BY %1$s, window_time, id, site) AS a"
                   + " JOIN sites AS t ON a.site = t.site%s")
-              .formatted(BOUNDS, source, drawElement("", " WHERE t.notes || CAST(a.id AS VARCHAR) LIKE '%777'"));
+              .formatted(
+                  BOUNDS,
+                  source,
+                  drawElement("", " WHERE t.notes || CAST(a.id AS VARCHAR) LIKE '%777'"));
       case 8 ->
           "SELECT %s, COUNT(*) AS n, %s FROM (%s) GROUP BY %1$s"
               .formatted(

@@ -150,9 +150,9 @@ final class BuildEstimator {
 
   private long estimateOutputTextBytes() {
     return textBytes.describeColumns(query.root()).stream()
-            .limit(countColumns())
-            .mapToLong(Long::longValue)
-            .sum();
+        .limit(countColumns())
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   private int countColumns() {

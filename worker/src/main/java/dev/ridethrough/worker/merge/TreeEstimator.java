@@ -141,7 +141,8 @@ final class TreeEstimator {
                   .sum();
           case PlanNode.Join _ ->
               inputCount
-                  + Math.min(inputCounts[0] * inputCounts[1], JoinOperator.ESTIMATED_ADDED_ROW_COUNT)
+                  + Math.min(
+                      inputCounts[0] * inputCounts[1], JoinOperator.ESTIMATED_ADDED_ROW_COUNT)
                   + furtherJoinRowCount;
           default -> inputCount;
         };
