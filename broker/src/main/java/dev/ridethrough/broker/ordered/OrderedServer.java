@@ -30,7 +30,6 @@ public final class OrderedServer implements Agent {
    * @param trustsDisk starts without the other voters' confirmation that the disk is current. That
    *     recovers a cluster which has lost two voters for good, but can lose acknowledged records,
    *     so it is off by default. See {@code journal/voter-recovery.md}.
-   * @param keepsWitnessFile whether its witness file existed at the start. A restore deletes that.
    * @param faultTolerance the cluster is raised to it, and this broker is ready only then
    */
   public record Config(
@@ -39,7 +38,6 @@ public final class OrderedServer implements Agent {
       String rack,
       List<String> bootstrapAddresses,
       boolean trustsDisk,
-      boolean keepsWitnessFile,
       int faultTolerance) {}
 
   /**
@@ -127,8 +125,7 @@ public final class OrderedServer implements Agent {
             config.bootstrapAddresses(),
             storage.journal(),
             storage.witness(),
-            config.trustsDisk(),
-            config.keepsWitnessFile());
+            config.trustsDisk());
     raft = new RaftReplica(raftConfig, clock, random, transport, state, new ReportExchange());
     context = new ServerContext(config.address(), clock, link, raft, state);
     blobs = new BlobStore(storage.blobs(), this::recheckFetches);

@@ -12,8 +12,14 @@ import java.util.Optional;
  */
 record ClusterIdentity(
     long clusterId, Members members, String address, Optional<List<PeerTerm>> peerTerms) {
-  /** See {@link PeerReport#diskTerm} and {@link PeerReport#startSequence}. */
-  record PeerTerm(String address, int term, long startSequence) {}
+  /** See {@link PeerReport#diskTerm} and {@link PeerReport#diskSequence}. */
+  record PeerTerm(String address, int term, long diskSequence) {
+    /** Returns whether the disk of {@code report} lacks a frame that its broker has synced. */
+    boolean isAheadOf(PeerReport report) {
+      return term > report.diskTerm()
+          || (term == report.diskTerm() && diskSequence > report.diskSequence());
+    }
+  }
 
   static final ClusterIdentity NONE =
       new ClusterIdentity(0, new Members(0, List.of(), List.of()), "", Optional.empty());

@@ -4,22 +4,45 @@ import dev.ridethrough.broker.raft.PeerReport.DiskState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Judges the voters' disks by the latest reports of all brokers. A disk that looks intact is old if
- * a broker with a longer log remembers a later term of it. After a restore, a disk that was not
+ * a broker with a longer log remembers a later write to it. After a restore, a disk that was not
  * restored thus stops the others, instead of replacing their logs with its longer one.
+ *
+ * <p>The last of several copies that were taken one after another looks the same, so only a {@link
+ * PeerReport#isBackupCopy marker} shows that a longer log belongs to the backup.
  *
  * @param reports by address, this broker's own included
  */
 record DiskInspection(Map<String, PeerReport> reports) {
   DiskState getDiskState(String address) {
-    List<String> witnesses = listWitnesses(address);
-    boolean mayAllBeCopies =
-        witnesses.stream().noneMatch(witness -> getReport(witness).keepsWitnessFile());
-    return witnesses.isEmpty() || (mayAllBeCopies && isEarlierCopy(address))
-        ? getReport(address).diskState()
-        : DiskState.DAMAGED;
+    return listWitnesses(address).isEmpty() ? getReport(address).diskState() : DiskState.DAMAGED;
+  }
+
+  /**
+   * Returns the unmarked disks with a longer log than the marked copy at {@code address}. There are
+   * none if those include most of its voters, since the copy is then one old disk of a cluster that
+   * has continued.
+   */
+  List<String> listMissedDisks(String address) {
+    PeerReport copy = getReport(address);
+    if (!copy.isBackupCopy()) {
+      return List.of();
+    }
+    List<String> newerAddresses =
+        listLongerLogs(copy).filter(other -> !getReport(other).isBackupCopy()).toList();
+    List<String> voters = copy.effectiveMembers().voters();
+    return voters.stream().filter(newerAddresses::contains).count() > voters.size() / 2
+        ? List.of()
+        : newerAddresses;
+  }
+
+  static String describeMissedDisks(List<String> addresses) {
+    return ("this directory is a copy from a backup, but those of %s are newer and have no"
+            + " ordered/%s; stop those brokers, and restore or delete their data directories")
+        .formatted(addresses, JournalFiles.BACKUP_MARKER_FILE_NAME);
   }
 
   List<String> listVoters(List<String> voters, DiskState state) {
@@ -42,12 +65,14 @@ record DiskInspection(Map<String, PeerReport> reports) {
             lostVoters,
             witnesses.isEmpty()
                 ? ""
-                : ", restore or delete the data directories of %s, which are newer"
-                    .formatted(witnesses));
+                : (", restore or delete the data directories of %s, which are newer (if the copies"
+                        + " were taken one after another, first create the file ordered/%s in"
+                        + " each copy, and restore all)")
+                    .formatted(witnesses, JournalFiles.BACKUP_MARKER_FILE_NAME));
   }
 
   /**
-   * Returns the brokers with a longer log that remember a later term of the disk at {@code
+   * Returns the brokers with a longer log that remember a later write to the disk at {@code
    * address}.
    */
   private List<String> listWitnesses(String address) {
@@ -56,26 +81,18 @@ record DiskInspection(Map<String, PeerReport> reports) {
     if (report.diskState() == DiskState.EMPTY || report.position().equals(LogPosition.EMPTY)) {
       return List.of();
     }
-    return reports.keySet().stream()
-        .filter(witness -> report.position().isBefore(getReport(witness).position()))
+    return listLongerLogs(report)
+        .filter(witness -> !(report.isBackupCopy() && getReport(witness).isBackupCopy()))
         .filter(
             witness ->
                 getReport(witness).peerTerms().stream()
-                    .anyMatch(
-                        seen -> seen.address().equals(address) && seen.term() > report.diskTerm()))
+                    .anyMatch(seen -> seen.address().equals(address) && seen.isAheadOf(report)))
         .toList();
   }
 
-  /**
-   * Returns whether another old disk has seen this one's broker start again. They were then copied
-   * one after another, and a longer log that has been restored is the last copy of that backup.
-   */
-  private boolean isEarlierCopy(String address) {
-    long startSequence = getReport(address).startSequence();
+  private Stream<String> listLongerLogs(PeerReport report) {
     return reports.keySet().stream()
-        .filter(other -> !listWitnesses(other).isEmpty())
-        .flatMap(other -> getReport(other).peerTerms().stream())
-        .anyMatch(seen -> seen.address().equals(address) && seen.startSequence() >= startSequence);
+        .filter(other -> report.position().isBefore(getReport(other).position()));
   }
 
   private PeerReport getReport(String address) {

@@ -44,7 +44,7 @@ final class IdentityTracker {
                 termsByAddress.put(
                     address,
                     new ClusterIdentity.PeerTerm(
-                        address, report.diskTerm(), report.startSequence())));
+                        address, report.diskTerm(), report.diskSequence())));
     termsByAddress.keySet().retainAll(members.voters());
     return List.copyOf(termsByAddress.values());
   }

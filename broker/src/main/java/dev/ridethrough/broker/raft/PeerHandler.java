@@ -14,6 +14,7 @@ record PeerHandler(
     RaftReplica.Config config,
     RaftMember.Context context,
     HistoryComparison histories,
+    RivalDetector rivals,
     ReportSender reports,
     RaftReplica.Attachments attachments)
     implements Transport.Handler, PeerLink.Receiver {
@@ -91,6 +92,7 @@ record PeerHandler(
         replica.isCurrent() && report.diskState() == PeerReport.DiskState.CURRENT;
     boolean isCompared =
         histories.compareSample(address, sample, replica.getCommitIndex(), areDisksCurrent);
+    rivals.recordReport(address, report, histories.hasDiverged(address));
     if (histories.hasDiverged(address)) {
       context.peers().removeReport(address);
       handleForeignReport(report);

@@ -10,9 +10,11 @@ import java.util.Optional;
  * @param sequence grows with every report of one process
  * @param durableTerm the term that the journal has synced
  * @param diskTerm that term at the start, until {@code hasNewCommit}
- * @param startSequence that of the journal's last frame at the start
- * @param keepsWitnessFile whether that file existed at the start, so that no restore has replaced
- *     the disk
+ * @param diskSequence that of the journal's last frame at the start, and from {@code hasNewCommit}
+ *     on that of the first frame that this process has synced
+ * @param isBackupCopy whether the disk had {@link JournalFiles#BACKUP_MARKER_FILE_NAME} at the
+ *     start, and the log is unchanged since
+ * @param isRestoreBlocked see {@link DiskInspection#listMissedDisks}
  * @param hasNewCommit whether it has committed an entry that its disk lacked at the start
  * @param position covers every entry that this broker has counted, or can count, as committed
  * @param attachment opaque to this package
@@ -28,8 +30,9 @@ public record PeerReport(
     int term,
     int durableTerm,
     int diskTerm,
-    long startSequence,
-    boolean keepsWitnessFile,
+    long diskSequence,
+    boolean isBackupCopy,
+    boolean isRestoreBlocked,
     boolean hasNewCommit,
     RaftRole role,
     LogPosition position,

@@ -15,9 +15,9 @@ import java.util.function.Function;
  */
 public final class PeerTable {
   static final long MAX_IDLE_INTERVAL_MILLIS = HeartbeatSender.INTERVAL_MILLIS + 10;
+  static final long LIVENESS_TIMEOUT_MILLIS = 2_000;
 
   private static final long MAX_STEP_MILLIS = MAX_IDLE_INTERVAL_MILLIS + 5;
-  private static final long LIVENESS_TIMEOUT_MILLIS = 2_000;
 
   private record Receipt(long clusterId, long incarnation, PeerReport report) {}
 

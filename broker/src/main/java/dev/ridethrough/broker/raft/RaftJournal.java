@@ -48,6 +48,7 @@ final class RaftJournal implements RaftStore {
   private ClusterIdentity identity = ClusterIdentity.NONE;
   private LogPosition storedPosition = LogPosition.EMPTY;
   private long sequence;
+  private long firstDurableSequence;
   private long firstChangedIndex = Long.MAX_VALUE;
   private long snapshotIndex;
   private long writeMillis;
@@ -95,6 +96,11 @@ final class RaftJournal implements RaftStore {
   void setIdentity(ClusterIdentity latest) {
     isChanged |= latest != identity && !latest.equals(identity);
     identity = latest;
+  }
+
+  /** Returns the sequence of the first frame that this journal has synced, or 0. */
+  long getFirstDurableSequence() {
+    return firstDurableSequence;
   }
 
   int getDurableTerm() {
@@ -183,6 +189,7 @@ final class RaftJournal implements RaftStore {
           nowMillis + Math.min(MAX_VOTE_DELAY_MILLIS, 3 * (nowMillis - writeMillis));
     }
     currentFrameActions = null;
+    firstDurableSequence = lastFrame == null ? frame.sequence() : firstDurableSequence;
     lastFrame = frame;
     storedPosition = position;
     hasFailed = false;

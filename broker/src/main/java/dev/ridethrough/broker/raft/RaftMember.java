@@ -154,6 +154,10 @@ final class RaftMember implements io.microraft.transport.Transport {
     return journal.getDurableTerm();
   }
 
+  long getFirstDurableSequence() {
+    return journal.getFirstDurableSequence();
+  }
+
   boolean isJournalHealthy() {
     return journal.isHealthy();
   }
@@ -214,7 +218,8 @@ final class RaftMember implements io.microraft.transport.Transport {
     timer.resignLeadership(node);
   }
 
-  void checkTimers(long nowMillis) {
+  /** While {@code hasRival}, the member does not lead. See {@link RivalDetector}. */
+  void checkTimers(long nowMillis, boolean hasRival) {
     checkFailure();
     if (!fence.isAdmitted()) {
       return;
@@ -226,7 +231,11 @@ final class RaftMember implements io.microraft.transport.Transport {
     isRetransmitting = true;
     executor.runDueTimer(nowMillis);
     isRetransmitting = false;
-    timer.checkTimeouts(node, () -> journal.isDurable() && !isAwaitingVotes() && isEligible());
+    if (hasRival && state.role() == RaftRole.LEADER) {
+      resignLeadership();
+    }
+    timer.checkTimeouts(
+        node, () -> !hasRival && journal.isDurable() && !isAwaitingVotes() && isEligible());
     if (state.role() == RaftRole.LEADER && nowMillis >= broadcastMillis) {
       broadcastMillis = nowMillis + COMMIT_BROADCAST_INTERVAL_MILLIS;
       node.broadcastAppendEntriesRequest();

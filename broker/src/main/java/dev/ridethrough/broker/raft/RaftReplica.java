@@ -33,15 +33,13 @@ public final class RaftReplica {
    * @param bootstrapAddresses the first three are the voters of a new cluster
    * @param witness a directory in volatile memory; see {@link WitnessRecord}
    * @param trustsDisk lets a member start without the reports that {@link RecoveryFence} requires
-   * @param keepsWitnessFile see {@link PeerReport#keepsWitnessFile}
    */
   public record Config(
       String address,
       List<String> bootstrapAddresses,
       DiskQueue disk,
       @Nullable Disk witness,
-      boolean trustsDisk,
-      boolean keepsWitnessFile) {}
+      boolean trustsDisk) {}
 
   /** Lets the application exchange its own data in the reports. */
   public interface Attachments {
@@ -53,6 +51,7 @@ public final class RaftReplica {
   private final Config config;
   private final RaftMember.Context context;
   private final PeerTable peers = new PeerTable();
+  private final RivalDetector rivals = new RivalDetector(peers);
   private final IdentityTracker identity;
   private final HistoryComparison histories;
   private final Attachments attachments;
@@ -71,6 +70,10 @@ public final class RaftReplica {
   private int restoredTerm;
   private long restoredIndex;
   private long restoredSequence;
+
+  /** The end of the restored log, if the disk is a marked copy. */
+  private @Nullable LogPosition backupPosition;
+
   private long reportSequence;
   private long discoveryMillis = Long.MIN_VALUE;
   private boolean wasLeader;
@@ -101,7 +104,7 @@ public final class RaftReplica {
             config.address(), clock, random, peers, link, config.disk(), files, identity, state);
     reports = new ReportSender(config.address(), peers, link);
     emptySnapshot = state.encodeSnapshot();
-    PeerHandler handler = new PeerHandler(this, config, context, histories, reports, attachments);
+    PeerHandler handler = new PeerHandler(this, config, context, histories, rivals, reports, attachments);
     transport.setHandler(Transport.Channel.RAFT, handler);
     transport.setHandler(Transport.Channel.RAFT_SNAPSHOT, handler::handleMessage);
     config
@@ -126,6 +129,7 @@ public final class RaftReplica {
       restoredSequence = restored.sequence();
       member = restored.hasEmptyLog() ? null : new RaftMember(context, fence, restored);
       restoredIndex = getLastIndex();
+      backupPosition = recovery.hasBackupMarker() && member != null ? getPosition() : null;
       if (member != null
           && fence.isCurrent()
           && new UncommittedTerms(member.getState(), context.state()).lacksTermIds()) {
@@ -158,7 +162,7 @@ public final class RaftReplica {
       member.forfeitVotes(admission.term());
     }
     if (member != null) {
-      member.checkTimers(nowMillis);
+      member.checkTimers(nowMillis, rivals.hasRival(hasNewCommit()));
     }
     if (nowMillis >= discoveryMillis || !hasKnownLeader || identity.isOutdated(getMembers())) {
       findConfirmedLeaderAddress().ifPresent(this::updateIdentity);
@@ -243,8 +247,9 @@ public final class RaftReplica {
         getTerm(),
         member == null ? 0 : member.getDurableTerm(),
         member != null && hasNewCommit() ? member.getDurableTerm() : restoredTerm,
-        restoredSequence,
-        config.keepsWitnessFile(),
+        member != null && hasNewCommit() ? member.getFirstDurableSequence() : restoredSequence,
+        isBackupCopy(),
+        recoveryFence.isRestoreBlocked(),
         hasNewCommit(),
         member == null ? RaftRole.LEARNER : member.getState().role(),
         member == null ? LogPosition.EMPTY : member.getReportedPosition(),
@@ -261,6 +266,10 @@ public final class RaftReplica {
         recoveryFence.isAdmitted()
             ? List.of()
             : peers.listLongerLogs(getPosition(), getEffectiveMembers()));
+  }
+
+  private boolean isBackupCopy() {
+    return getPosition().equals(backupPosition) && !hasNewCommit();
   }
 
   private LogPosition getPosition() {
@@ -354,7 +363,10 @@ public final class RaftReplica {
     if (leader != null) {
       return Optional.of(MemberEndpoint.getAddress(leader));
     }
-    return peers.findReportedLeader(getTerm());
+    // A leader of the discarded log would make this broker delete the restored one.
+    return isBackupCopy() && fence != null && !fence.isAdmitted()
+        ? Optional.empty()
+        : peers.findReportedLeader(getTerm());
   }
 
   /** Until its first new commit, a restored leader's history also matches a discarded disk's. */
@@ -418,6 +430,7 @@ public final class RaftReplica {
   void discardLog(PeerReport.DiskState diskState) {
     restoredTerm = getTerm();
     restoredIndex = 0;
+    restoredSequence = 0;
     member = null;
     fence = new RecoveryFence(config, peers, diskState);
     context.state().restoreSnapshot(emptySnapshot);

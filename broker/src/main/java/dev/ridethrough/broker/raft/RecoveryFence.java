@@ -71,6 +71,7 @@ final class RecoveryFence {
   private boolean skipsVoters;
   private PeerReport.DiskState diskState;
   private boolean isAdmitted;
+  private boolean isRestoreBlocked;
   private String loggedReason = "";
 
   RecoveryFence(RaftReplica.Config config, PeerTable peers, PeerReport.DiskState diskState) {
@@ -93,6 +94,11 @@ final class RecoveryFence {
   /** Returns whether the member may exchange Raft messages and write its journal. */
   boolean isAdmitted() {
     return isAdmitted;
+  }
+
+  /** Returns whether the member waits because of {@link DiskInspection#listMissedDisks}. */
+  boolean isRestoreBlocked() {
+    return isRestoreBlocked;
   }
 
   /** Throws if this broker would act as a cluster of one after the loss of its disk. */
@@ -127,6 +133,12 @@ final class RecoveryFence {
     silentAddresses.addAll(best.committedMembers().learners());
     silentAddresses.addAll(best.effectiveMembers().learners());
     ownReport = own;
+    List<String> missedAddresses = inspectDisks().listMissedDisks(address);
+    isRestoreBlocked = !missedAddresses.isEmpty();
+    if (isRestoreBlocked) {
+      logWait("Waiting", DiskInspection.describeMissedDisks(missedAddresses));
+      return null;
+    }
     Map<String, PeerReport> reports = new TreeMap<>(Map.of(address, own));
     silentAddresses.forEach(
         member -> peers.findReport(member).ifPresent(report -> reports.put(member, report)));
@@ -286,21 +298,21 @@ final class RecoveryFence {
   }
 
   /**
-   * Returns whether the first report from {@code peerAddress} shows that too many voters' disks are
+   * Returns whether the first report from {@code peerAddress} shows that a restore has missed it, or that too many voters' disks are
    * old, and has come after the admission that it would have prevented.
    */
   boolean contradictsAdmission(String peerAddress, PeerReport report) {
-    if (!isAdmitted
-        || ownReport == null
-        || trustsDisk
-        || peers.findReport(peerAddress).isPresent()) {
+    if (!isAdmitted || ownReport == null || peers.findReport(peerAddress).isPresent()) {
       return false;
     }
     DiskInspection disks = inspectDisks();
     disks.reports().put(peerAddress, report);
+    if (disks.listMissedDisks(address).contains(peerAddress)) {
+      return true;
+    }
     List<String> reportedVoters =
         report.effectiveMembers().voters().stream().filter(disks.reports()::containsKey).toList();
-    return disks.listVoters(reportedVoters, PeerReport.DiskState.DAMAGED).size()
+    return !trustsDisk && disks.listVoters(reportedVoters, PeerReport.DiskState.DAMAGED).size()
         > report.effectiveMembers().voters().size() / 2;
   }
 

@@ -38,7 +38,6 @@ final class OrderedCluster {
     SimulatedDisk memory;
     SimulatedProcess<OrderedServer> process;
     boolean trustsDisk;
-    boolean hasWitnessFile;
 
     /** Replaces the cluster's bootstrap addresses for this machine. */
     Optional<List<String>> bootstrapAddresses = Optional.empty();
@@ -167,7 +166,6 @@ final class OrderedCluster {
                         getRack(machine.id),
                         machine.bootstrapAddresses.orElse(bootstrapAddresses),
                         machine.trustsDisk,
-                        machine.hasWitnessFile,
                         faultTolerance),
                     continueClock(machine, (SimulatedClock) environment.clock()),
                     environment.random(),
@@ -183,7 +181,6 @@ final class OrderedCluster {
                                 StoreIntegrity.CURRENT,
                                 true))));
     owner.add(machine.process);
-    machine.hasWitnessFile = true;
   }
 
   private static SimulatedClock continueClock(Machine machine, SimulatedClock clock) {

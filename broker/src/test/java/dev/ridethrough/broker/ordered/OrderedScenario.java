@@ -68,7 +68,6 @@ abstract class OrderedScenario {
   void restartOnDisk(Machine machine, SimulatedDisk disk) {
     cluster.cutPower(machine);
     machine.disk = disk;
-    machine.hasWitnessFile = false;
     cluster.startBroker(machine);
   }
 }

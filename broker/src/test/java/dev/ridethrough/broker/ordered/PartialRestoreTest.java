@@ -7,6 +7,9 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
 import dev.ridethrough.broker.ordered.OrderedCluster.Machine;
 import dev.ridethrough.broker.raft.PeerReport.DiskState;
 import dev.ridethrough.simulator.SimulatedDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,10 +19,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A restore misses one broker, whose discarded disk keeps its witness. */
+/** A restore misses brokers, which start on their discarded disks. */
 class PartialRestoreTest extends OrderedScenario {
+  private static final String MARKER_FILE_NAME = "backup-marker";
+
   private List<SimulatedDisk> backups;
 
   @ParameterizedTest
@@ -127,21 +131,89 @@ class PartialRestoreTest extends OrderedScenario {
     order.add(order.size() - 1, cluster.getLeader());
     Map<Machine, SimulatedDisk> copies = copyDisksInTurn(order);
     cluster.machines.forEach(cluster::cutPower);
-    copies.forEach(this::restartOnDisk);
+    copies.forEach(this::restoreMarkedCopy);
     cluster.waitUntilHealthy();
     cluster.readHistory(history);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without its witness file, a missed disk equals the last copy of another backup",
-      withExceptions = AssertionError.class)
   void discardedDiskWithoutItsWitnessFileDoesNotUndoARestoreFromSuccessiveCopies() {
     Map<Machine, SimulatedDisk> copies = copyDisksInTurnAndContinue();
     Map<Machine, SimulatedDisk> disks = new LinkedHashMap<>(copies);
     disks.put(getMachine(2), getMachine(2).disk);
     disks.forEach(this::restartOnDisk);
-    assertRestoreWaitsUntil(() -> copies.forEach(this::restartOnDisk));
+    assertRestoreWaitsUntil(() -> copies.forEach(this::restoreMarkedCopy));
+  }
+
+  /** The restart of a follower begins no term, and no restart follows the last copy. */
+  @ParameterizedTest
+  @CsvSource({"0,false", "0,true", "1,false", "1,true", "2,false", "2,true"})
+  void discardedDiskInTheTermOfTheLastCopyDoesNotUndoARestore(int missedIndex, boolean marksCopies) {
+    startCluster(1, 3);
+    List<Machine> order = new ArrayList<>(List.of(cluster.getLeader()));
+    order.addAll(cluster.listFollowers());
+    Map<Machine, SimulatedDisk> copies = copyDisksInTurn(order);
+    createTopic("discarded");
+    stopBrokers();
+    Machine missed = order.get(missedIndex);
+    order.stream()
+        .filter(machine -> machine != missed)
+        .forEach(
+            machine ->
+                restartOnDisk(
+                    machine, marksCopies ? markCopy(copies.get(machine)) : copies.get(machine)));
+    restartOnDisk(missed, missed.disk);
+    assertRestoreWaitsUntil(() -> copies.forEach(this::restoreMarkedCopy));
+  }
+
+  /** A negative {@code leadMillis} starts the restored brokers first. */
+  @ParameterizedTest
+  @CsvSource({"1,0,false", "2,0,true", "3,8000,false", "4,-8000,false", "5,-8000,true"})
+  void brokersThatReplacedAllVotersDoNotUndoTheRestore(long seed, long leadMillis, boolean reboots) {
+    backUpCluster(seed, 3);
+    List<Machine> restored = List.copyOf(cluster.machines);
+    List<Machine> added = restored.stream().map(this::replaceVoter).toList();
+    createTopic("discarded");
+    stopBrokers();
+    if (reboots) {
+      added.forEach(cluster::cutPower);
+    }
+    cluster.setBootstrapCount(6);
+    if (leadMillis >= 0) {
+      added.forEach(cluster::startBroker);
+      cluster.scheduler.runFor(leadMillis);
+    }
+    for (int index = 0; index < restored.size(); index++) {
+      restoreMarkedCopy(restored.get(index), backups.get(index));
+      cluster.scheduler.runFor(Math.abs(leadMillis));
+    }
+    added.forEach(cluster::startBroker);
+    cluster.scheduler.runFor(1_000);
+
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> added.stream().anyMatch(machine -> machine.getStatus().isLeader()), 15_000))
+        .as("the discarded log has a leader")
+        .isFalse();
+    added.forEach(cluster::cutPower);
+    restored.forEach(cluster::cutPower);
+    restored.forEach(cluster::startBroker);
+    cluster.getLeader();
+    startWriter();
+    assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).containsExactly("ledger");
+    cluster.readHistory(history);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void markedCopyReplacesOneLostDisk(int voterCount) throws IOException {
+    backUpCluster(1, voterCount);
+    createTopic("later");
+    restoreMarkedCopy(getMachine(0), backups.getFirst());
+    cluster.waitUntilHealthy();
+    cluster.scheduler.runFor(1_000);
+    assertThat(getMachine(0).disk.listFiles()).doesNotContain(MARKER_FILE_NAME);
+    assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).contains("later");
   }
 
   @ParameterizedTest
@@ -156,7 +228,7 @@ class PartialRestoreTest extends OrderedScenario {
       cluster.cutPower(missed);
     }
     cluster.startBroker(missed);
-    assertRestoreWaitsUntil(() -> copies.forEach(this::restartOnDisk));
+    assertRestoreWaitsUntil(() -> copies.forEach(this::restoreMarkedCopy));
   }
 
   /** Leaves all brokers stopped. */
@@ -186,13 +258,32 @@ class PartialRestoreTest extends OrderedScenario {
 
   /** Returns the new voter, and leaves all brokers stopped. */
   private Machine replaceFirstVoter() {
-    Machine added = cluster.addBroker();
-    cluster.waitUntilHealthy();
-    setState(getMachine(0), BrokerState.DRAINING);
-    cluster.waitUntil("a drain", () -> getClient().getMetadata().isDrained("broker0"));
+    Machine added = replaceVoter(getMachine(0));
     createTopic("discarded");
     stopBrokers();
     return added;
+  }
+
+  private Machine replaceVoter(Machine voter) {
+    Machine added = cluster.addBroker();
+    cluster.waitUntilHealthy();
+    setState(voter, BrokerState.DRAINING);
+    cluster.waitUntil("a drain", () -> getClient().getMetadata().isDrained(voter.id));
+    return added;
+  }
+
+  private void restoreMarkedCopy(Machine machine, SimulatedDisk copy) {
+    cluster.cutPower(machine);
+    restartOnDisk(machine, markCopy(copy));
+  }
+
+  private static SimulatedDisk markCopy(SimulatedDisk copy) {
+    try {
+      copy.writeAndSync(MARKER_FILE_NAME, 0, List.of(ByteBuffer.allocate(0)));
+      return copy;
+    } catch (IOException cause) {
+      throw new UncheckedIOException(cause);
+    }
   }
 
   private void backUpCluster(long seed, int voterCount) {

@@ -89,11 +89,10 @@ public final class BrokerServer {
 
   /** Returns once the HTTP server is listening. The broker then runs until the process exits. */
   public void startServer(SenderFilter senderFilter) throws IOException {
-    boolean keepsWitnessFile = Files.exists(files.witnessFile());
     Path witness = WitnessDirectory.openDirectory(files.witnessFile(), transport.getAddress());
     OrderedServer orderedServer =
         createOrderedServer(
-            new LoopTransport(transport, raftLoop, senderFilter), witness, keepsWitnessFile);
+            new LoopTransport(transport, raftLoop, senderFilter), witness);
     StoreServer store =
         createStore(new LoopTransport(transport, storeLoop, senderFilter), orderedServer, witness);
     raftLoop.startAgent(orderedServer);
@@ -129,7 +128,7 @@ public final class BrokerServer {
   }
 
   private OrderedServer createOrderedServer(
-      Transport raftTransport, @Nullable Path witness, boolean keepsWitnessFile)
+      Transport raftTransport, @Nullable Path witness)
       throws IOException {
     Disk disk = new FileDisk(BrokerFiles.getOrderedDirectory(files.dataDirectory()));
     return new OrderedServer(
@@ -139,7 +138,6 @@ public final class BrokerServer {
             config.rack(),
             BrokerPorts.listTransportAddresses(config.bootstrapServers()),
             files.trustsDisk(),
-            keepsWitnessFile,
             faultTolerance),
         new SystemClock(),
         createRandom(),

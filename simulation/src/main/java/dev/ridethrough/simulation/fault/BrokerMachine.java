@@ -170,7 +170,6 @@ final class BrokerMachine {
                 rack,
                 bootstrapAddresses,
                 false,
-                false,
                 faultTolerance),
             node.clock(),
             node.random(),

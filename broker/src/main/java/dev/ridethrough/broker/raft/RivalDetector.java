@@ -1,0 +1,63 @@
+package dev.ridethrough.broker.raft;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects a <em>rival</em>: a majority of voters that continue, or wait to continue, another
+ * history of this cluster. That takes a restore which has missed enough brokers for a quorum of
+ * their own. Both groups have the cluster's ID, so a client could write to either.
+ */
+final class RivalDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RivalDetector.class);
+
+  private record Receipt(PeerReport report, long activeMillis) {}
+
+  private final PeerTable peers;
+  private final Map<String, Receipt> receipts = new TreeMap<>();
+  private List<String> loggedVoters = List.of();
+
+  RivalDetector(PeerTable peers) {
+    this.peers = peers;
+  }
+
+  void recordReport(String address, PeerReport report, boolean hasDiverged) {
+    if ((hasDiverged || report.isRestoreBlocked()) && !report.mayBeCopy()) {
+      receipts.put(address, new Receipt(report, peers.getActiveMillis()));
+    } else {
+      receipts.remove(address);
+    }
+  }
+
+  /**
+   * Returns whether this broker must not lead. Of two diverged groups, one that has committed since
+   * its start continues if the other has not.
+   */
+  boolean hasRival(boolean hasNewCommit) {
+    if (receipts.isEmpty()) {
+      return false;
+    }
+    long expiryMillis = peers.getActiveMillis() - PeerTable.LIVENESS_TIMEOUT_MILLIS;
+    receipts.values().removeIf(receipt -> receipt.activeMillis <= expiryMillis);
+    List<String> rivalVoters =
+        receipts.values().stream()
+            .map(Receipt::report)
+            .filter(report -> report.isRestoreBlocked() || report.hasNewCommit() || !hasNewCommit)
+            .map(report -> report.effectiveMembers().voters())
+            .filter(
+                voters -> voters.stream().filter(receipts::containsKey).count() > voters.size() / 2)
+            .findFirst()
+            .orElse(List.of());
+    if (!rivalVoters.isEmpty() && !rivalVoters.equals(loggedVoters)) {
+      LOGGER.warn(
+          "Waiting: the voters {} hold another history of this cluster, as after a restore. Stop"
+              + " the brokers that the restore has missed, and delete their data directories",
+          rivalVoters);
+    }
+    loggedVoters = rivalVoters;
+    return !rivalVoters.isEmpty();
+  }
+}
