@@ -1,11 +1,8 @@
 package dev.ridethrough.migration;
 
 import dev.ridethrough.core.control.ClusterState;
-import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.NodeState;
-import dev.ridethrough.core.follower.SnapshotAssembler.Snapshot;
-import dev.ridethrough.core.follower.SnapshotFragment;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -16,7 +13,6 @@ import dev.ridethrough.runtime.kafka.EndpointSettings;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,21 +40,8 @@ final class ImportPlanner {
           "this Kafka has no topic=%s, so it holds no log".formatted(Topics.CONTROL.topic()));
     }
 
-    // A trim that Kafka lost in a crash may have exposed unreplicated records before the snapshot.
-    Snapshot snapshot = findNewestSnapshot(controlRanges.getFirst());
-    Range control =
-        controlRanges.getFirst().withStartOffset(snapshot == null ? 0 : snapshot.baseOffset());
-    ClusterState cluster =
-        snapshot == null ? new ClusterState() : ClusterState.decodeSnapshot(snapshot.bytes());
-    source.readRecords(
-        control,
-        records ->
-            records.forEach(
-                record ->
-                    cluster.applyRecord(
-                        ControlRecord.decodeRecord(record.value()),
-                        record.offset(),
-                        record.timestampMillis())));
+    ControlScan control = ControlScan.scanTopic(source, controlRanges.getFirst());
+    ClusterState cluster = control.cluster();
 
     List<String> gatewayAddresses =
         cluster.listNodes().stream()
@@ -68,7 +51,7 @@ final class ImportPlanner {
             .toList();
     gatewayCheck.accept(gatewayAddresses);
 
-    List<Range> orderedRanges = new ArrayList<>(List.of(control));
+    List<Range> orderedRanges = new ArrayList<>(List.of(control.range()));
     List<Range> inputRanges = new ArrayList<>();
     for (JobState job : cluster.listJobs()) {
       checkEndpoint(job, job.getPlan().source().kafka());
@@ -87,19 +70,6 @@ final class ImportPlanner {
     }
 
     return new ImportPlan(orderedRanges, inputRanges, gatewayAddresses);
-  }
-
-  private @Nullable Snapshot findNewestSnapshot(Range control) {
-    AtomicReference<@Nullable Snapshot> newest = new AtomicReference<>();
-    SnapshotScan.scanSnapshots(source, control, ImportPlanner::decodeFragment, newest::set);
-    return newest.get();
-  }
-
-  private static @Nullable SnapshotFragment decodeFragment(byte[] value) {
-    return ControlRecord.decodeRecord(value) instanceof ControlRecord.SnapshotChunk chunk
-        ? new SnapshotFragment(
-            chunk.baseOffset(), chunk.snapshotId(), chunk.index(), chunk.count(), chunk.content())
-        : null;
   }
 
   /** Without servers, a source or sink has used the Kafka of the log until now. */

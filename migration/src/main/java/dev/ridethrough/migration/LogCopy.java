@@ -2,11 +2,13 @@ package dev.ridethrough.migration;
 
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.migration.CopyPlan.Piece;
 import dev.ridethrough.migration.KafkaDirectory.Inventory;
 import dev.ridethrough.migration.PeerCalls.Reply;
 import dev.ridethrough.migration.PeerCalls.Request;
+import dev.ridethrough.migration.PlannedLog.PieceReader;
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.node.NodeConfig;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -79,7 +82,7 @@ final class LogCopy {
         BrokerPorts.getMigrationEndpoint(broker.advertise()).port());
   }
 
-  private static List<CopyPlan> planCopies(List<String> addresses, PeerCalls peers) {
+  private List<CopyPlan> planCopies(List<String> addresses) {
     List<Inventory> inventories =
         addresses.stream()
             .map(
@@ -87,13 +90,13 @@ final class LogCopy {
                     Objects.requireNonNull(
                         callBroker(peers, address, Request.INVENTORY).inventory()))
             .toList();
-    return planCopies(inventories);
+    return planCopies(inventories, this::fetchRecords);
   }
 
   /**
-   * Throws {@link ConfigurationException} unless the disks hold every acknowledged ordered record.
+   * Throws {@link ConfigurationException} unless the disks hold every acknowledged ordered record. A broker that was down when a job was cancelled still has its topics, which are omitted if they are damaged.
    */
-  static List<CopyPlan> planCopies(List<Inventory> inventories) {
+  static List<CopyPlan> planCopies(List<Inventory> inventories, PieceReader reader) {
     int brokerCount = inventories.stream().mapToInt(Inventory::brokerCount).max().orElse(0);
     if (brokerCount > inventories.size()) {
       throw new ConfigurationException(
@@ -110,28 +113,58 @@ final class LogCopy {
         inventories.stream()
             .filter(inventory -> !inventory.hasKafkaLog() && inventory.replicas().isEmpty())
             .count();
-    List<CopyPlan> plans =
+    Map<LogPartition, List<Replica>> replicasByPartition =
         inventories.stream()
             .flatMap(inventory -> inventory.replicas().stream())
-            .collect(Collectors.groupingBy(Replica::partition))
-            .values()
-            .stream()
-            .map(LogCopy::requireOneTopicId)
-            .map(replicas -> CopyPlan.planCopy(requireIntactTail(replicas, lostDiskCount)))
-            .toList();
-    for (CopyPlan plan : plans) {
-      OptionalLong lostOffset = plan.findLostOffset();
-      if (lostOffset.isPresent() && !TargetLog.isInput(plan.partition())) {
-        throw new ConfigurationException(
-            "offset=%d of %s is corrupt or missing on every broker; restore one replica from a backup"
-                .formatted(lostOffset.getAsLong(), KafkaDirectory.formatName(plan.partition())));
-      }
-    }
+            .collect(Collectors.groupingBy(Replica::partition));
+    replicasByPartition.values().forEach(LogCopy::requireOneTopicId);
+    List<CopyPlan> plans = new ArrayList<>();
+    Map<UUID, ConfigurationException> failuresByJob = new TreeMap<>();
+    replicasByPartition.forEach(
+        (partition, replicas) -> {
+          try {
+            plans.add(planPartition(replicas, lostDiskCount));
+          } catch (ConfigurationException cause) {
+            failuresByJob.putIfAbsent(
+                Topics.findJobId(partition.topic()).orElseThrow(() -> cause), cause);
+          }
+        });
+    failuresByJob.forEach(
+        (jobId, cause) -> {
+          if (!isCancelled(jobId, plans, reader)) {
+            throw cause;
+          }
+          LOGGER.warn("Omitting the damaged topics of the cancelled job with id={}", jobId);
+          plans.removeIf(
+              plan -> Topics.findJobId(plan.partition().topic()).filter(jobId::equals).isPresent());
+        });
     return plans;
   }
 
+  private static CopyPlan planPartition(List<Replica> replicas, long lostDiskCount) {
+    CopyPlan plan = CopyPlan.planCopy(requireIntactTail(replicas, lostDiskCount));
+    OptionalLong lostOffset = plan.findLostOffset();
+    if (lostOffset.isPresent() && !TargetLog.isInput(plan.partition())) {
+      throw new ConfigurationException(
+          "offset=%d of %s is corrupt or missing on every broker; restore one replica from a backup"
+              .formatted(lostOffset.getAsLong(), KafkaDirectory.formatName(plan.partition())));
+    }
+    return plan;
+  }
+
+  /** Returns false if the control topic is missing or empty, which shows nothing. */
+  private static boolean isCancelled(UUID jobId, List<CopyPlan> plans, PieceReader reader) {
+    return plans.stream()
+        .map(plan -> new PlannedLog(plan, reader))
+        .flatMap(
+            log ->
+                log.listRanges(Topics.CONTROL.topic()).stream()
+                    .map(range -> ControlScan.scanTopic(log, range).cluster()))
+        .anyMatch(cluster -> cluster.listJobs().stream().noneMatch(job -> job.getId().equals(jobId)));
+  }
+
   /** Clusters at the same addresses had the same cluster ID, but not the same topic IDs. */
-  private static List<Replica> requireOneTopicId(List<Replica> replicas) {
+  private static void requireOneTopicId(List<Replica> replicas) {
     SortedMap<String, List<String>> addressesById = new TreeMap<>();
     for (Replica replica : replicas) {
       if (replica.topicId() != null) {
@@ -147,7 +180,6 @@ final class LogCopy {
               .formatted(
                   KafkaDirectory.formatName(replicas.getFirst().partition()), addressesById));
     }
-    return replicas;
   }
 
   /** Random IDs differ in most characters, and a corrupt copy of one in few. */
@@ -179,7 +211,7 @@ final class LogCopy {
   private void copyUntilComplete(List<String> addresses) throws InterruptedException {
     while (true) {
       try {
-        copyPartitions(planCopies(addresses, peers));
+        copyPartitions(planCopies(addresses));
         return;
       } catch (StalePlanException cause) {
         LOGGER.warn("Planning the copy again: {}", cause.getMessage());

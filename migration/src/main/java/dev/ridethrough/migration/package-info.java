@@ -27,8 +27,7 @@
  *   <li>The only broker has no partition at all: It refuses to start. Restore them, or move {@code
  *       log/} elsewhere to start without jobs.
  *   <li>A broker has been down since before a job was cancelled, and its replica of that job is
- *       corrupt or truncated: The upgrade is refused as in the row above. Accept the loss, which is
- *       only that job's.
+ *       corrupt or truncated: That job's topics are not copied.
  *   <li>Two disks are lost, or a record is corrupt on all: The first broker exits and names the
  *       cause. If the record is input, the upgrade goes on, and the job's open windows are {@code
  *       unavailable}.

@@ -3,6 +3,7 @@ package dev.ridethrough.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.ByteArrayOutputStream;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log is written as the leader epoch of each offset, with one batch for each. */
 class CopyPlanTest {
@@ -254,23 +255,43 @@ class CopyPlanTest {
     assertThatThrownBy(this::planLog).hasMessageEndingWith("then restart those brokers");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the upgrade does not know which jobs are cancelled",
-      withExceptions = ConfigurationException.class)
-  void toleratesACorruptReplicaOfACancelledJobOnOneBroker() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"records.txt", "snapshots.txt"})
+  void toleratesACorruptReplicaOfACancelledJobOnOneBroker(String sampleName) throws IOException {
+    SampleLog sample = new SampleLog("stored-formats/v1/" + sampleName);
+
+    assertThat(planWithCorruptInput(sample, new UUID(0, 1)))
+        .extracting(CopyPlan::partition)
+        .containsExactly(Topics.CONTROL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"records.txt", "snapshots.txt"})
+  void refusesACorruptOnlyReplicaOfARunningJob(String sampleName) throws IOException {
+    SampleLog sample = new SampleLog("stored-formats/v1/" + sampleName);
+
+    assertThatThrownBy(() -> planWithCorruptInput(sample, sample.getJobId()))
+        .hasMessageContainingAll("the log is corrupt from", sample.getJobId().toString());
+  }
+
+  /** The control topic has the records of {@code sample}. */
+  private List<CopyPlan> planWithCorruptInput(SampleLog sample, UUID jobId) throws IOException {
     writeLogs("00", "00", "00");
     flipBit(getSegment(2), 2 * BATCH_BYTES * Byte.SIZE - 1);
     Path controlDirectory = getSegment(2).getParent();
     Files.move(
         controlDirectory,
-        controlDirectory.resolveSibling(
-            KafkaDirectory.formatName(Topics.getInput(new UUID(0, 1), 0))));
-    writeLogs("00", "00", "00");
-
-    assertThat(LogCopy.planCopies(scanInventories()))
-        .extracting(CopyPlan::partition)
-        .contains(Topics.CONTROL);
+        controlDirectory.resolveSibling(KafkaDirectory.formatName(Topics.getInput(jobId, 0))));
+    List<LogRecord> records = sample.getRecords(Topics.CONTROL);
+    String controlLog = "0".repeat((int) records.getLast().offset() + 1);
+    writeLogs(controlLog, controlLog, controlLog);
+    return LogCopy.planCopies(
+        scanInventories(),
+        (_, piece) ->
+            records.stream()
+                .filter(record -> record.offset() >= piece.startOffset())
+                .filter(record -> record.offset() < piece.endOffset())
+                .toList());
   }
 
   @Test
@@ -344,7 +365,7 @@ class CopyPlanTest {
   }
 
   private String planLog() throws IOException {
-    return LogCopy.planCopies(scanInventories()).getFirst().pieces().stream()
+    return LogCopy.planCopies(scanInventories(), (_, _) -> List.of()).getFirst().pieces().stream()
         .map(
             piece ->
                 Integer.toString(piece.extent().leaderEpoch())

@@ -27,6 +27,7 @@ record BrokerReport(
    *
    * @param id is random
    * @param hasNewDisk whether it started on an empty disk, and no leader has accepted it since
+   * @param journalFailureMillis for how long its journal has not been healthy
    * @param isReady see {@link OrderedServer.ServerStatus}
    * @param requestedFaultTolerance see {@link OrderedServer.Config}
    * @param acceptedIds from the leader: the registered processes to which no vote is due to move
@@ -40,6 +41,7 @@ record BrokerReport(
       long id,
       boolean hasNewDisk,
       boolean isJournalHealthy,
+      long journalFailureMillis,
       boolean isReady,
       StoreSummary store,
       int requestedFaultTolerance,

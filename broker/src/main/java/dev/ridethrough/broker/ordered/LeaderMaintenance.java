@@ -26,7 +26,7 @@ final class LeaderMaintenance {
   private static final long INTERVAL_MILLIS = 100;
   private static final long EPOCH_MILLIS = 30_000;
 
-  /** A broker from which no other has heard for this long is replaced. A reboot takes less. */
+  /** A broker from which no other has heard for this long is replaced, and so is a voter whose journal has failed for as long. A reboot takes less. */
   private static final long ABSENCE_TIMEOUT_MILLIS = 120_000;
 
   /** Brokers report to each voter every 100 ms. A wrong suspicion at most moves partitions. */
@@ -241,6 +241,11 @@ final class LeaderMaintenance {
         address ->
             Objects.requireNonNull(reports.get(address)).process().store().confirmedFaultTolerance()
                 == 0);
+    Set<String> failed = new HashSet<>(reports.keySet());
+    failed.removeIf(
+        address ->
+            Objects.requireNonNull(reports.get(address)).process().journalFailureMillis()
+                < ABSENCE_TIMEOUT_MILLIS);
     return new VoterPlanner(
         members,
         context.state().getMetadata().faultTolerance().getReplicaCount(),
@@ -248,6 +253,7 @@ final class LeaderMaintenance {
         context.state().listAbsentAddresses(),
         reports.keySet(),
         writable,
+        failed,
         current,
         complete,
         redundant);

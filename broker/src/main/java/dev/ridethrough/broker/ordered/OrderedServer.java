@@ -103,6 +103,10 @@ public final class OrderedServer implements Agent {
   private long stepMillis;
   private long staleUntilMillis = Long.MIN_VALUE;
   private long healthCheckMillis = Long.MIN_VALUE;
+
+  /** The active time at which the journal was last healthy. */
+  private long healthyJournalMillis;
+
   private boolean wasReady;
   private boolean hasLoggedMissingRacks;
   private boolean wasAccepted;
@@ -149,6 +153,9 @@ public final class OrderedServer implements Agent {
     }
     stepMillis = nowMillis;
     raft.checkTimers(nowMillis);
+    if (raft.isJournalHealthy()) {
+      healthyJournalMillis = raft.getPeers().getActiveMillis();
+    }
     confirmedClusterId = raft.hasKnownLeader() ? raft.getConfirmedClusterId() : 0;
     maintenance.runMaintenance();
     wasAccepted = wasAccepted || isAccepted();
@@ -347,6 +354,7 @@ public final class OrderedServer implements Agent {
             processId,
             raft.hasNewDisk() && !wasAccepted,
             raft.isJournalHealthy(),
+            raft.getPeers().getActiveMillis() - healthyJournalMillis,
             wasReady,
             storeSummary.get(),
             config.faultTolerance(),

@@ -22,20 +22,26 @@ record DiskInspection(Map<String, PeerReport> reports) {
   }
 
   /**
-   * Returns the unmarked disks with a longer log than the marked copy at {@code address}. There are
-   * none if those include most of its voters, since the copy is then one old disk of a cluster that
-   * has continued.
+   * Returns the unmarked disks with a longer log than the marked copy at {@code address}. If those
+   * include most of its voters, the copy is one old disk of a cluster that has continued, and the
+   * members of that cluster are omitted.
    */
   List<String> listMissedDisks(String address) {
     PeerReport copy = getReport(address);
-    if (!copy.isBackupCopy()) {
-      return List.of();
-    }
     List<String> newerAddresses =
-        listLongerLogs(copy).filter(other -> !getReport(other).isBackupCopy()).toList();
+        listLongerLogs(copy)
+            .filter(other -> copy.isBackupCopy() && !getReport(other).isBackupCopy())
+            .toList();
     List<String> voters = copy.effectiveMembers().voters();
-    return voters.stream().filter(newerAddresses::contains).count() > voters.size() / 2
-        ? List.of()
+    List<Members> continuedMembers =
+        voters.stream()
+            .filter(newerAddresses::contains)
+            .map(voter -> getReport(voter).effectiveMembers())
+            .toList();
+    return continuedMembers.size() > voters.size() / 2
+        ? newerAddresses.stream()
+            .filter(other -> continuedMembers.stream().noneMatch(each -> each.hasMember(other)))
+            .toList()
         : newerAddresses;
   }
 

@@ -4,7 +4,10 @@ import dev.ridethrough.core.node.Agent;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.CandidateState;
 import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.LeaderElectionTask;
+import io.microraft.impl.task.PreVoteTask;
 import io.microraft.model.message.PreVoteResponse;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -116,12 +119,27 @@ final class ElectionTimer {
         && peers.getActiveMillis() < tieBreakStartMillis + TIE_BREAK_MILLIS;
   }
 
-  /** Passes {@code grant} to the library, now or in a later {@link #checkTimeouts}. */
+  /** Counts {@code grant}, now or in a later {@link #checkTimeouts}. */
   void handleGrant(RaftNodeImpl node, PreVoteResponse grant) {
     if (PreVoteGrants.isRequired(node.state())) {
       grants.addGrant(node.state(), grant, peers.getActiveMillis());
     } else {
-      node.handle(grant);
+      countGrant(node, grant);
+    }
+  }
+
+  /** The library's handler would start the election outside the executor, like its pre-vote. */
+  private static void countGrant(RaftNodeImpl node, PreVoteResponse grant) {
+    RaftState state = node.state();
+    CandidateState preCandidate = state.preCandidateState();
+    if (state.role() == RaftRole.FOLLOWER
+        && grant.getTerm() >= state.term()
+        && preCandidate != null
+        && state.isVotingMember(grant.getSender())) {
+      preCandidate.grantVote(grant.getSender());
+      if (preCandidate.isMajorityGranted()) {
+        node.getExecutor().execute(new LeaderElectionTask(node, true));
+      }
     }
   }
 
@@ -174,7 +192,7 @@ final class ElectionTimer {
     List<PreVoteResponse> dueGrants = grants.takeDueGrants(nowMillis);
     if (!dueGrants.isEmpty()) {
       if (mayCampaign.getAsBoolean()) {
-        dueGrants.forEach(node::handle);
+        dueGrants.forEach(grant -> countGrant(node, grant));
       }
       return;
     }
@@ -225,7 +243,8 @@ final class ElectionTimer {
       node.toLeader();
     } else {
       grants.startPreVote(peers.getActiveMillis());
-      node.runPreVote();
+      // The library's runPreVote would bypass the executor, and only log an exception.
+      node.getExecutor().execute(new PreVoteTask(node, node.state().term()));
     }
   }
 }

@@ -92,8 +92,11 @@ final class HistoryComparison {
    *
    * @param areDisksCurrent whether both disks are known to be current, so that an expired term ID
    *     hides no difference
+   * @param restoredIndex the end of this broker's log at its start. A disk that a restore has
+   *     discarded matches up to there, so a first sample must reach beyond it once both logs do.
    */
-  boolean compareSample(String address, Sample sample, long commitIndex, boolean areDisksCurrent) {
+  boolean compareSample(
+      String address, Sample sample, long commitIndex, long restoredIndex, boolean areDisksCurrent) {
     commitIndexesByAddress.merge(address, sample.commitIndex, Math::max);
     lastIndexesByAddress.put(address, sample.lastIndex);
     CommittedEntry peerEntry = sample.atCommitIndex;
@@ -107,6 +110,11 @@ final class HistoryComparison {
       divergedAddresses.remove(address);
       matchingAddresses.add(address);
       return true;
+    }
+    if (peerEntry.index <= restoredIndex
+        && restoredIndex < Math.min(commitIndex, sample.commitIndex)
+        && !hasMatched(address)) {
+      return false;
     }
     long termId = getEntry(peerEntry.index).termId;
     boolean isExpired =

@@ -14,6 +14,9 @@ final class IdentityTracker {
   private long writeMillis = Long.MIN_VALUE;
   private boolean isStored;
 
+  /** Whether the discarded member could not write its journal, and no write has succeeded since. */
+  private boolean hasFailedDisk;
+
   IdentityTracker(ReplicatedState state) {
     this.state = state;
   }
@@ -59,13 +62,24 @@ final class IdentityTracker {
     return isStored || state.getClusterId() != 0;
   }
 
+  boolean hasFailedDisk() {
+    return hasFailedDisk;
+  }
+
+  /** Makes {@link #writeWithoutLog} probe the disk until it works again. */
+  void markFailedDisk() {
+    hasFailedDisk = true;
+    writeMillis = Long.MIN_VALUE;
+  }
+
   void handleSync(JournalFrame frame) {
+    hasFailedDisk = false;
     isStored |= frame.identity().clusterId() != 0;
   }
 
   /** Stores the identity for a broker without a {@link RaftMember}, unless it is stored. */
   void writeWithoutLog(RaftMember.Context context, int term, long nowMillis) {
-    if (isStored || identity.clusterId() == 0 || nowMillis < writeMillis) {
+    if ((isStored && !hasFailedDisk) || identity.clusterId() == 0 || nowMillis < writeMillis) {
       return;
     }
     writeMillis = Long.MAX_VALUE;

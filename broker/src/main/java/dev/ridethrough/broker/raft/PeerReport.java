@@ -13,7 +13,7 @@ import java.util.Optional;
  * @param diskSequence that of the journal's last frame at the start, and from {@code hasNewCommit}
  *     on that of the first frame that this process has synced
  * @param isBackupCopy whether the disk had {@link JournalFiles#BACKUP_MARKER_FILE_NAME} at the
- *     start, and the log is unchanged since
+ *     start, and the log has not grown since
  * @param isRestoreBlocked see {@link DiskInspection#listMissedDisks}
  * @param hasNewCommit whether it has committed an entry that its disk lacked at the start
  * @param position covers every entry that this broker has counted, or can count, as committed

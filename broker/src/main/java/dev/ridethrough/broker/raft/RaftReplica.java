@@ -269,7 +269,7 @@ public final class RaftReplica {
   }
 
   private boolean isBackupCopy() {
-    return getPosition().equals(backupPosition) && !hasNewCommit();
+    return backupPosition != null && !backupPosition.isBefore(getPosition()) && !hasNewCommit();
   }
 
   private LogPosition getPosition() {
@@ -327,7 +327,7 @@ public final class RaftReplica {
 
   /** Returns false while writes to the journal fail or hang. */
   public boolean isJournalHealthy() {
-    return member == null || member.isJournalHealthy();
+    return member == null ? !identity.hasFailedDisk() : member.isJournalHealthy();
   }
 
   /** Returns the index of the last entry, which may be uncommitted. */
@@ -376,6 +376,10 @@ public final class RaftReplica {
             leader ->
                 leader.equals(config.address())
                     || peers.findReport(leader).filter(PeerReport::hasNewCommit).isPresent());
+  }
+
+  long getRestoredIndex() {
+    return restoredIndex;
   }
 
   boolean hasNewCommit() {
@@ -431,6 +435,7 @@ public final class RaftReplica {
     restoredTerm = getTerm();
     restoredIndex = 0;
     restoredSequence = 0;
+    backupPosition = null;
     member = null;
     fence = new RecoveryFence(config, peers, diskState);
     context.state().restoreSnapshot(emptySnapshot);
@@ -447,6 +452,9 @@ public final class RaftReplica {
             && !leaderReport.committedMembers().hasMember(config.address())
             && !leaderReport.effectiveMembers().hasMember(config.address());
     if (isRetired && getLastIndex() > 0) {
+      if (!isJournalHealthy()) {
+        identity.markFailedDisk();
+      }
       discardLog(PeerReport.DiskState.EMPTY);
     }
     return isRetired;

@@ -6,6 +6,7 @@ import dev.ridethrough.broker.store.StoreMessage.AppendReply;
 import dev.ridethrough.broker.store.StoreMessage.Fetch;
 import dev.ridethrough.broker.store.StoreMessage.FetchReply;
 import dev.ridethrough.broker.store.StoreMessage.Inventory;
+import dev.ridethrough.broker.store.StoreMessage.RelayedInventory;
 import dev.ridethrough.broker.store.StoreMessage.Subscribe;
 import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
 import dev.ridethrough.broker.store.StoreMessage.UsageReply;
@@ -88,6 +89,7 @@ public final class BlockStore implements Agent {
   private final Scrubber scrubber;
   private final SegmentCleaner cleaner;
   private final SubscriptionTable subscriptions;
+  private final InventoryLink inventoryLink;
   private final PeerInventories inventories;
   private final ReplicaRepair repair;
   private final CatchUpMonitor catchUp;
@@ -121,8 +123,9 @@ public final class BlockStore implements Agent {
     scrubber = new Scrubber(maintenanceQueue, segments, writer, index);
     cleaner =
         new SegmentCleaner(clock, maintenanceQueue, segments, writer, index, positionMarkers, pool);
+    inventoryLink = new InventoryLink(outbox);
     inventories =
-        new PeerInventories(config.brokerId(), metadata, index, writer, outbox, coordinator);
+        new PeerInventories(config.brokerId(), metadata, index, writer, inventoryLink, coordinator);
     catchUp =
         new CatchUpMonitor(
             config.brokerId(), metadata, inventories, writer, index, coordinator, witness);
@@ -186,7 +189,7 @@ public final class BlockStore implements Agent {
     if (segments.isLoaded()) {
       trimPartitions(nowMillis);
       catchUp.updateIntegrity();
-      inventories.doWork(nowMillis, catchUp.getIntegrity());
+      inventories.doWork(nowMillis, catchUp.getIntegrity(), catchUp.isCaughtUp(nowMillis));
       redundancy.doWork();
       repair.doWork(inventories, nowMillis);
       scrubber.doWork(nowMillis);
@@ -245,16 +248,27 @@ public final class BlockStore implements Agent {
       case Subscribe request -> subscriptions.handleSubscribe(address, request, nowMillis);
       case Unsubscribe request -> subscriptions.removeSubscription(request.cursorId());
       case Inventory received -> {
-        Inventory inventory = verifyStoreId(address, received);
-        redundancy.handleInventory(inventory);
-        if (inventories.addInventory(address, inventory, nowMillis)) {
-          repair.requestRepair();
+        inventoryLink.recordContact(address, nowMillis);
+        handleInventory(address, verifyStoreId(address, received), nowMillis);
+      }
+      case RelayedInventory relayed -> {
+        Inventory inventory = verifyStoreId(relayed.peerAddress(), relayed.inventory());
+        if (inventoryLink.handleRelayed(address, relayed, nowMillis)
+            && !inventories.isRepeated(inventory, nowMillis)) {
+          handleInventory(address, inventory, nowMillis);
         }
       }
       case Fetch fetch -> repair.handleFetch(address, fetch);
       case FetchReply reply -> repair.handleReply(address, reply, nowMillis);
       case UsageRequest request -> reportUsage(address, request);
       default -> {}
+    }
+  }
+
+  private void handleInventory(String address, Inventory inventory, long nowMillis) {
+    redundancy.handleInventory(inventory);
+    if (inventories.addInventory(address, inventory, nowMillis)) {
+      repair.requestRepair();
     }
   }
 

@@ -9,6 +9,7 @@ import dev.ridethrough.broker.store.StoreMessage.Gap;
 import dev.ridethrough.broker.store.StoreMessage.Inventory;
 import dev.ridethrough.broker.store.StoreMessage.Offer;
 import dev.ridethrough.broker.store.StoreMessage.Push;
+import dev.ridethrough.broker.store.StoreMessage.RelayedInventory;
 import dev.ridethrough.broker.store.StoreMessage.Subscribe;
 import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
 import dev.ridethrough.broker.store.StoreMessage.UsageReply;
@@ -42,6 +43,7 @@ final class MessageCodec {
   private static final int FETCH_REPLY = 8;
   private static final int USAGE_REQUEST = 9;
   private static final int USAGE_REPLY = 10;
+  private static final int RELAYED_INVENTORY = 11;
 
   private final ByteWriter fields = new ByteWriter();
   private final List<Entry> entries = new ArrayList<>();
@@ -104,11 +106,11 @@ final class MessageCodec {
         fields.writeVarLong(push.startBytes());
         addEntries(push.entries());
       }
-      case Inventory inventory -> {
-        fields.writeByte(INVENTORY).writeString(inventory.storeId());
-        fields.writeVarLong(inventory.metadataVersion());
-        inventory.ids().writeTo(inventory.partition().writeTo(fields));
-        fields.writeByte(inventory.integrity().getCode());
+      case Inventory inventory -> writeInventory(fields.writeByte(INVENTORY), inventory);
+      case RelayedInventory relayed -> {
+        fields.writeByte(RELAYED_INVENTORY).writeString(relayed.peerAddress());
+        fields.writeBoolean(relayed.isForwarded()).writeBoolean(relayed.requestsRelay());
+        writeInventory(fields, relayed.inventory());
       }
       case Fetch fetch -> {
         fields.writeByte(FETCH).writeLong(fetch.requestId());
@@ -154,6 +156,21 @@ final class MessageCodec {
     fields.writeVarLong(entryBytes);
   }
 
+  private static void writeInventory(ByteWriter writer, Inventory inventory) {
+    writer.writeString(inventory.storeId()).writeVarLong(inventory.metadataVersion());
+    inventory.ids().writeTo(inventory.partition().writeTo(writer));
+    writer.writeByte(inventory.integrity().getCode());
+  }
+
+  private static Inventory readInventory(ByteReader reader) {
+    return new Inventory(
+        reader.readString(),
+        reader.readVarLong(),
+        PartitionKey.readFrom(reader),
+        EntryIds.readFrom(reader),
+        StoreIntegrity.decodeValue(reader.readByte()));
+  }
+
   private static StoreMessage readMessage(ByteReader reader, Supplier<List<Entry>> entries) {
     int type = reader.readByte();
     return switch (type) {
@@ -182,13 +199,10 @@ final class MessageCodec {
               EntryIds.readFrom(reader));
       case PUSH ->
           new Push(reader.readLong(), reader.readVarInt(), reader.readVarLong(), entries.get());
-      case INVENTORY ->
-          new Inventory(
-              reader.readString(),
-              reader.readVarLong(),
-              PartitionKey.readFrom(reader),
-              EntryIds.readFrom(reader),
-              StoreIntegrity.decodeValue(reader.readByte()));
+      case INVENTORY -> readInventory(reader);
+      case RELAYED_INVENTORY ->
+          new RelayedInventory(
+              reader.readString(), reader.readBoolean(), reader.readBoolean(), readInventory(reader));
       case FETCH ->
           new Fetch(
               reader.readLong(),

@@ -6,7 +6,6 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
 import dev.ridethrough.broker.ordered.StoreIntegrity;
 import dev.ridethrough.broker.store.StoreMessage.Inventory;
-import dev.ridethrough.core.node.Transport.Channel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,7 +23,7 @@ final class PeerInventories {
   static final long INTERVAL_MILLIS = 1_000;
 
   /** An older inventory may omit acknowledged entries. */
-  private static final long MAX_AGE_MILLIS = 2_500;
+  static final long MAX_AGE_MILLIS = 2_500;
 
   /** A peer that is silent for this long is taken to be dead. */
   private static final long EXPIRY_MILLIS = 20_000;
@@ -32,6 +31,7 @@ final class PeerInventories {
   /**
    * A peer's latest inventory of one partition.
    *
+   * @param address that of the peer or of its relay, from which copies are fetched
    * @param missingIds what this store lacks of it and of the one before, so is no longer in flight
    * @param isCompared whether {@code missingIds} omits only entries that may be in flight
    * @param integrity the worse of the two inventories' states
@@ -64,7 +64,7 @@ final class PeerInventories {
   private final MetadataView metadata;
   private final EntryIndex index;
   private final SegmentWriter writer;
-  private final Outbox outbox;
+  private final InventoryLink link;
   private final StoreCoordinator coordinator;
   private final Map<PartitionKey, Map<String, PeerInventory>> inventories = new LinkedHashMap<>();
   private final Map<PartitionKey, Handover> handovers = new HashMap<>();
@@ -76,13 +76,13 @@ final class PeerInventories {
       MetadataView metadata,
       EntryIndex index,
       SegmentWriter writer,
-      Outbox outbox,
+      InventoryLink link,
       StoreCoordinator coordinator) {
     this.storeId = storeId;
     this.metadata = metadata;
     this.index = index;
     this.writer = writer;
-    this.outbox = outbox;
+    this.link = link;
     this.coordinator = coordinator;
   }
 
@@ -111,6 +111,12 @@ final class PeerInventories {
         inventory.storeId(),
         new PeerInventory(address, inventory, missingIds, isCompared, integrity, nowMillis));
     return !missingIds.isEmpty();
+  }
+
+  /** Returns whether another relay has just delivered the sender's inventory of this round. */
+  boolean isRepeated(Inventory inventory, long nowMillis) {
+    PeerInventory previous = getPeers(inventory.partition()).get(inventory.storeId());
+    return previous != null && nowMillis - previous.arrivalMillis() < INTERVAL_MILLIS / 2;
   }
 
   /** Returns a partition's recent inventories, with their missing IDs brought up to date. */
@@ -151,7 +157,7 @@ final class PeerInventories {
     return metadata.getVersion() == 0 ? Long.MAX_VALUE : nextRoundMillis;
   }
 
-  void doWork(long nowMillis, StoreIntegrity integrity) {
+  void doWork(long nowMillis, StoreIntegrity integrity, boolean isCaughtUp) {
     if (nowMillis < nextRoundMillis || metadata.getVersion() == 0) {
       return;
     }
@@ -192,28 +198,27 @@ final class PeerInventories {
             coordinator.releaseEarlierStores(topic.name(), partitionIndex, stores);
           }
         }
-        sendInventory(partition, stores, ids, integrity);
+        link.sendInventory(
+            listReceivers(partition, stores, ids),
+            new Inventory(storeId, metadata.getVersion(), partition, ids, integrity),
+            isCaughtUp,
+            nowMillis);
       }
     }
   }
 
-  private void sendInventory(
-      PartitionKey partition, StoreSet stores, EntryIds ids, StoreIntegrity integrity) {
+  private List<String> listReceivers(PartitionKey partition, StoreSet stores, EntryIds ids) {
     if (ids.isEmpty() && !isCurrentStore(partition) && !stores.earlierStores().contains(storeId)) {
-      return;
+      return List.of();
     }
     List<String> peerIds = new ArrayList<>(stores.currentStores());
     if (isCurrentStore(partition)) {
       peerIds.addAll(stores.earlierStores());
     }
-    for (Broker peer : metadata.findBrokers(peerIds)) {
-      if (!peer.id().equals(storeId)) {
-        outbox.addMessage(
-            peer.address(),
-            Channel.STORE_REPAIR,
-            new Inventory(storeId, metadata.getVersion(), partition, ids, integrity));
-      }
-    }
+    return metadata.findBrokers(peerIds).stream()
+        .filter(peer -> !peer.id().equals(storeId))
+        .map(Broker::address)
+        .toList();
   }
 
   /**

@@ -63,6 +63,17 @@ sealed interface StoreMessage {
       StoreIntegrity integrity)
       implements StoreMessage {}
 
+  /**
+   * An inventory on its way through a third store.
+   *
+   * @param peerAddress the receiver's on the way to the relay, and the sender's once {@code
+   *     isForwarded}
+   * @param requestsRelay whether the sender needs the receiver's inventories on that way too
+   */
+  record RelayedInventory(
+      String peerAddress, boolean isForwarded, boolean requestsRelay, Inventory inventory)
+      implements StoreMessage {}
+
   /** The entries that a store lacks, unless they precede {@code trimTimeMillis}. */
   record Gap(PartitionKey partition, long trimTimeMillis, EntryIds ids) {}
 

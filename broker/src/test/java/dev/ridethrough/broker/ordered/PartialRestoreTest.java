@@ -168,7 +168,7 @@ class PartialRestoreTest extends OrderedScenario {
 
   /** A negative {@code leadMillis} starts the restored brokers first. */
   @ParameterizedTest
-  @CsvSource({"1,0,false", "2,0,true", "3,8000,false", "4,-8000,false", "5,-8000,true"})
+  @CsvSource({"1,0,false", "2,0,true", "3,8000,false", "4,-8000,false", "5,-8000,true", "3,-3,false", "11,-3,true", "40,0,true", "58,-2,true"})
   void brokersThatReplacedAllVotersDoNotUndoTheRestore(long seed, long leadMillis, boolean reboots) {
     backUpCluster(seed, 3);
     List<Machine> restored = List.copyOf(cluster.machines);

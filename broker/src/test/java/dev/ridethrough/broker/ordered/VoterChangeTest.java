@@ -10,6 +10,7 @@ import dev.ridethrough.simulator.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -261,12 +262,38 @@ class VoterChangeTest extends OrderedScenario {
     appendRecord();
   }
 
+  @ParameterizedTest
+  @CsvSource({"14,3,false", "15,3,true", "16,5,false", "17,5,true"})
+  void spareBrokerReplacesAVoterWhoseDiskHasFailed(long seed, int voterCount, boolean isLeader) {
+    startCluster(new OrderedCluster(seed, voterCount + 1, voterCount + 1, voterCount / 2));
+    Machine spare =
+        cluster.machines.stream()
+            .filter(machine -> !machine.getStatus().isVoter())
+            .findFirst()
+            .orElseThrow();
+    Machine failed = isLeader ? cluster.getLeader() : cluster.listFollowers().getFirst();
+    failed.disk.setErrorProbability(1);
+    cluster.scheduler.runFor(150_000);
+    assertThat(spare.getStatus().isVoter()).isTrue();
+    assertThat(failed.getStatus().isVoter()).isFalse();
+    assertThat(failed.getStatus().isReady()).isFalse();
+
+    Machine stopped = cluster.getLeader();
+    stopped.process.killProcess();
+    appendRecord();
+    cluster.startBroker(stopped);
+    failed.disk.setErrorProbability(0);
+    cluster.waitUntilHealthy();
+    cluster.readHistory(history);
+  }
+
   @Test
-  @ExpectedToFail(value = "only a silent voter is replaced", withExceptions = AssertionError.class)
-  void spareBrokerReplacesAVoterWhoseDiskHasFailed() {
-    startCluster(14, 4);
+  void voterWhoseDiskHasFailedKeepsItsVoteWithoutASpareBroker() {
+    startCluster(18, 3);
     getMachine(0).disk.setErrorProbability(1);
     cluster.scheduler.runFor(150_000);
-    assertThat(getMachine(3).getStatus().isVoter()).isTrue();
+    getMachine(1).process.killProcess();
+    getMachine(0).disk.setErrorProbability(0);
+    appendRecord();
   }
 }

@@ -15,7 +15,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store is caught up only while it has verified and synced all that its peers hold. */
 final class StoreReadinessTest {
@@ -121,11 +122,9 @@ final class StoreReadinessTest {
     assertCompleteWhenCaughtUp(firstStore, recordIds);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "two stores compare their disks only over a direct link",
-      withExceptions = AssertionError.class)
-  void storesAreCaughtUpAfterRebootsWithOneCutLink() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesAreCaughtUpAfterRebootsWithOneCutLink(boolean losesDisks) {
     Set<Long> recordIds = appendRecords(500);
     Set<String> linkEnds = Set.of("s1", "s2");
     cluster
@@ -133,6 +132,10 @@ final class StoreReadinessTest {
         .getNetwork()
         .addPartition((from, to) -> linkEnds.equals(Set.copyOf(List.of(from.id(), to.id()))));
     cluster.stores.forEach(StoreNode::cutPower);
+    if (losesDisks) {
+      // Only the store behind the cut link has the records.
+      cluster.stores.subList(0, 2).forEach(store -> store.disk = new SimulatedDisk(scheduler));
+    }
     cluster.stores.forEach(StoreNode::restartProcess);
     scheduler.runUntil(() -> listLaggingStoreIds().isEmpty(), 30_000);
     assertThat(listLaggingStoreIds()).as("stores that are not caught up").isEmpty();
