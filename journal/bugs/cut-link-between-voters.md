@@ -8,4 +8,5 @@
 
 **Test.** `LinkFaultTest`.
 
-The two stores still cannot compare their disks, so those brokers are ready only once the link works.
+The two stores could not compare their disks either, so those brokers were not ready. A third store now relays their inventories while one is not caught up, and supplies the copies (`InventoryLink`, `StoreReadinessTest`).
+Trusting the third store's own comparison would need no message, but that comparison may precede the restart.

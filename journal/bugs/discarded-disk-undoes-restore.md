@@ -21,11 +21,34 @@ The first version left two races, which directed tests then showed:
 - Only some restored voters had heard the discarded disk, and the others went on. A waiting voter now names the longer log in its reports.
 - The disk appeared between the voters' admission and their first commit. They now ignore it, and it does not take a leader as confirmed before that commit.
 
-It also stopped a restore from copies that were taken one broker after another, which look like two old disks and a missed one. Such copies have seen each other's restarts,
-so the voters also store the journal sequence at which each peer last started.
+## Successive copies, and brokers that replaced all voters
 
-After a restore from such copies, a missed disk was still taken for the last copy. A restore deletes the witness files, so a broker now reports whether it had one at its start. One that had is no copy, and the voters wait.
+That rule also stopped a restore from copies that were taken one broker after another, which look like two old disks and a missed one. Two attempts tried to recognize such copies: by their having seen each other's restarts,
+and by their deleted witness files. Three cases remained, and a model that fixed the log wrote a failing test for each:
 
-**What remains.** If the operator deletes the witness file of the missed directory too, all disks and files equal those of a valid backup whose last copy was taken at the stop.
-Only refusing every backup of successive copies would catch that. It would break a documented restore to prevent a mistake that loses nothing acknowledged, so it was not done.
-Brokers that have replaced every voter since the backup still form a cluster of their own.
+| case | why the restore was undone |
+| --- | --- |
+| The missed directory's witness file is deleted too. | All disks and files equal those of a valid backup whose last copy was taken at the stop. |
+| No election follows the last copy. This one was not known. | A follower's restart begins no term, so that copy did not look old. |
+| Brokers that have replaced all voters start too. | The copies looked like former voters, and deleted their logs. |
+
+The disks lack the fact that decides it, so the operator must supply it.
+
+| option | verdict |
+| --- | --- |
+| A step in the restore that marks the data directories | The loop that deletes a missed directory's witness file would mark it too. |
+| Refuse successive copies unless `--trust-disk` is given | The operator would pass it in both cases. |
+| Recognize a copy by its inode or birth time | Wrong for volume snapshots, and inodes are reused. |
+| **A marker file in the backup's copies, which the first write deletes** | **Chosen.** A missed directory has not come from the backup, so it cannot have one. It can be added to existing backups. |
+
+**Fix.**
+
+- A marked copy takes no longer log from an unmarked disk, unless most of its own voters have continued. Until then it knows no leader, so it deletes nothing.
+- Unmarked disks are judged by their first write after each start as well as by their term. So unmarked successive copies wait, and the message names the marker.
+- No broker leads beside a majority of voters with another history (`RivalDetector`). If both groups have committed since their start, both wait.
+
+The first version failed 5 of 40 seeds in which all six brokers start within milliseconds. A sample that the missed broker had taken before the restored voters' first commit still matched, and they stored its members.
+A first match must now reach beyond the restored log. One of 87 further runs admitted the slowest copy with the missed broker's term, since the other two had continued. It now waits for any newer disk that is not their member.
+
+**Cost.** A backup has one more step. Without it, copies from the same moment work as before, and are not protected against brokers that have replaced all voters.
+Two groups that do not hear each other cannot know of each other.

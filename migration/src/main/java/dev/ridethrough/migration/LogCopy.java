@@ -94,7 +94,9 @@ final class LogCopy {
   }
 
   /**
-   * Throws {@link ConfigurationException} unless the disks hold every acknowledged ordered record. A broker that was down when a job was cancelled still has its topics, which are omitted if they are damaged.
+   * Throws {@link ConfigurationException} unless the disks hold every acknowledged ordered record.
+   * A broker that was down when a job was cancelled still has its topics, which are omitted if they
+   * are damaged.
    */
   static List<CopyPlan> planCopies(List<Inventory> inventories, PieceReader reader) {
     int brokerCount = inventories.stream().mapToInt(Inventory::brokerCount).max().orElse(0);
@@ -160,7 +162,8 @@ final class LogCopy {
             log ->
                 log.listRanges(Topics.CONTROL.topic()).stream()
                     .map(range -> ControlScan.scanTopic(log, range).cluster()))
-        .anyMatch(cluster -> cluster.listJobs().stream().noneMatch(job -> job.getId().equals(jobId)));
+        .anyMatch(
+            cluster -> cluster.listJobs().stream().noneMatch(job -> job.getId().equals(jobId)));
   }
 
   /** Clusters at the same addresses had the same cluster ID, but not the same topic IDs. */

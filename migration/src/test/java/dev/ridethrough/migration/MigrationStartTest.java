@@ -80,7 +80,10 @@ final class MigrationStartTest {
   void copierRefusesAListThatIsShorterThanAnotherBrokers() {
     KafkaDirectory.Inventory inventory = new KafkaDirectory.Inventory(true, List.of(), 3);
     assertThatThrownBy(
-            () -> LogCopy.planCopies(List.of(inventory, inventory, inventory.withBrokerCount(6)), (_, _) -> List.of()))
+            () ->
+                LogCopy.planCopies(
+                    List.of(inventory, inventory, inventory.withBrokerCount(6)),
+                    (_, _) -> List.of()))
         .hasMessageContaining("has 3 brokers, but another's has 6");
   }
 

@@ -26,7 +26,10 @@ final class LeaderMaintenance {
   private static final long INTERVAL_MILLIS = 100;
   private static final long EPOCH_MILLIS = 30_000;
 
-  /** A broker from which no other has heard for this long is replaced, and so is a voter whose journal has failed for as long. A reboot takes less. */
+  /**
+   * A broker from which no other has heard for this long is replaced, and so is a voter whose
+   * journal has failed for as long. A reboot takes less.
+   */
   private static final long ABSENCE_TIMEOUT_MILLIS = 120_000;
 
   /** Brokers report to each voter every 100 ms. A wrong suspicion at most moves partitions. */

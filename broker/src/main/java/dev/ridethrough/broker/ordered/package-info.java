@@ -51,8 +51,11 @@
  * notes its position in {@code /dev/shm}, which exempts it after a crash of only the process.
  * Reports between voters with a cut link go through a third one.
  *
- * <p>Each voter stores the terms and starts that the others have synced. If a longer log shows that too many
- * disks are old, as after a restore that has missed one, the voters wait for the operator. A copy that the operator has marked as a backup takes no longer log from an unmarked disk, unless most of its voters have continued. No broker leads beside a majority of voters with another history.
+ * <p>Each voter stores the terms and starts that the others have synced. If a longer log shows that
+ * too many disks are old, as after a restore that has missed one, the voters wait for the operator.
+ * A copy that the operator has marked as a backup takes no longer log from an unmarked disk, unless
+ * most of its voters have continued. No broker leads beside a majority of voters with another
+ * history.
  *
  * <h2>Cluster identity</h2>
  *
@@ -80,7 +83,8 @@
  *   <li>Of running brokers with the same ID, one is registered. The others log an error, store no
  *       input and are not ready.
  *   <li>A broker that restarts at a new address gets its vote back before it is ready.
- *   <li>A voter whose disk has failed for 2 minutes loses its vote to a spare broker, if there is one.
+ *   <li>A voter whose disk has failed for 2 minutes loses its vote to a spare broker, if there is
+ *       one.
  *   <li>A broker that is removed, or silent for 2 minutes, loses its vote; one of five only to a
  *       successor. A silent one is used again when it returns. Without a vote, a broker deletes its
  *       Raft log and blobs once the voters hold them all.

@@ -96,7 +96,11 @@ final class HistoryComparison {
    *     discarded matches up to there, so a first sample must reach beyond it once both logs do.
    */
   boolean compareSample(
-      String address, Sample sample, long commitIndex, long restoredIndex, boolean areDisksCurrent) {
+      String address,
+      Sample sample,
+      long commitIndex,
+      long restoredIndex,
+      boolean areDisksCurrent) {
     commitIndexesByAddress.merge(address, sample.commitIndex, Math::max);
     lastIndexesByAddress.put(address, sample.lastIndex);
     CommittedEntry peerEntry = sample.atCommitIndex;

@@ -91,7 +91,8 @@ record PeerHandler(
     boolean areDisksCurrent =
         replica.isCurrent() && report.diskState() == PeerReport.DiskState.CURRENT;
     boolean isCompared =
-        histories.compareSample(address, sample, replica.getCommitIndex(), replica.getRestoredIndex(), areDisksCurrent);
+        histories.compareSample(
+            address, sample, replica.getCommitIndex(), replica.getRestoredIndex(), areDisksCurrent);
     rivals.recordReport(address, report, histories.hasDiverged(address));
     if (histories.hasDiverged(address)) {
       context.peers().removeReport(address);

@@ -104,7 +104,8 @@ public final class RaftReplica {
             config.address(), clock, random, peers, link, config.disk(), files, identity, state);
     reports = new ReportSender(config.address(), peers, link);
     emptySnapshot = state.encodeSnapshot();
-    PeerHandler handler = new PeerHandler(this, config, context, histories, rivals, reports, attachments);
+    PeerHandler handler =
+        new PeerHandler(this, config, context, histories, rivals, reports, attachments);
     transport.setHandler(Transport.Channel.RAFT, handler);
     transport.setHandler(Transport.Channel.RAFT_SNAPSHOT, handler::handleMessage);
     config

@@ -298,8 +298,9 @@ final class RecoveryFence {
   }
 
   /**
-   * Returns whether the first report from {@code peerAddress} shows that a restore has missed it, or that too many voters' disks are
-   * old, and has come after the admission that it would have prevented.
+   * Returns whether the first report from {@code peerAddress} shows that a restore has missed it,
+   * or that too many voters' disks are old, and has come after the admission that it would have
+   * prevented.
    */
   boolean contradictsAdmission(String peerAddress, PeerReport report) {
     if (!isAdmitted || ownReport == null || peers.findReport(peerAddress).isPresent()) {
@@ -312,8 +313,9 @@ final class RecoveryFence {
     }
     List<String> reportedVoters =
         report.effectiveMembers().voters().stream().filter(disks.reports()::containsKey).toList();
-    return !trustsDisk && disks.listVoters(reportedVoters, PeerReport.DiskState.DAMAGED).size()
-        > report.effectiveMembers().voters().size() / 2;
+    return !trustsDisk
+        && disks.listVoters(reportedVoters, PeerReport.DiskState.DAMAGED).size()
+            > report.effectiveMembers().voters().size() / 2;
   }
 
   private DiskInspection inspectDisks() {

@@ -202,7 +202,10 @@ final class MessageCodec {
       case INVENTORY -> readInventory(reader);
       case RELAYED_INVENTORY ->
           new RelayedInventory(
-              reader.readString(), reader.readBoolean(), reader.readBoolean(), readInventory(reader));
+              reader.readString(),
+              reader.readBoolean(),
+              reader.readBoolean(),
+              readInventory(reader));
       case FETCH ->
           new Fetch(
               reader.readLong(),

@@ -54,7 +54,8 @@
  * <p>A store is caught up once it has metadata that a quorum has confirmed, has verified its disk,
  * and has synced every entry that the live stores of its partitions hold. It repeats that
  * comparison every second, and a pass counts for 5 s. A failed write, a damaged entry or a
- * partition that moves to it ends that at once. Two stores with a cut link compare themselves through a third.
+ * partition that moves to it ends that at once. Two stores with a cut link compare themselves
+ * through a third.
  *
  * <p>A store whose disk may have lost entries counts like a silent one, in reads, drains and the
  * status, until it has compared itself with enough other stores ({@code StoreIntegrity}). After a

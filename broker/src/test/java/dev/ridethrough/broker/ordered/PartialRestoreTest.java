@@ -148,7 +148,8 @@ class PartialRestoreTest extends OrderedScenario {
   /** The restart of a follower begins no term, and no restart follows the last copy. */
   @ParameterizedTest
   @CsvSource({"0,false", "0,true", "1,false", "1,true", "2,false", "2,true"})
-  void discardedDiskInTheTermOfTheLastCopyDoesNotUndoARestore(int missedIndex, boolean marksCopies) {
+  void discardedDiskInTheTermOfTheLastCopyDoesNotUndoARestore(
+      int missedIndex, boolean marksCopies) {
     startCluster(1, 3);
     List<Machine> order = new ArrayList<>(List.of(cluster.getLeader()));
     order.addAll(cluster.listFollowers());
@@ -168,8 +169,19 @@ class PartialRestoreTest extends OrderedScenario {
 
   /** A negative {@code leadMillis} starts the restored brokers first. */
   @ParameterizedTest
-  @CsvSource({"1,0,false", "2,0,true", "3,8000,false", "4,-8000,false", "5,-8000,true", "3,-3,false", "11,-3,true", "40,0,true", "58,-2,true"})
-  void brokersThatReplacedAllVotersDoNotUndoTheRestore(long seed, long leadMillis, boolean reboots) {
+  @CsvSource({
+    "1,0,false",
+    "2,0,true",
+    "3,8000,false",
+    "4,-8000,false",
+    "5,-8000,true",
+    "3,-3,false",
+    "11,-3,true",
+    "40,0,true",
+    "58,-2,true"
+  })
+  void brokersThatReplacedAllVotersDoNotUndoTheRestore(
+      long seed, long leadMillis, boolean reboots) {
     backUpCluster(seed, 3);
     List<Machine> restored = List.copyOf(cluster.machines);
     List<Machine> added = restored.stream().map(this::replaceVoter).toList();

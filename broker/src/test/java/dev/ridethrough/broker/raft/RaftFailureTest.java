@@ -23,7 +23,8 @@ class RaftFailureTest {
       List.of(new MemberEndpoint("first"), new MemberEndpoint("second"));
 
   private final FailureLatch failures = new FailureLatch();
-  private final ElectionTimer timer = new ElectionTimer(new PeerTable(), new SplittableRandom(1), 0);
+  private final ElectionTimer timer =
+      new ElectionTimer(new PeerTable(), new SplittableRandom(1), 0);
   private RaftNodeImpl node;
 
   /** The method of the model factory that returns null. */

@@ -91,8 +91,7 @@ public final class BrokerServer {
   public void startServer(SenderFilter senderFilter) throws IOException {
     Path witness = WitnessDirectory.openDirectory(files.witnessFile(), transport.getAddress());
     OrderedServer orderedServer =
-        createOrderedServer(
-            new LoopTransport(transport, raftLoop, senderFilter), witness);
+        createOrderedServer(new LoopTransport(transport, raftLoop, senderFilter), witness);
     StoreServer store =
         createStore(new LoopTransport(transport, storeLoop, senderFilter), orderedServer, witness);
     raftLoop.startAgent(orderedServer);
@@ -127,8 +126,7 @@ public final class BrokerServer {
     routing.startServer();
   }
 
-  private OrderedServer createOrderedServer(
-      Transport raftTransport, @Nullable Path witness)
+  private OrderedServer createOrderedServer(Transport raftTransport, @Nullable Path witness)
       throws IOException {
     Disk disk = new FileDisk(BrokerFiles.getOrderedDirectory(files.dataDirectory()));
     return new OrderedServer(
