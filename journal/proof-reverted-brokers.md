@@ -39,6 +39,18 @@ their logs past i, with those records trimmed.
 The other brokers have kept nothing of index i, so they can have equal disks in both runs. While they still have the entry, its content could be compared; that covers
 at most the last 1,024 or so entries, which is seconds under load, and is not built. Restores under later releases are [detected](bugs/disk-from-before-restore.md).
 
+## Two voters that move at once
+
+Voters A, B and C stop, and the disks of A and B start at new addresses as A' and B'.
+
+1. The disks were moved. For the log to resume, A' and B' must vote as A and B.
+2. The disks were copied, as for a test cluster. A and B run again, and a partition separates them from A', B' and C.
+
+A', B' and C have the same disks and messages in both runs. In the second, A and B are a majority too, so two leaders would acknowledge different records. Naming voters by their IDs does not change that: the address is
+what keeps two processes from sharing one vote. One voter can move, because the other two commit the change.
+
+One or two voters that wait for their learner are in the same position as [two rebooted voters of three](bugs/two-voter-limits.md): its promotion may have been committed on it and on a disk that is now old.
+
 ## Cases that have since been closed
 
 Three cases held only while a convenience was kept, which has been given up: [five voters beside a bad disk](bugs/five-voters-skip-beside-bad-disk.md),

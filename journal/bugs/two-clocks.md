@@ -16,5 +16,9 @@ there is none, appends wait.
 **What failed.** A tester showed that restarting one of the two brokers made it forget the agreed time, and stopped the log while both were ready. Brokers now report that time to each other.
 
 **Cost.** If one voter is down, one clock is wrong and both other voters restart together, one by a reboot, ingest and reads answer 503 until the clock is corrected or the voter returns. The brokers log that, and are not ready.
-`appendsAfterBothLiveVotersRebootBesideAWrongClock` is expected to fail. The log's last append time would rule out a clock that is behind it, but not one that is behind by less than the outage.
+The log's last append time would rule out a clock that is behind it, but not one that is behind by less than the outage.
 Taking the lower clock would then reject current records as `future`, which loses a Kafka source's messages.
+
+**Clients as a third clock.** Each status request now carries the client's rack and time. If two voters disagree and know no earlier time, the clock counts on which more racks agree than may be wrong (`ClientClocks`).
+A client in the voter's own rack adds nothing, since the tester's gateway shared the wrong machine. If only the two voters' machines run, each time has one clock, and the log still waits.
+`appendsAfterARebootIfEachClockIsConfirmedOnlyInItsOwnRack` is expected to fail.

@@ -6,10 +6,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The median of the voters' wall clocks, so that a minority of wrong clocks changes no append time.
  * The last agreed time stands in for unknown clocks. If no majority of the voters agrees, it is a
- * clock that has not jumped, and otherwise there is no time. See {@code
- * journal/wall-clock-steps.md}.
+ * clock that has not jumped, or one that clients of other racks confirm. Otherwise there is no
+ * time. See {@code journal/wall-clock-steps.md}.
  */
 final class MedianClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(MedianClock.class);
@@ -28,6 +30,7 @@ final class MedianClock {
 
   private final Clock clock;
   private final ClockWitness witness;
+  private final String rack;
 
   /** The difference between each peer's time and this machine's monotonic clock. */
   private final Map<String, Long> offsetsMillis = new HashMap<>();
@@ -35,9 +38,12 @@ final class MedianClock {
   /** That difference for the last time on which enough clocks agreed. */
   private @Nullable Long confirmedOffsetMillis;
 
+  private final Map<String, String> racksByAddress = new HashMap<>();
+  private final ClientClocks clientClocks = new ClientClocks();
   private boolean isUnconfirmed;
 
-  MedianClock(Clock clock, ClockWitness witness) {
+  MedianClock(Clock clock, ClockWitness witness, String rack) {
+    this.rack = rack;
     this.clock = clock;
     this.witness = witness;
   }
@@ -45,6 +51,7 @@ final class MedianClock {
   void recordPeerTime(String address, BrokerReport report, List<String> voters) {
     long monotonicMillis = clock.getMonotonicMillis();
     offsetsMillis.put(address, report.epochMillis() - monotonicMillis);
+    racksByAddress.put(address, report.rack());
     if (confirmedOffsetMillis == null && voters.contains(address)) {
       report
           .process()
@@ -54,6 +61,11 @@ final class MedianClock {
     if (confirmedOffsetMillis == null && findEpochMillis(voters).isEmpty()) {
       report.process().restoredEpochMillis().ifPresent(this::confirmRestoredTime);
     }
+    if (confirmedOffsetMillis == null && isUnconfirmed) {
+      confirmByClients(countFaults(voters.size()));
+    } else {
+      clientClocks.removeSamples();
+    }
     // A follower needs the confirmed offset too, once it leads.
     boolean wasUnconfirmed = isUnconfirmed;
     isUnconfirmed =
@@ -61,10 +73,47 @@ final class MedianClock {
     if (isUnconfirmed && !wasUnconfirmed) {
       LOGGER.warn(
           "This machine's clock and that of {} differ by over {} ms; records are appended only once"
-              + " they agree, or another voter runs",
+              + " they agree, or a voter, gateway or worker of another rack confirms one",
           offsetsMillis.keySet(),
           MAX_DIFFERENCE_MILLIS);
     }
+  }
+
+  void recordClientTime(String address, String clientRack, long epochMillis) {
+    if (isUnconfirmed) {
+      clientClocks.recordTime(address, clientRack, epochMillis, clock.getMonotonicMillis());
+    }
+  }
+
+  /**
+   * Takes the voter's clock on which more racks agree than may be wrong, if there is only one such
+   * time. A client in the voter's own rack may share its machine, so it adds nothing.
+   */
+  private void confirmByClients(int faultCount) {
+    List<Map.Entry<String, Long>> voterClocks = new ArrayList<>();
+    voterClocks.add(Map.entry(rack, clock.getEpochMillis() - clock.getMonotonicMillis()));
+    offsetsMillis.forEach(
+        (address, offsetMillis) ->
+            voterClocks.add(Map.entry(racksByAddress.getOrDefault(address, rack), offsetMillis)));
+    LongSummaryStatistics confirmed =
+        voterClocks.stream()
+            .mapToLong(Map.Entry::getValue)
+            .filter(offsetMillis -> countAgreeingRacks(voterClocks, offsetMillis) > faultCount)
+            .summaryStatistics();
+    if (confirmed.getCount() > 0
+        && confirmed.getMax() - confirmed.getMin() <= MAX_DIFFERENCE_MILLIS) {
+      confirmedOffsetMillis = confirmed.getMin();
+    }
+  }
+
+  private long countAgreeingRacks(List<Map.Entry<String, Long>> voterClocks, long offsetMillis) {
+    return Stream.concat(
+            voterClocks.stream()
+                .filter(voter -> Math.abs(voter.getValue() - offsetMillis) <= MAX_DIFFERENCE_MILLIS)
+                .map(Map.Entry::getKey),
+            clientClocks.listAgreeingRacks(offsetMillis, MAX_DIFFERENCE_MILLIS))
+        .distinct()
+        .count();
   }
 
   /** One machine's record is not enough, since its monotonic clock may have been suspended. */

@@ -35,7 +35,8 @@ sealed interface Message
   record Reply(Request.Id id, Outcome outcome, boolean isFromLeader, Optional<Status> status)
       implements Response {}
 
-  record StatusRequest(long metadataVersion) implements Message {}
+  record StatusRequest(long metadataVersion, Optional<String> rack, long epochMillis)
+      implements Message {}
 
   /**
    * One broker's view of the cluster.

@@ -153,7 +153,10 @@ final class MetadataCache {
     } else if (!isUrgent && isAnswered) {
       addresses = List.of(voters.get(Math.floorMod(pollCount++, voters.size())));
     }
-    link.sendMessage(addresses, new Message.StatusRequest(metadata.version()));
+    link.sendMessage(
+        addresses,
+        new Message.StatusRequest(
+            metadata.version(), Optional.ofNullable(rack), clock.getEpochMillis()));
   }
 
   private List<String> listOtherBrokers() {

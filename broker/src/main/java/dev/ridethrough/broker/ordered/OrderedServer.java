@@ -122,7 +122,7 @@ public final class OrderedServer implements Agent {
     processId = random.nextLong();
     link = new MessageLink(transport, this::createOrigin);
     state = new OrderedState(new StateListener());
-    appendClock = new MedianClock(clock, new ClockWitness(storage.witness()));
+    appendClock = new MedianClock(clock, new ClockWitness(storage.witness()), config.rack());
     RaftReplica.Config raftConfig =
         new RaftReplica.Config(
             config.address(),
@@ -317,8 +317,12 @@ public final class OrderedServer implements Agent {
       case Message.Submit submit -> router.handleRequest(submit, address);
       case Message.Forward forward -> router.handleRequest(forward.submit(), null);
       case Message.Fetch fetch -> fetches.handleFetch(address, fetch);
-      case Message.StatusRequest request ->
-          statuses.handleRequest(address, request.metadataVersion());
+      case Message.StatusRequest request -> {
+        request
+            .rack()
+            .ifPresent(rack -> appendClock.recordClientTime(address, rack, request.epochMillis()));
+        statuses.handleRequest(address, request.metadataVersion());
+      }
       case Message.StorePayload payload -> storePayload(address, payload.id(), payload.content());
       case Message.BlobRequest request -> repair.handleRequest(address, request.id());
       case Message.BlobCopy copy -> repair.handleCopy(address, copy.id(), copy.content());

@@ -7,8 +7,8 @@
  *
  * <p>A record is acknowledged once most voters have synced it. Its offset is the next of its topic,
  * and its timestamp is the median of the voters' clocks. If some clocks are unknown, no majority
- * agrees within 20 s, and no earlier agreed time tells which is right, appends wait and the brokers
- * are not ready.
+ * agrees within 20 s, and neither an earlier agreed time nor the clients of another rack tell which
+ * is right, appends wait and the brokers are not ready.
  *
  * <h2>Appends and reads</h2>
  *

@@ -24,9 +24,7 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.random.RandomGenerator;
 
@@ -38,7 +36,6 @@ import java.util.random.RandomGenerator;
  */
 final class RaftMember implements io.microraft.transport.Transport {
   private static final long COMMIT_BROADCAST_INTERVAL_MILLIS = 200;
-  private static final long SNAPSHOT_SEND_INTERVAL_MILLIS = 500;
   private static final int MAX_UNCOMMITTED_ENTRIES = 256;
   private static final RaftConfig CONFIG =
       RaftConfig.newBuilder()
@@ -69,8 +66,7 @@ final class RaftMember implements io.microraft.transport.Transport {
   private final HeartbeatSender heartbeats;
   private final RaftNodeImpl node;
   private final RaftState state;
-  private final Map<RaftEndpoint, Long> nextSnapshotSendMillis = new HashMap<>();
-  private LogPosition confirmedPosition = LogPosition.EMPTY;
+  private final RepeatFilter repeats;
   private long broadcastMillis = Long.MIN_VALUE;
   private boolean isRetransmitting;
 
@@ -87,6 +83,7 @@ final class RaftMember implements io.microraft.transport.Transport {
             restored.sequence(),
             this::handleSync);
     executor = new InlineExecutor(context.clock(), failures);
+    repeats = new RepeatFilter(context.clock());
     heartbeats = new HeartbeatSender(context.link());
     timer = new ElectionTimer(context.peers(), context.random(), restored.term());
     StateMachineAdapter machine =
@@ -456,7 +453,7 @@ final class RaftMember implements io.microraft.transport.Transport {
   }
 
   private void sendWhenDurable(RaftEndpoint target, RaftMessage message) {
-    if (!fence.isAdmitted() || isRepeatedSnapshot(target, message) || isRepeatedSuccess(message)) {
+    if (!fence.isAdmitted() || repeats.isRepeated(target, message)) {
       return;
     }
     Runnable send =
@@ -473,30 +470,6 @@ final class RaftMember implements io.microraft.transport.Transport {
     } else {
       send.run();
     }
-  }
-
-  /**
-   * The leader ignores the answer to a request that only announces a commit. If it lacks an earlier
-   * answer, it retransmits with a flow control number.
-   */
-  private boolean isRepeatedSuccess(RaftMessage message) {
-    if (!(message instanceof AppendEntriesSuccessResponse response)) {
-      return false;
-    }
-    LogPosition previous = confirmedPosition;
-    confirmedPosition = new LogPosition(response.getTerm(), response.getLastLogIndex());
-    return response.getFlowControlSequenceNumber() == 0 && confirmedPosition.equals(previous);
-  }
-
-  private boolean isRepeatedSnapshot(RaftEndpoint target, RaftMessage message) {
-    if (message instanceof InstallSnapshotRequest request && request.getSnapshotChunk() != null) {
-      long nowMillis = context.clock().getMonotonicMillis();
-      if (nowMillis < nextSnapshotSendMillis.getOrDefault(target, Long.MIN_VALUE)) {
-        return true;
-      }
-      nextSnapshotSendMillis.put(target, nowMillis + SNAPSHOT_SEND_INTERVAL_MILLIS);
-    }
-    return false;
   }
 
   @Override

@@ -83,6 +83,8 @@ class AppendTimeTest extends OrderedScenario {
     }
     cluster.machines.subList(0, 2).forEach(cluster::startBroker);
     getMachine(0).process.getClock().setSkewMillis(skewMillis);
+    // The writer shares that machine.
+    writer.getClock().setSkewMillis(skewMillis);
     assertThat(tryAppend()).isFalse();
     assertThat(getMachine(1).getStatus().isReady()).isFalse();
     cluster.startBroker(getMachine(2));
@@ -147,17 +149,38 @@ class AppendTimeTest extends OrderedScenario {
     getMachine(wrongIndex).memory.writeBytes("clock-1", 0, record.flip());
     cluster.machines.subList(0, 2).forEach(cluster::startBroker);
     getMachine(wrongIndex).process.getClock().setSkewMillis(-3_600_000);
+    // The writer shares the first machine.
+    writer.getClock().setSkewMillis(wrongIndex == 0 ? -3_600_000 : 0);
     assertThat(tryAppend()).isFalse();
+  }
+
+  /** The writer is in the rack of the first voter, so only the second learns anything from it. */
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, -30_000, 30_000, 3_600_000})
+  void appendsAfterBothLiveVotersRebootBesideAWrongClock(long skewMillis) {
+    rebootTwoVoters();
+    getMachine(0).process.getClock().setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(15_000);
+    checkAppendTime();
   }
 
   @Test
   @ExpectedToFail(
-      value = "after a reboot, nothing tells which of the two clocks is right",
+      value = "the writer may share the first machine, so each time has one independent clock",
       withExceptions = AssertionError.class)
-  void appendsAfterBothLiveVotersRebootBesideAWrongClock() {
+  void appendsAfterARebootIfEachClockIsConfirmedOnlyInItsOwnRack() {
     rebootTwoVoters();
-    getMachine(0).process.getClock().setSkewMillis(3_600_000);
+    getMachine(1).process.getClock().setSkewMillis(3_600_000);
     cluster.scheduler.runFor(15_000);
     checkAppendTime();
+  }
+
+  @Test
+  void waitsIfClientsConfirmBothClocks() {
+    rebootTwoVoters();
+    getMachine(0).process.getClock().setSkewMillis(3_600_000);
+    cluster.startClient("wrong1", history).getClock().setSkewMillis(3_600_000);
+    cluster.scheduler.runFor(15_000);
+    assertThat(tryAppend()).isFalse();
   }
 }
