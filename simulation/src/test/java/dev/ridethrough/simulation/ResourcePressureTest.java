@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random jobs run on heaps or disks that their steady state nearly fills, and then get a backlog.
@@ -71,23 +71,25 @@ final class ResourcePressureTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "gateways learn the size of a job's checkpoints only from its first",
-      withExceptions = AssertionError.class)
-  void keepsDiskSpaceForFirstCheckpoints() {
+  /** A checkpoint takes 240 KB. Without an outage too, the job lags on a disk of 1,280 KiB. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_400, 4_096})
+  void keepsDiskSpaceForFirstCheckpoints(int diskKibibytes) {
     PressureFixture fixture =
         new PressureFixture(
             1, 1, List.of("partitions: 2"), List.of(formatWindow("CUMULATE", 10, 86_400)));
     fixture.killWorkers();
     Producer producer = fixture.new Producer("large", 1_000, 30_000);
-    limitDisk(fixture, 1 << 20);
-    fixture.scheduler.runUntil(() -> producer.getLagMillis() > 20_000, DEADLINE_MILLIS);
+    limitDisk(fixture, diskKibibytes << 10);
+    assertThat(fixture.scheduler.runUntil(() -> producer.getLagMillis() > 20_000, 900_000))
+        .as("the disks are full")
+        .isTrue();
 
     fixture.restartWorkers();
 
     assertThat(fixture.scheduler.runUntil(() -> producer.getLagMillis() < 0, DEADLINE_MILLIS))
         .isTrue();
+    fixture.assertWindowsBecomeExact(DEADLINE_MILLIS);
   }
 
   private static @Nullable String findFailure(Pressure pressure, long seed) {

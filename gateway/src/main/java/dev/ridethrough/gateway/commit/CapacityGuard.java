@@ -72,11 +72,12 @@ public final class CapacityGuard {
       NodeEnvironment environment,
       Supplier<ClusterState> cluster,
       JobState job,
-      Supplier<WatermarkPolicy> policySupplier) {
+      Supplier<WatermarkPolicy> policySupplier,
+      RecoveryReserve recoveryReserve) {
     this.clock = environment.clock();
     this.job = job;
     this.policySupplier = policySupplier;
-    usage = new LogUsage(environment, cluster, job);
+    usage = new LogUsage(environment, cluster, job, recoveryReserve);
   }
 
   void addAppendedBytes(long byteCount) {

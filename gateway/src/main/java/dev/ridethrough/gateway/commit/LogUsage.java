@@ -54,6 +54,7 @@ final class LogUsage {
   private final NodeEnvironment environment;
   private final Supplier<ClusterState> cluster;
   private final JobState job;
+  private final RecoveryReserve recoveryReserve;
   private final Map<Integer, Long> tableBytesByShard = new HashMap<>();
   private final String inputTopic;
 
@@ -67,7 +68,8 @@ final class LogUsage {
   private long appendedBytes;
   private long previousAppendedBytes;
 
-  LogUsage(NodeEnvironment environment, Supplier<ClusterState> cluster, JobState job) {
+  LogUsage(NodeEnvironment environment, Supplier<ClusterState> cluster, JobState job, RecoveryReserve recoveryReserve) {
+    this.recoveryReserve = recoveryReserve;
     this.environment = environment;
     this.cluster = cluster;
     this.job = job;
@@ -150,16 +152,19 @@ final class LogUsage {
       closedWindowBytes = LogCapacity.computeClosedWindowBytes(job);
       environment
           .log()
-          .getTopicBytes(
-              inputTopic,
-              sizePoller.createCallback(byteCount -> logBytes = byteCount + appendedBytes));
+          .getTopicBytes(inputTopic, sizePoller.createCallback(this::recordLogBytes));
     }
+  }
+
+  private void recordLogBytes(long byteCount) {
+    logBytes = byteCount + appendedBytes;
+    recoveryReserve.recordLogBytes(job, byteCount);
   }
 
   void pollSizeAndDisksIfDue() {
     pollSizeIfDue();
     if (diskPoller.tryStartInterval()) {
-      releaseBytes = LogCapacity.computeReleaseBytes(cluster.get());
+      releaseBytes = Math.max(LogCapacity.computeReleaseBytes(cluster.get()), recoveryReserve.computeBytes(cluster.get()));
       Log log = environment.log();
       log.getUsableBytes(diskPoller.createCallback(this::recordUsableBytes));
       log.getQuorumUsableBytes(

@@ -17,6 +17,7 @@ import dev.ridethrough.gateway.commit.AdmissionTable;
 import dev.ridethrough.gateway.commit.AppendGroup;
 import dev.ridethrough.gateway.commit.BatchCommitter;
 import dev.ridethrough.gateway.commit.CapacityGuard;
+import dev.ridethrough.gateway.commit.RecoveryReserve;
 import dev.ridethrough.gateway.ledger.LedgerClient;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.rejection.RejectedLog;
@@ -46,13 +47,14 @@ final class BatchPipeline {
       JobState job,
       LedgerClient ledger,
       ProducerLeases leases,
-      AdmissionTable admissions) {
+      AdmissionTable admissions,
+      RecoveryReserve recoveryReserve) {
     this.ledger = ledger;
     this.leases = leases;
     this.admissions = admissions;
     appendGroup = new AppendGroup(environment.clock());
     notices = new NoticeWriter(environment, job.getId());
-    capacity = new CapacityGuard(environment, cluster, job, ledger::getPolicy);
+    capacity = new CapacityGuard(environment, cluster, job, ledger::getPolicy, recoveryReserve);
     rejectedLog = new RejectedLog(environment, ledger.getConditions(), job.getId());
     rejectionReporter = new RejectionReporter(environment.clock(), ledger.getReader(), ledger);
     committer =

@@ -20,6 +20,7 @@ import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.batch.ProducerKey;
+import dev.ridethrough.gateway.commit.RecoveryReserve;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
 import dev.ridethrough.gateway.deduplication.RegisteredLoads;
@@ -66,6 +67,7 @@ public final class IngestService implements Agent {
   private record Departure(NodeIdentity gateway, long confirmationMillis) {}
 
   private final JobPoller poller;
+  private final RecoveryReserve recoveryReserve;
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final PeerMonitor peers;
@@ -92,6 +94,7 @@ public final class IngestService implements Agent {
     this.environment = poller.getEnvironment();
     this.controlClient = controlClient;
     ledgerMemory = new LedgerMemory(environment);
+    recoveryReserve = new RecoveryReserve(environment.clock());
   }
 
   @Override
@@ -431,7 +434,7 @@ public final class IngestService implements Agent {
 
   private JobIngest openJob(JobState job) {
     poller.wakeJob(job.getId());
-    JobIngest ingest = new JobIngest(environment, controlClient, peers, job);
+    JobIngest ingest = new JobIngest(environment, controlClient, peers, job, recoveryReserve);
     ingest.getPipeline().getCapacity().setIndexLimit(indexLimitFactory.apply(job));
     return ingest;
   }

@@ -9,6 +9,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.gateway.commit.AdmissionTable;
+import dev.ridethrough.gateway.commit.RecoveryReserve;
 import dev.ridethrough.gateway.entry.ConditionQueue;
 import dev.ridethrough.gateway.entry.EndpointRole;
 import dev.ridethrough.gateway.entry.LedgerCommand;
@@ -61,7 +62,7 @@ final class JobIngest implements LedgerReader.Listener {
   private long slowCheckTimeMillis;
 
   JobIngest(
-      NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
+      NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job, RecoveryReserve recoveryReserve) {
     this.environment = environment;
     jobId = job.getId();
     jobName = job.getPlan().name();
@@ -73,7 +74,7 @@ final class JobIngest implements LedgerReader.Listener {
     schedule = new EntrySchedule(environment, writer, admissions);
     leases = new ProducerLeases(ledger);
     pipeline =
-        new BatchPipeline(environment, controlClient::getState, job, ledger, leases, admissions);
+        new BatchPipeline(environment, controlClient::getState, job, ledger, leases, admissions, recoveryReserve);
     closes = new CloseCoordinator(environment, controlClient, peers, job, ledger);
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
     planGuard = new PlanGuard(job, ledger);

@@ -1,5 +1,7 @@
 package dev.ridethrough.worker.checkpoint;
 
+import dev.ridethrough.core.control.LogCapacity;
+
 /**
  * When an operator is checkpointed. All sizes are one partition's. Users cannot change it; tests
  * scale it down to their short windows.
@@ -21,7 +23,7 @@ public record CheckpointPolicy(
     long partBytes) {
 
   public static final CheckpointPolicy DEFAULT =
-      new CheckpointPolicy(600_000, 256 << 20, 80, 300_000, 4, 1 << 20);
+      new CheckpointPolicy(LogCapacity.CHECKPOINT_SPAN_MILLIS, 256 << 20, 80, 300_000, 4, 1 << 20);
 
   /**
    * The log holds two intervals, and up to as many again for partitions with little input. Two

@@ -29,6 +29,7 @@ final class LogPressure {
   private final CheckpointContext context;
   private final JobState job;
   private long nextPollMillis = Long.MIN_VALUE;
+  private long recoveryEndMillis = Long.MIN_VALUE;
   private long fullUntilMillis;
   private long releasableBytes;
 
@@ -50,6 +51,9 @@ final class LogPressure {
     Clock clock = context.environment().clock();
     if (clock.getMonotonicMillis() < nextPollMillis) {
       return;
+    }
+    if (nextPollMillis == Long.MIN_VALUE || LogCapacity.awaitsCheckpoints(job)) {
+      recoveryEndMillis = clock.getMonotonicMillis() + LogCapacity.RECOVERY_RESERVE_MILLIS;
     }
     nextPollMillis =
         clock.getMonotonicMillis()
@@ -76,10 +80,21 @@ final class LogPressure {
             >= FULL_MANIFEST_SHARE * LogCapacity.MAX_MANIFEST_ENTRY_COUNT;
     if (hasFullManifests
         || logBytes >= FULL_LOG_SHARE * job.getPlan().source().maxLogBytes()
-        || inputBytes >= FULL_LOG_SHARE * ((double) inputBytes + freeBytes)) {
+        || inputBytes >= FULL_LOG_SHARE * ((double) inputBytes + freeBytes)
+        || usesRecoveryReserve(cluster, inputBytes, freeBytes)) {
       fullUntilMillis = job.getClosedTimeMillis();
       releasableBytes = hasFullManifests ? Long.MAX_VALUE : inputBytes;
     }
+  }
+
+  /**
+   * Gateways stop the input once only the reserves of all recovering jobs are free. The largest job
+   * then exceeds its share of that space, so it writes its checkpoints while the reserve lasts.
+   */
+  private boolean usesRecoveryReserve(ClusterState cluster, long inputBytes, long freeBytes) {
+    return context.environment().clock().getMonotonicMillis() < recoveryEndMillis
+        && inputBytes * cluster.listJobs().stream().filter(LogCapacity::reliesOnCheckpoints).count()
+            >= freeBytes;
   }
 
   /** Assumes that every gateway has written every retained pane to every log partition. */
