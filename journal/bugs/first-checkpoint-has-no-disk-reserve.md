@@ -1,5 +1,19 @@
-# The disks keep no room for a job's first checkpoints (open)
+# The disks kept no room for a job's first checkpoints
 
-Found by the developer of the reserve. `ResourcePressureTest.keepsDiskSpaceForFirstCheckpoints` shows it, and is expected to fail.
+**Found by** the developer of the reserve. If the workers were down from a window's start until the disks were full, the job stalled for good once two checkpoints exceeded the last 64 MB.
 
-Gateways take the reserve from the latest checkpoints of the open windows. If the workers are down from a window's start until the disks are full, there are none. The same holds for what the state has grown by during an outage. The job stalls if two checkpoints exceed the last 64 MB. See [the design](../log-capacity.md) for the rules and their cost.
+**Cause.** Gateways took the reserve from the latest checkpoints, which did not exist, or were smaller than the state after the outage.
+
+**Fix.** While a job that relies on checkpoints has a partition that is not ready, and for 2 minutes after that, gateways keep two thirds of its input's size free (`RecoveryReserve`). Workers write checkpoints in that time.
+That is room for two checkpoints of any job that fits the disks at all. See [the design](../log-capacity.md).
+
+**Test.** `ResourcePressureTest.keepsDiskSpaceForFirstCheckpoints`. It had a disk of 1,024 KiB, on which its job, with checkpoints of 240 KB, stalls without any outage. It now has 1,400 and 4,096 KiB, and also checks the results.
+Without the fix, the checkpoints exceeded disks of 1,280 and 4,096 KiB by 240 KB.
+
+| disk, KiB | lag after 700 s without an outage | after an outage, with a reserve of half the input |
+| --- | --- | --- |
+| 1,024, 1,150 | stalled | the checkpoints exceed the disk |
+| 1,280 | 3.5 s | 15 s |
+| 1,400 to 4,096 | 0.5 s | up to 1 s |
+
+The job thus needs the room of about five checkpoints, so the reserve became two fifths of the disk instead of a third.

@@ -68,7 +68,11 @@ final class LogUsage {
   private long appendedBytes;
   private long previousAppendedBytes;
 
-  LogUsage(NodeEnvironment environment, Supplier<ClusterState> cluster, JobState job, RecoveryReserve recoveryReserve) {
+  LogUsage(
+      NodeEnvironment environment,
+      Supplier<ClusterState> cluster,
+      JobState job,
+      RecoveryReserve recoveryReserve) {
     this.recoveryReserve = recoveryReserve;
     this.environment = environment;
     this.cluster = cluster;
@@ -150,9 +154,7 @@ final class LogUsage {
       previousAppendedBytes = appendedBytes;
       appendedBytes = 0;
       closedWindowBytes = LogCapacity.computeClosedWindowBytes(job);
-      environment
-          .log()
-          .getTopicBytes(inputTopic, sizePoller.createCallback(this::recordLogBytes));
+      environment.log().getTopicBytes(inputTopic, sizePoller.createCallback(this::recordLogBytes));
     }
   }
 
@@ -164,7 +166,10 @@ final class LogUsage {
   void pollSizeAndDisksIfDue() {
     pollSizeIfDue();
     if (diskPoller.tryStartInterval()) {
-      releaseBytes = Math.max(LogCapacity.computeReleaseBytes(cluster.get()), recoveryReserve.computeBytes(cluster.get()));
+      releaseBytes =
+          Math.max(
+              LogCapacity.computeReleaseBytes(cluster.get()),
+              recoveryReserve.computeBytes(cluster.get()));
       Log log = environment.log();
       log.getUsableBytes(diskPoller.createCallback(this::recordUsableBytes));
       log.getQuorumUsableBytes(

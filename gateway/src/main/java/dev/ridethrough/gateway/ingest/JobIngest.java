@@ -62,7 +62,11 @@ final class JobIngest implements LedgerReader.Listener {
   private long slowCheckTimeMillis;
 
   JobIngest(
-      NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job, RecoveryReserve recoveryReserve) {
+      NodeEnvironment environment,
+      ControlClient controlClient,
+      PeerMonitor peers,
+      JobState job,
+      RecoveryReserve recoveryReserve) {
     this.environment = environment;
     jobId = job.getId();
     jobName = job.getPlan().name();
@@ -74,7 +78,8 @@ final class JobIngest implements LedgerReader.Listener {
     schedule = new EntrySchedule(environment, writer, admissions);
     leases = new ProducerLeases(ledger);
     pipeline =
-        new BatchPipeline(environment, controlClient::getState, job, ledger, leases, admissions, recoveryReserve);
+        new BatchPipeline(
+            environment, controlClient::getState, job, ledger, leases, admissions, recoveryReserve);
     closes = new CloseCoordinator(environment, controlClient, peers, job, ledger);
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
     planGuard = new PlanGuard(job, ledger);
