@@ -2,25 +2,17 @@ package dev.ridethrough.worker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.simulator.SimulatedProcess;
-import dev.ridethrough.worker.WorkerNode;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A median and a window over a window, whose hidden keys each occur in several partitions. */
-class ShardedHiddenKeyTest extends WorkerFixture {
+class ShardedHiddenKeyTest extends ShardedJobFixture {
   private static final int AMOUNT_COUNT = 10_001;
   private static final int INNER_WINDOW_COUNT = 3;
-  private static final long AMOUNT_STEP = 1_000_003;
 
   private static final String PEAK_QUERY =
       "WITH counts AS (SELECT window_time, amount, COUNT(*) AS n FROM TABLE(TUMBLE(TABLE events,"
@@ -29,64 +21,30 @@ class ShardedHiddenKeyTest extends WorkerFixture {
           + " TABLE(TUMBLE(TABLE counts, DESCRIPTOR(window_time), INTERVAL '3' SECOND)) GROUP BY"
           + " window_start, window_end";
 
-  private JobState job;
-
   @BeforeEach
   void ingestWindow() {
-    addWorkers(6, 1 << 30);
-    job =
-        submitJob(
-            formatJob(
-                "job",
-                48,
-                "",
-                formatQuery("", "MEDIAN(amount) AS middle", "'3' SECOND"),
-                PEAK_QUERY,
-                formatQuery("", "SUM(id) AS total", "'3' SECOND")));
-    ingestRows(
-        job,
+    startJob(
         2 * INNER_WINDOW_COUNT * AMOUNT_COUNT,
         id ->
             List.of(
                 id,
                 id % AMOUNT_COUNT * AMOUNT_STEP,
-                3_000 + id / AMOUNT_COUNT % INNER_WINDOW_COUNT * 1_000));
-    scheduler.runFor(3_000);
+                3_000 + id / AMOUNT_COUNT % INNER_WINDOW_COUNT * 1_000),
+        formatQuery("", "MEDIAN(amount) AS middle", "'3' SECOND"),
+        PEAK_QUERY,
+        formatQuery("", "SUM(id) AS total", "'3' SECOND"));
   }
 
   @Test
   void dividesOnlyThePartialsWithHiddenKeysAmongAllWorkers() {
-    workers.forEach(SimulatedProcess::takeByteCounts);
-
-    closeWindows(job, 6_000);
-    scheduler.runFor(3_000);
-
-    assertExactResults();
+    assertCloseDividesTraffic(2.0 / 5);
     assertThat(OperatorPlan.listOperators(job.getPlan()))
         .map(OperatorPlan::hasHiddenKey)
         .containsExactly(true, true, false);
-    LongSummaryStatistics bytes =
-        workers.stream()
-            .mapToLong(worker -> worker.takeByteCounts().get("MERGE"))
-            .summaryStatistics();
-    assertThat(bytes.getMax()).isLessThan(bytes.getSum() * 2 / 5);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 15, 40})
-  void becomesExactAfterAShardFailsDuringTheClose(long delayMillis) {
-    SimulatedProcess<WorkerNode> victim =
-        getWorker(job.getMergerAssignment(MergerId.createShard(1)).primary());
-
-    closeWindows(job, 6_000);
-    scheduler.runFor(delayMillis);
-    victim.killProcess();
-    scheduler.runFor(10_000);
-
-    assertExactResults();
-  }
-
-  private void assertExactResults() {
+  @Override
+  void assertExactResults() {
     assertThat(getFirstValue(listResults(job, 0).getFirst()))
         .isEqualTo(AMOUNT_COUNT / 2 * AMOUNT_STEP);
     WindowResult peak = listResults(job, 1).getFirst();
