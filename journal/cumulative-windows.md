@@ -26,6 +26,6 @@ Steps that were backed up singly are replaced by one backup once more than 8 of 
 - About a quarter of the simulation's queries are cumulative, also around clock changes. 400 seeds passed at the first attempt.
 - Flink 2.2.1 gave the windows that `WindowShape` defines for an offset, also the steps without new records.
 
-## Open
+## Since then
 
-While more than 8 steps are unfinished, as during another partition's long replay, the merged slice is not backed up. A second loss then replays from the older backup or a checkpoint.
+A backup that contains the end of an unfinished window [is now sent and restored](bugs/unfinished-steps-have-no-backup.md).

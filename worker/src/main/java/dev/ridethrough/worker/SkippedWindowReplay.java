@@ -10,14 +10,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Computes the oversized windows that running partitions have skipped, once a new root needs them.
- * Each partition gets a second state that only replay feeds, so its open windows are not affected.
+ * Computes the windows that running partitions have skipped: oversized ones once a new root needs
+ * them, and cumulative ones that end inside a restored backup. Each partition gets a second state
+ * that only replay feeds, so its open windows are not affected.
  */
 final class SkippedWindowReplay {
   private static final TimeRanges ALL_ENDS = TimeRanges.of(1, QueryLifetime.UNBOUNDED_MILLIS + 1);
@@ -43,17 +45,28 @@ final class SkippedWindowReplay {
       partitions.forEach(
           state -> startPartition(job, finished, state.getPartition(), reopenedEnds));
     }
-    for (Entry entry : List.copyOf(entries.values())) {
-      List<TimeRanges> ends = selectUnfinishedEnds(entry.endsByOperator, List.of(), finished);
-      if (!hasAny(ends)) {
-        stopPartition(entry.state.getPartition());
-        continue;
-      }
-      if (entry.state.getPlanVersion() != job.getPlan().getVersion()) {
-        entry.state.applyPlan(job.getPlan(), finished.operators());
-      }
-      entry.state.dropFinishedWindows(ends.stream().map(ALL_ENDS::subtractRanges).toList());
+    List.copyOf(entries.values()).forEach(entry -> updateEntry(job, finished, entry));
+  }
+
+  /** Computes those of {@code endsByOperator} that are unfinished. */
+  void addWindows(
+      JobState job, FinishedWindows finished, int partition, List<TimeRanges> endsByOperator) {
+    if (hasAny(selectUnfinishedEnds(endsByOperator, List.of(), finished))) {
+      startPartition(job, finished, partition, endsByOperator);
+      updateEntry(job, finished, Objects.requireNonNull(entries.get(partition)));
     }
+  }
+
+  private void updateEntry(JobState job, FinishedWindows finished, Entry entry) {
+    List<TimeRanges> ends = selectUnfinishedEnds(entry.endsByOperator, List.of(), finished);
+    if (!hasAny(ends)) {
+      stopPartition(entry.state.getPartition());
+      return;
+    }
+    if (entry.state.getPlanVersion() != job.getPlan().getVersion()) {
+      entry.state.applyPlan(job.getPlan(), finished.operators());
+    }
+    entry.state.dropFinishedWindows(ends.stream().map(ALL_ENDS::subtractRanges).toList());
   }
 
   Stream<PartitionState> streamStates() {

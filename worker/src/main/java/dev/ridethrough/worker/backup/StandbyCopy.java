@@ -10,6 +10,7 @@ import dev.ridethrough.worker.state.partition.WindowOperator;
 import dev.ridethrough.worker.state.segment.Segment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
@@ -48,12 +49,14 @@ public final class StandbyCopy {
     PartitionState state = stateFactory.apply(decoder.aggregations);
     Deque<BooleanSupplier> steps = new ArrayDeque<>();
     steps.add(decoder::runStep);
-    windows.forEach(window -> steps.add(runOnce(() -> restoreWindow(state, window))));
+    List<TimeRanges> skippedEnds =
+        new ArrayList<>(Collections.nCopies(state.listOperators().size(), TimeRanges.EMPTY));
+    windows.forEach(window -> steps.add(runOnce(() -> restoreWindow(state, window, skippedEnds))));
     steps.add(runOnce(openPaneBackup.planRestore(state)));
     if (position != null) {
       state.getInputRate().addSample(position.rowsPerMilli(), 0);
     }
-    return new PartitionRestore(state, true, steps);
+    return new PartitionRestore(state, true, steps, skippedEnds);
   }
 
   boolean isComplete() {
@@ -132,8 +135,14 @@ public final class StandbyCopy {
     };
   }
 
-  private static void restoreWindow(PartitionState state, BackupEntry.Window window) {
-    WindowOperator operator = state.listOperators().get(window.operatorIndex());
+  private static void restoreWindow(PartitionState state, BackupEntry.Window window, List<TimeRanges> skippedEnds) {
+    int index = window.operatorIndex();
+    WindowOperator operator = state.listOperators().get(index);
+    skippedEnds.set(
+        index,
+        skippedEnds
+            .get(index)
+            .addRanges(operator.skipContainedWindows(window.startMillis(), window.panes())));
     if (window.keyPane() instanceof KeyPane keyPane) {
       operator.restoreSelfContainedSlice(
           window.startMillis(), window.panes(), window.segment(), window.lossCount(), keyPane);

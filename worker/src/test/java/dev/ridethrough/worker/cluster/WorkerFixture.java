@@ -36,6 +36,12 @@ import java.util.stream.LongStream;
 
 /** A gateway and workers on a simulated cluster, with jobs over (id, amount, ts). */
 abstract class WorkerFixture {
+  /** The sum of each id over the day so far, every 10 s. */
+  static final String RUNNING_TOTAL_QUERY =
+      "SELECT window_start, window_end, id, SUM(amount) AS total FROM TABLE(CUMULATE(TABLE events,"
+          + " DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '1' DAY))"
+          + " GROUP BY window_start, window_end, id";
+
   final SimulatedCluster cluster = new SimulatedCluster(getSeed());
   final Scheduler scheduler = cluster.getScheduler();
   final SimulatedProcess<GatewayNode> gatewayProcess =

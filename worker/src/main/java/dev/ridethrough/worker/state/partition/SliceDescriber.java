@@ -1,6 +1,5 @@
 package dev.ridethrough.worker.state.partition;
 
-import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.Objects;
@@ -14,21 +13,9 @@ record SliceDescriber(
     PendingSlice pending,
     Supplier<TimeRanges> knownPanes) {
 
-  /**
-   * Returns false if {@link WindowOperator#restoreSlice} would refuse it until further windows are
-   * finished, or if it lacks the rows of a {@link PendingSlice}.
-   */
-  boolean isRestorable(SliceContent slice, TimeRanges finishedEnds) {
-    if (slice.panes().containsAny(pending.getPanes())) {
-      return false;
-    }
-    return !window.isCumulative()
-        || slice.panes().ranges().stream()
-            .allMatch(
-                range ->
-                    finishedEnds.containsAll(
-                        WindowEnds.findContainedEnds(
-                            window, TimeRanges.of(slice.startMillis() + 1, range.endMillis()))));
+  /** Returns false if it lacks the rows of a {@link PendingSlice}. */
+  boolean isRestorable(SliceContent slice) {
+    return !slice.panes().containsAny(pending.getPanes());
   }
 
   SliceContent describeSlice(long startMillis, TimeRanges backupPanes) {

@@ -1,6 +1,8 @@
 package dev.ridethrough.worker.state.partition;
 
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
+import java.util.List;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 
@@ -30,6 +32,16 @@ final class SliceLayout {
   /** Restores the boundaries at {@code ends}. No slice with rows may span one of them. */
   void restoreBoundaries(TimeRanges ends) {
     removedEnds = removedEnds.subtractRanges(ends);
+  }
+
+  /** Returns the cumulative windows that end between the panes from {@code startMillis} on. */
+  TimeRanges findInnerEnds(long startMillis, TimeRanges panes) {
+    List<TimeRange> ranges = panes.subtractRanges(TimeRanges.of(0, startMillis)).ranges();
+    return ranges.isEmpty() || !window.isCumulative()
+        ? TimeRanges.EMPTY
+        : WindowEnds.findContainedEnds(
+            window,
+            TimeRanges.of(ranges.getFirst().startMillis() + 1, ranges.getLast().endMillis()));
   }
 
   /** Extends {@code panes} to whole slices. */

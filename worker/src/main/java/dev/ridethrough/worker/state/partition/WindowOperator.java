@@ -122,6 +122,17 @@ public final class WindowOperator {
     return true;
   }
 
+  /**
+   * Makes the backup of {@code panes} restorable by giving up the cumulative windows that end
+   * inside them, and returns those. The caller must compute them in another state.
+   */
+  public TimeRanges skipContainedWindows(long sliceStartMillis, TimeRanges panes) {
+    TimeRanges ends = layout.findInnerEnds(sliceStartMillis, panes).subtractRanges(doneEnds);
+    tree.mergeSlices(ends);
+    dropWindows(ends);
+    return ends;
+  }
+
   /** As {@link #restoreSlice}, if the same slice contains {@code keyPane}. */
   public void restoreSelfContainedSlice(
       long sliceStartMillis, TimeRanges panes, byte[] backup, int lossCount, KeyPane keyPane) {
@@ -158,7 +169,7 @@ public final class WindowOperator {
         .flatMap(range -> selectCoveringSlices(range).reversed().keySet().stream())
         .distinct()
         .map(startMillis -> describer.describeSlice(startMillis, backupPanes))
-        .filter(slice -> describer.isRestorable(slice, finishedEnds));
+        .filter(describer::isRestorable);
   }
 
   /** Returns the start of the slice that contains {@code timeMillis}. */
@@ -171,7 +182,7 @@ public final class WindowOperator {
     return Optional.of(sliceStartMillis)
         .filter(tree.getSlices()::containsKey)
         .map(startMillis -> describer.describeSlice(startMillis, findBackupPanes(timeMillis)))
-        .filter(slice -> describer.isRestorable(slice, finishedEnds));
+        .filter(describer::isRestorable);
   }
 
   public SelectedCheckpoint getCheckpoint() {

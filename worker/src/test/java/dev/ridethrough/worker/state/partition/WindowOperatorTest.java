@@ -37,7 +37,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WindowOperatorTest {
   private static final PaneTerm TERM = new PaneTerm(0, 1);
@@ -159,9 +158,6 @@ class WindowOperatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the steps are merged, and a standby could not emit them again from one backup",
-      withExceptions = AssertionError.class)
   void backsUpCumulativeWindowWithMoreUnfinishedSteps() {
     assertBackupCoversUnfinishedSteps(12);
   }
