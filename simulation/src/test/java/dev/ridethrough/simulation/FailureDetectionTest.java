@@ -163,6 +163,40 @@ class FailureDetectionTest {
     assertThat(fleet.waitUntil(() -> fleet.countMembers(rack) == 0, 8_200)).isGreaterThan(7_000);
   }
 
+  /** No running worker could take over, and the evicted ones would lose their state. */
+  @Test
+  void gatewaysEvictNobodyWhileAllWorkersOfLargeFleetArePaused() {
+    MemberFleet fleet = createLargeFleetWithGateways();
+    long startMillis = fleet.scheduler.getEpochMillis();
+    fleet.members.forEach(
+        member -> member.pauseProcess(30_000 + fleet.scheduler.getRandom().nextLong(3_000)));
+
+    fleet.scheduler.runFor(50_000);
+
+    assertThat(fleet.countChangedNodes(startMillis)).isZero();
+  }
+
+  @Test
+  void evictsRackOfLargeFleetThatDoesNotResumeFromPause() {
+    MemberFleet fleet = createLargeFleetWithGateways();
+    List<SimulatedProcess<ClusterMember>> rack = fleet.listRack("rack-0");
+    fleet.members.forEach(member -> member.pauseProcess(30_000));
+    rack.forEach(SimulatedProcess::cutPower);
+    fleet.scheduler.runFor(30_000);
+
+    fleet.waitUntil(() -> fleet.countMembers(rack) == 0, 9_000);
+  }
+
+  private static MemberFleet createLargeFleetWithGateways() {
+    MemberFleet fleet = new MemberFleet(4, 200, 10);
+    for (int index = 0; index < 4; index++) {
+      fleet.cluster.startProcess(
+          "gateway-" + index, NodeIdentity.Role.GATEWAY, "gateway-rack", ClusterMember::new);
+    }
+    fleet.scheduler.runFor(2_000);
+    return fleet;
+  }
+
   @Test
   void appendsFewTicksAfterLongPause() {
     MemberFleet fleet = new MemberFleet(4, 60, 3);

@@ -50,6 +50,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private long resumeMicros;
   private long backgroundTaskCount;
   private long inputRecordNanos = MESSAGE_NANOS;
+  private long messageByteNanos = BYTE_NANOS;
   private long heapBytes = Long.MAX_VALUE;
 
   /** With no {@code logClientFactory}, the agent uses the model of the log. */
@@ -133,6 +134,13 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   /** Sets the time that a record of an input topic takes, so that few rows can stand for many. */
   public void setInputRecordNanos(long durationNanos) {
     inputRecordNanos = durationNanos;
+  }
+
+  /**
+   * Sets the time that each byte of a message takes, so that small partials can stand for large.
+   */
+  public void setMessageByteNanos(long durationNanos) {
+    messageByteNanos = durationNanos;
   }
 
   /** Returns the bytes sent and received since the previous call, by channel or kind of topic. */
@@ -223,7 +231,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
 
   private void chargeMessage(Channel channel, byte[] message) {
     clock.chargeWork(
-        channel == Channel.HEARTBEAT ? 0 : MESSAGE_NANOS + BYTE_NANOS * message.length);
+        channel == Channel.HEARTBEAT ? 0 : MESSAGE_NANOS + messageByteNanos * message.length);
   }
 
   private void countBytes(String kind, long byteCount) {

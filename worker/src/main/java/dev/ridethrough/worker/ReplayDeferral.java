@@ -13,7 +13,7 @@ final class ReplayDeferral {
   private static final long MAX_DEFERRAL_MILLIS = 20_000;
 
   /** With longer panes, a close is unlikely to fall into the workers' start. */
-  private static final long MAX_PANE_MILLIS = 15_000;
+  static final long MAX_PANE_MILLIS = 15_000;
 
   private boolean hasStarted;
   private long initialClosedMillis;

@@ -101,7 +101,8 @@ final class ReplayPolicy {
         job.isLive()
             && pause.isPaused(
                 clock, job.getClosedTimeMillis(), live.isCatchingUp(), missingPanes, unreadPanes);
-    return !isPaused && !deferral.isActive(clock.getMonotonicMillis());
+    return !isPaused
+        && (!deferral.isActive(clock.getMonotonicMillis()) || isResultAwaitingReplay());
   }
 
   /** Returns whether the latest step was refused because a current result is due. */
@@ -110,13 +111,13 @@ final class ReplayPolicy {
   }
 
   boolean hasLiveWeight() {
-    return isOverdue || (replay.hasUrgentScan() && isLongWindowDue());
+    return isOverdue || (replay.hasUrgentScan() && isLongWindowDue(DUE_MARGIN_MILLIS));
   }
 
   List<PartitionState> listReplayingPartitions() {
     boolean includesHedges =
         clock.getMonotonicMillis() - hedgeFreeAtMillis >= HEDGE_REPLAY_DELAY_MILLIS
-            || isLongWindowDue();
+            || isLongWindowDue(DUE_MARGIN_MILLIS);
     return host.getSkippedWindows()
         .appendStates(
             includesHedges ? host.listReplayingPartitions() : host.listAssignedPartitions());
@@ -130,13 +131,17 @@ final class ReplayPolicy {
         plan::getLastWindowEnd);
   }
 
-  /** Returns whether a window of several panes ends, or has ended, within a few seconds. */
-  private boolean isLongWindowDue() {
+  /** Deferring such a replay would only add to the delay of a live result. */
+  private boolean isResultAwaitingReplay() {
+    return isLongWindowDue(ReplayDeferral.MAX_PANE_MILLIS) && missingPanes.get().hasAny();
+  }
+
+  /** Returns whether a window of several panes ends within {@code leadMillis}, or just has. */
+  private boolean isLongWindowDue(long leadMillis) {
     long nowMillis = clock.getEpochMillis();
     return longWindows.stream()
         .anyMatch(
-            window ->
-                window.getFirstEnd(nowMillis - DUE_MARGIN_MILLIS) <= nowMillis + DUE_MARGIN_MILLIS);
+            window -> window.getFirstEnd(nowMillis - DUE_MARGIN_MILLIS) <= nowMillis + leadMillis);
   }
 
   /** The union of {@code selector} over the partitions. An empty one is cached. */

@@ -44,9 +44,9 @@
  * within 50.
  *
  * <p>If the window is unfinished 700 ms after the seal, the inputs send their partials again, with
- * acknowledgements and retries. Windows without an early close are sent so at once. A live job's
- * current partials then go to the first alternate that answers, if the merger does one of these,
- * for at most the stated number of closes in a row:
+ * acknowledgements and retries. Windows without an early close are sent so at once, as are those
+ * that close over 3 s late. A live job's current partials then go to the first alternate that
+ * answers, if the merger does one of these, for at most the stated number of closes in a row:
  *
  * <ul>
  *   <li>Closes its connection, or is silent for 1 s: any number.
@@ -57,7 +57,7 @@
  * <p>Each close that needs no hedge earns one back, so an overloaded cluster stops hedging. A job
  * with 200 or more partitions does not hedge while two thirds of them are starting, as after an
  * outage, and its mergers are hedged only 15 s later. Its replay waits up to 20 s for the first
- * live result.
+ * live result, unless a window that ends within 15 s has no result without it.
  *
  * <h2>Broken links</h2>
  *

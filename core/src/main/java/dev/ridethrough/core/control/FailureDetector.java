@@ -43,6 +43,12 @@ final class FailureDetector implements Agent, Transport.Handler {
   private static final long SLOW_STEP_EXPIRY_MILLIS = 15_000;
   private static final long MAX_SLOW_STEP_TIMEOUT_MILLIS = 60_000;
 
+  /** Less than the timeout, because the workers of an outage do not all stop at the same time. */
+  private static final long OUTAGE_SILENCE_MILLIS = 2_000;
+
+  /** The time that the other workers get to return after the first. */
+  private static final long OUTAGE_GRACE_MILLIS = 15_000;
+
   /** A watch, and the append of its report or refutation. */
   private record Entry(Watch watch, RetryingCall append) {}
 
@@ -59,6 +65,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   private long membershipVersion;
   private long lastStepMillis;
   private long runningMillis;
+  private long workerOutageEndMillis;
   private long nextHeartbeatMillis = Long.MIN_VALUE / 2;
 
   /** The state machine's offset when the input stalled, or Long.MAX_VALUE. */
@@ -238,10 +245,13 @@ final class FailureDetector implements Agent, Transport.Handler {
   }
 
   private int appendReports() {
+    if (isWorkerOutage()) {
+      workerOutageEndMillis = runningMillis + OUTAGE_GRACE_MILLIS;
+    }
     int appendCount = 0;
     for (Entry entry : entries) {
       ControlRecord record =
-          entry.append().isDue()
+          entry.append().isDue() && !isReportWithheld(entry.watch())
               ? entry
                   .watch()
                   .pollRecord(
@@ -253,6 +263,39 @@ final class FailureDetector implements Agent, Transport.Handler {
       }
     }
     return appendCount;
+  }
+
+  /**
+   * Returns whether this is a gateway of a large fleet, and all workers that it watches are silent.
+   * Its evictions would give their partitions to workers that are probably paused as well. Those
+   * would then replay twice as much as the others, and the returning workers lose their state.
+   */
+  private boolean isWorkerOutage() {
+    return environment.identity().role() == NodeIdentity.Role.GATEWAY
+        && isLargeFleet()
+        && entries.stream().map(Entry::watch).anyMatch(FailureDetector::watchesWorker)
+        && entries.stream()
+            .map(Entry::watch)
+            .filter(FailureDetector::watchesWorker)
+            .allMatch(watch -> watch.getSilenceMillis(runningMillis) >= OUTAGE_SILENCE_MILLIS);
+  }
+
+  /** Leaves a report to the workers among the target's watchers, in case any of them runs. */
+  private boolean isReportWithheld(Watch watch) {
+    return runningMillis < workerOutageEndMillis
+        && watchesWorker(watch)
+        && watch.isFailing(peerMonitor.hasResumedRecently(), runningMillis)
+        && client
+            .getState()
+            .getMembership()
+            .getRing()
+            .listWatchers(watch.getTarget().identity())
+            .stream()
+            .anyMatch(watcher -> watcher.role() == NodeIdentity.Role.WORKER);
+  }
+
+  private static boolean watchesWorker(Watch watch) {
+    return watch.getTarget().identity().role() == NodeIdentity.Role.WORKER;
   }
 
   private byte[] encodeHeartbeat(boolean response) {

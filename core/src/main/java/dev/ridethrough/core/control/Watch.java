@@ -69,6 +69,10 @@ final class Watch {
     return responded;
   }
 
+  long getSilenceMillis(long nowMillis) {
+    return nowMillis - lastResponseMillis;
+  }
+
   void updateTarget(NodeState newTarget, long nowMillis) {
     if (newTarget.refutedOffset() != target.refutedOffset()) {
       suspectedSinceMillis = NEVER;
@@ -142,7 +146,7 @@ final class Watch {
     return new NodeSuspected(targetId, watcher, appliedOffset, false);
   }
 
-  private boolean isFailing(boolean hasResumed, long nowMillis) {
+  boolean isFailing(boolean hasResumed, long nowMillis) {
     long limitMillis = Math.max(timeoutMillis, hasResumed ? COLD_FIRST_RESPONSE_MILLIS : 0);
     return (disconnected && !hasResumed)
         || nowMillis - lastResponseMillis > limitMillis

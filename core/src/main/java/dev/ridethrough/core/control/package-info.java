@@ -25,6 +25,9 @@
  * has just joined. A node whose event loop stalls for over 2 s twice within 15 s gets twice that
  * stall as its timeout, at most 60 s, until it has run for 15 s without one.
  *
+ * <p>From 200 workers on, a gateway reports no worker while all those that it watches are silent,
+ * and for 15 s afterwards, unless that worker has only gateways as watchers.
+ *
  * <p>A worker that is evicted although it is alive keeps computing its partitions until their new
  * primaries are ready. An evicted process joins again by itself as soon as it reaches a watcher. If
  * two processes use one {@code --id}, the one that joined last is the member, and the other waits

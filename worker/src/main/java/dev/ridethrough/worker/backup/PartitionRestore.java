@@ -14,7 +14,10 @@ import java.util.function.BooleanSupplier;
  * @param skippedEnds by operator, the unfinished windows that the steps so far have left to replay
  */
 public record PartitionRestore(
-    PartitionState state, boolean usesBackups, Deque<BooleanSupplier> steps, List<TimeRanges> skippedEnds) {
+    PartitionState state,
+    boolean usesBackups,
+    Deque<BooleanSupplier> steps,
+    List<TimeRanges> skippedEnds) {
   public static PartitionRestore createEmpty(PartitionState state) {
     return new PartitionRestore(state, false, new ArrayDeque<>(), List.of());
   }

@@ -135,7 +135,8 @@ public final class StandbyCopy {
     };
   }
 
-  private static void restoreWindow(PartitionState state, BackupEntry.Window window, List<TimeRanges> skippedEnds) {
+  private static void restoreWindow(
+      PartitionState state, BackupEntry.Window window, List<TimeRanges> skippedEnds) {
     int index = window.operatorIndex();
     WindowOperator operator = state.listOperators().get(index);
     skippedEnds.set(

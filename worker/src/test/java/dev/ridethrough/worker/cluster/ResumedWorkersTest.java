@@ -48,14 +48,26 @@ class ResumedWorkersTest extends WorkerFixture {
     assertAllRowsCounted(job);
   }
 
-  /** In a large fleet, the gateways evict only a few of the paused workers. */
+  @Test
+  void startsReplayOfLargeJobAtOnceIfNextWindowNeedsIt() {
+    JobState job =
+        startJob(200, formatQuery("", "COUNT(*) AS n", "'10' SECOND"), RUNNING_TOTAL_QUERY);
+    pauseWorkers(job, 7_000);
+    ingestFor(job, 3_000);
+
+    assertThat(workers).allMatch(worker -> worker.getAgent().getMetrics().replayRows() > 0);
+  }
+
   private JobState startJob(int partitionCount) {
+    return startJob(partitionCount, formatQuery("", "COUNT(*) AS n", "'10' SECOND"));
+  }
+
+  /** In a large fleet, the gateways evict none of the paused workers. */
+  private JobState startJob(int partitionCount, String... queries) {
     addWorkers(3, 1 << 30);
     workers.forEach(
         worker -> worker.getAgent().getMember().setMinFailureTimeoutMillis(2 * PAUSE_MILLIS));
-    JobState job =
-        submitJob(
-            formatJob("job", partitionCount, "", formatQuery("", "COUNT(*) AS n", "'10' SECOND")));
+    JobState job = submitJob(formatJob("job", partitionCount, "", queries));
     ingestFor(job, 2 * WINDOW_MILLIS);
     return job;
   }

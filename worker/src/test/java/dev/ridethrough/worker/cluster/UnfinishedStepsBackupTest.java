@@ -11,9 +11,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A worker is lost while another one's replay keeps the steps of a running total unfinished.
- */
+/** A worker is lost while another one's replay keeps the steps of a running total unfinished. */
 class UnfinishedStepsBackupTest extends WorkerFixture {
   private static final long STEP_MILLIS = 10_000;
   private static final int ROWS_PER_BATCH = 200;
@@ -35,7 +33,8 @@ class UnfinishedStepsBackupTest extends WorkerFixture {
     ingestUntil(job, (scheduler.getEpochMillis() / STEP_MILLIS + 3) * STEP_MILLIS + 3_000);
     cluster.getBroker().setReplayBlocked(true);
     getWorker(job.getAssignment(0).primary()).killProcess();
-    long endMillis = (scheduler.getEpochMillis() / STEP_MILLIS + unfinishedStepCount + 1) * STEP_MILLIS;
+    long endMillis =
+        (scheduler.getEpochMillis() / STEP_MILLIS + unfinishedStepCount + 1) * STEP_MILLIS;
     ingestUntil(job, endMillis - 3_000);
     assertThat(job.getFinishedEnds(0).findFirstAbsent(1))
         .isLessThanOrEqualTo(endMillis - unfinishedStepCount * STEP_MILLIS);

@@ -266,11 +266,7 @@ public final class PartitionState {
     return false;
   }
 
-  /**
-   * {@code listener} gets each batch whose last window ends with the latest sealed pane, and this
-   * partition's term for that pane, before the batch is emitted.
-   */
-  public void setSealListener(BiConsumer<PartialBatch, PaneTerm> listener) {
+  public void setSealListener(SealListener listener) {
     emitter.setSealListener(listener);
   }
 

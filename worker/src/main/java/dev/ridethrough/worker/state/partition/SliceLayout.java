@@ -2,9 +2,9 @@ package dev.ridethrough.worker.state.partition;
 
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
-import java.util.List;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
 
 /**
  * The boundaries of the slices that hold an operator's rows. Each window end is one. But the

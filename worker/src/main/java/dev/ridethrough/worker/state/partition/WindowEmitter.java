@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +24,13 @@ final class WindowEmitter {
   private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
   private long liveStartMillis;
   private long latestSealMillis;
-  private BiConsumer<PartialBatch, PaneTerm> sealListener = (_, _) -> {};
+  private SealListener sealListener = (_, _, _) -> {};
 
   /** The term of the latest manifest's last pane, which ends at {@link #termEndMillis}. */
   private @Nullable PaneTerm term;
 
   private long termEndMillis;
+  private long termClosedAtMillis;
 
   /** False only if no operator has a due window. */
   private boolean hasPendingWindows;
@@ -46,13 +46,14 @@ final class WindowEmitter {
     liveStartMillis = startMillis;
   }
 
-  void setSealListener(BiConsumer<PartialBatch, PaneTerm> listener) {
+  void setSealListener(SealListener listener) {
     sealListener = listener;
   }
 
   void recordManifest(Manifest manifest, int partition, PaneLayout paneLayout) {
     if (manifest.getEndMillis() > termEndMillis) {
       termEndMillis = manifest.getEndMillis();
+      termClosedAtMillis = manifest.seal().closedAtMillis();
       TimeRange pane = new TimeRange(paneLayout.getPaneStart(termEndMillis - 1), termEndMillis);
       term = PaneDigest.computeTerm(partition, pane, manifest.blocks());
     }
@@ -95,7 +96,7 @@ final class WindowEmitter {
 
   private void emitBatch(PartialBatch batch) {
     if (term != null && batch.getLastEndMillis() == termEndMillis) {
-      sealListener.accept(batch, term);
+      sealListener.handleBatch(batch, term, termClosedAtMillis);
     }
     output.accept(batch);
   }
