@@ -67,6 +67,8 @@ final class Comparisons {
     } else if (left.constant() != null) {
       String mirrored = operator.replace('<', '#').replace('>', '<').replace('#', '>');
       addRestriction(result, new Restriction(right, mirrored, operands.subList(0, 1)));
+    } else if (operator.equals("=")) {
+      compilation.connectives.addJoinKey(result);
     }
     return result;
   }

@@ -42,6 +42,7 @@ final class Compilation {
   final ZoneId zone;
   final List<Parameter> parameters;
   final Map<Integer, DataType> inferredTypesByNumber = new HashMap<>();
+  final Connectives connectives = new Connectives();
   final List<ResultScan> resultScans = new ArrayList<>();
 
   /** Whether the output may depend on rows whose status it does not show. */

@@ -147,7 +147,7 @@ final class ExpressionCompiler {
     String keyword = name.toUpperCase(Locale.ROOT);
     return switch (name) {
       case "and", "or" ->
-          Comparisons.joinTerms(
+          compilation.connectives.joinInOrder(
               keyword,
               operator.operands().stream().map(each -> compileCondition(each, keyword)).toList());
       case "not" -> Term.formatTerm(BOOL, "NOT %s", compileCondition(first, keyword));

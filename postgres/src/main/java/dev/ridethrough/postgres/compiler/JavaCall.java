@@ -83,10 +83,10 @@ record JavaCall(Object identity, List<Term> inputs, Evaluator evaluator) {
   static JavaCall fromArgument(Compilation compilation, Term argument) {
     if (argument.constant() != null) {
       Object constant = argument.findValue();
-      return new JavaCall(argument.sql(), List.of(), (_, _) -> constant);
+      return new JavaCall(List.of(argument.sql(), argument.type()), List.of(), (_, _) -> constant);
     }
     if (compilation.findInlinableCall(argument) instanceof JavaCall call) {
-      return call;
+      return new JavaCall(List.of(call.identity, argument.type()), call.inputs, call.evaluator);
     }
     DataType type = argument.type();
     return new JavaCall(

@@ -143,7 +143,7 @@ final class SelectCompiler {
   private Term compileWhere(Expression condition, Scope scope, ExpressionCompiler expressions) {
     if (condition instanceof Expression.Operator(String name, List<Expression> operands)
         && name.equals("and")) {
-      return Comparisons.joinTerms(
+      return compilation.connectives.joinInOrder(
           "AND", operands.stream().map(each -> compileWhere(each, scope, expressions)).toList());
     }
     scope.references.clear();

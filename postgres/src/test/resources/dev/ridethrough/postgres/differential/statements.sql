@@ -27,3 +27,13 @@ SELECT sum(units / 7), avg(revenue / 3), stddev(revenue / 7), sum(-units / 3 * 0
 SELECT sum(CASE WHEN feeder <> 0 THEN revenue / feeder + 100 / feeder WHEN units > 0 THEN units / 3 ELSE 0 END), sum(revenue / feeder) FILTER (WHERE feeder <> 0), sum(coalesce(revenue / 3, 1.50)) FROM east.usage
 SELECT floor(units / 7) + 1, round(sum(revenue / 3), 2), CASE WHEN count(*) > 1 THEN floor(units / 7) / 3 END FROM east.usage GROUP BY floor(units / 7)
 SELECT round(feeder / 3.0, 1), sum(k), avg(k) FROM (SELECT feeder, revenue / 7 AS k FROM east.usage) t GROUP BY feeder / 3.0
+-- An earlier operand of AND or OR protects a later one.
+SELECT count(*) FROM east.usage WHERE feeder <> 0 AND units / feeder > 1
+SELECT count(*) FROM east.usage WHERE units > 0 AND ln(units) > 1 AND code % 7 <> 0 AND units / (code % 7) < 100
+SELECT count(*) FILTER (WHERE feeder <> 0 AND units / feeder > 1), count(*) FILTER (WHERE feeder = 0 OR units / feeder > 1) FROM east.usage
+SELECT feeder FROM east.usage GROUP BY feeder HAVING sum(feeder) <> 0 AND sum(units) / sum(feeder) > 1
+SELECT feeder <> 0 AND units / feeder > 1, feeder = 0 OR 100 / feeder > 1 OR active, active AND feeder <> 0 AND 7 % feeder = 1 FROM east.usage
+SELECT count(*) FROM east.usage a JOIN east.usage b ON a.window_end = b.window_end AND b.feeder <> 0 AND a.units / b.feeder > 1
+-- Calls that differ only in the type of an inner result, or of a constant.
+SELECT abs(feeder)::text::numeric::text, abs(feeder)::text::interval::text FROM east.usage WHERE feeder BETWEEN 0 AND 59
+SELECT concat(feeder, timestamp '2024-01-01 00:00'), concat(feeder, timestamptz '2024-01-01 00:00Z') FROM east.usage
