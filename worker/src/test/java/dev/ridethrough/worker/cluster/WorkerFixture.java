@@ -118,7 +118,7 @@ abstract class WorkerFixture {
     return gateway.getMember().getControlClient().getState().findJob(jobId);
   }
 
-  void ingestRows(JobState job, int rowCount, LongFunction<List<?>> rowFactory) {
+  void ingestRows(JobState job, int rowCount, LongFunction<? extends List<?>> rowFactory) {
     RowBatch rows =
         RowBatch.fromRows(
             job.getPlan(), LongStream.range(0, rowCount).mapToObj(rowFactory).toList());
