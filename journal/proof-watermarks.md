@@ -49,11 +49,10 @@ A live producer without `Producer-Watermark` pauses, sends one record whose time
 - In run A the time is right, and the producer has nothing else to send. Its record closes the windows that it has passed, after some wait `w`.
 - In run B the time is wrong, and older records follow after a pause longer than `w`.
 
-After an unusual pause, run A has no deadline: the producer is behind, and P4 assumes that input keeps up. So there `w` [is the rest of `producer_timeout`](bugs/single-record-after-stall-ended-hold.md). A backlog that comes later would be `late` without the wrong record too.
+Run B loses records unless `w` lasts until the next batch, or until the hold times out. With a record every 1.4 s, run A then has results up to 3.3 s after a window's end, where P4 asks for 2 s.
+No rule keeps both. The producer's history does not help: in both runs every earlier time was current, and the wrong record has the same lag as the others.
 
-For a producer that always pauses that long, `w` is 0. With a record every 1.4 s, its results are due within 2 s, and waiting for the next record would take up to 3.3 s. So there P4 forbids any such `w`.
-With longer pauses, P4 is not met anyway, and it is a choice: the wait would double the delay of every result of every such producer, and was not made.
-A producer prevents run B with `Producer-Watermark`, or by sending the records that it has in one batch.
+Run B [is now protected](bugs/single-record-after-stall-ended-hold.md#no-single-record-counts), because a delay is the smaller harm, and run A is a known issue. `Producer-Watermark` prevents both.
 
 ## Wrong times in a loaded file
 

@@ -23,6 +23,30 @@ The first version waited a whole `producer_timeout` from the record. A model tha
 **Cost.** Two numbers for each producer in the ledger's snapshot (version 7). The windows that a stall has already delayed close up to `producer_timeout` plus 1 s after its start, if one record ends it and no other follows.
 Steady producers, dense or sparse, close windows as before.
 
-**Limit.** A producer for which the pause is usual gets no wait; see [why](../proof-watermarks.md#a-single-record-between-two-pauses).
+## No single record counts
+
+That fix left three losses, of which a later model found the second and third by reading it:
+
+- A producer for which the pause is usual got no wait.
+- After a stall, the wait ended `producer_timeout` after the start of the stall, although the same record with its true time would have renewed the hold.
+- The first record of a registered producer moved its hold, even if it was 30 s fast.
+
+| option | verdict |
+| --- | --- |
+| Confirm only a jump in the producer's lag | The wrong record matches the clock, so the lag does not jump. |
+| Wait only if the interval exceeds 1.5 s, where results miss 2 s anyway | It still loses records at intervals of 0.7 and 1.4 s. |
+| **Always wait for the next batch or the timeout** | Chosen. [No rule keeps both promises](../proof-watermarks.md#a-single-record-between-two-pauses). |
+
+A pending time now counts early only if the lateness admits the backlog, or the producer held no window. A run's first record raises a live hold at most to the clock at the producer's previous request.
+
+**Cost.** Without lateness or `Producer-Watermark`, a producer of single records closes each window one record later. At most, with the default delay:
+
+| interval | before | after |
+| --- | --- | --- |
+| 0.5 s | 1.0 s | 1.5 s |
+| 1.4 s | 1.9 s | 3.3 s |
+| 4.4 s | 4.9 s | 9.3 s |
+
+If one record ends a stall and no other follows, the stall's windows close `producer_timeout` after that record. From 13 s on they are `unavailable`.
 
 **Tests.** `ProducerProgressTest`, `StalledPartitionTest`.

@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The event time that a stream of batches has reached. A time counts once two records agree on it,
- * within a batch or across consecutive batches, or once the clock agrees with the only record of a
- * real-time stream's batch.
+ * within a batch or across consecutive batches.
  *
- * <p>After a stall, such a record may have a wrong time and precede a backlog. Its time is then
- * <em>pending</em>: the next batch discards it, or the caller accepts it after a silence.
+ * <p>The only record of a real-time stream's batch may match the clock, and yet have a wrong time
+ * and precede a backlog. Its time is <em>pending</em>: the next batch replaces it, or the caller
+ * accepts it where a close would reject no record of that backlog.
  */
 public final class EventTimeTracker {
   /** A stream is real-time while its records arrive within this distance of the clock. */
@@ -36,6 +36,9 @@ public final class EventTimeTracker {
   private long meanIntervalMillis;
 
   private long pendingMillis;
+
+  /** Not stored: it matters only directly after {@link #addSummary}. */
+  private boolean followsStall = true;
 
   public static EventTimeTracker readFrom(ByteReader reader, int ledgerVersion) {
     EventTimeTracker tracker = new EventTimeTracker();
@@ -67,7 +70,7 @@ public final class EventTimeTracker {
     boolean wasRealTime = arrivedWithin(REAL_TIME_LAG_MILLIS);
     long expectedMillis = clockMillis - Math.max(0, leadingArrivalMillis - maxInlierTimeMillis);
     long intervalMillis = Math.max(1, clockMillis - leadingArrivalMillis);
-    boolean followsStall = isStall(intervalMillis);
+    followsStall = isStall(intervalMillis);
     if (leadingArrivalMillis > 0) {
       addInterval(intervalMillis);
     }
@@ -80,9 +83,6 @@ public final class EventTimeTracker {
         && wasRealTime
         && arrivedWithin(REAL_TIME_LAG_MILLIS)) {
       pendingMillis = Math.min(expectedMillis, maxInlierTimeMillis);
-      if (!followsStall) {
-        acceptPendingTime();
-      }
     }
   }
 
@@ -103,18 +103,15 @@ public final class EventTimeTracker {
   }
 
   /**
-   * Returns whether the pending time counts after {@code silentMillis} without a batch. A hold
-   * lasts as long as without that record, which is the producer timeout from the start of the
-   * stall, unless the lateness would admit a backlog anyway.
+   * Returns whether the pending time counts after {@code silentMillis} without a batch. That needs a
+   * lateness that admits a backlog. After a stall it first waits for one, to avoid a revision.
    */
   public boolean isPendingTimeDue(long silentMillis, SourcePlan source) {
     long advanceMillis = pendingMillis - reachedMillis;
-    boolean admitsBacklog =
-        source.lateness() instanceof LatenessPlan lateness
-            && lateness.allowedMillis() >= advanceMillis + source.producerTimeoutMillis();
     return hasPendingTime()
-        && silentMillis >= Math.min(MAX_PENDING_DELAY_MILLIS, advanceMillis / 2)
-        && (admitsBacklog || advanceMillis + silentMillis >= source.producerTimeoutMillis());
+        && source.lateness() instanceof LatenessPlan lateness
+        && lateness.allowedMillis() >= advanceMillis + source.producerTimeoutMillis()
+        && (!followsStall || silentMillis >= Math.min(MAX_PENDING_DELAY_MILLIS, advanceMillis / 2));
   }
 
   public void acceptPendingTime() {

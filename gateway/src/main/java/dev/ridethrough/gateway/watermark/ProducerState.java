@@ -179,7 +179,16 @@ public final class ProducerState {
                 < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
     boolean ignoresEventTimes = jobWatermark.requiresDeclaredWatermark();
     boolean wasHolding = !wasTimedOut && watermarkMillis >= closingMillis;
+    long previousWatermarkMillis = watermarkMillis;
+    long previousCommitActiveMillis = commitActiveMillis;
+    EventTimeTracker startedTracker =
+        run.getTracker().getLeadingMillis() > 0 ? run.getTracker() : null;
     updateProgress(headers, commit, ignoresEventTimes ? null : summary, jobWatermark, isBackfill);
+    if (wasHolding && jobWatermark.isLive() && previousCommitActiveMillis > 0) {
+      limitProvisionalWatermark(
+          previousWatermarkMillis,
+          run.getTracker() == startedTracker ? 0 : previousCommitActiveMillis);
+    }
     boolean hasPendingTime = run.getTracker().hasPendingTime();
     if (hasPendingTime && !wasHolding) {
       acceptPendingTime();
@@ -202,6 +211,23 @@ public final class ProducerState {
       enterState(State.AWAITING_SEQUENCE);
     } else if (isLoading || (wasTimedOut && hasRows)) {
       enterState(State.ACTIVE);
+    }
+  }
+
+  /**
+   * A run's first record may have a wrong time, so it raises a live hold at most to the clock at the
+   * producer's previous request, such as its registration. A repeat of it raises nothing.
+   *
+   * @param requestActiveMillis the time of that request, or 0 if the run already had a record
+   */
+  private void limitProvisionalWatermark(long previousWatermarkMillis, long requestActiveMillis) {
+    if (origin == WatermarkOrigin.PROVISIONAL) {
+      long requestMillis =
+          requestActiveMillis == 0
+              ? 0
+              : time.getAppendTimeMillis() - (time.getActiveMillis() - requestActiveMillis);
+      long limitMillis = requestMillis - source.get().watermarkDelayMillis();
+      watermarkMillis = Math.min(watermarkMillis, Math.max(previousWatermarkMillis, limitMillis));
     }
   }
 

@@ -203,7 +203,7 @@ class ProducerProgressTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2_000, 3_500})
+  @ValueSource(longs = {2_000, 3_500, 9_500})
   void keepsHoldOnBacklogThatFollowsSingleRecordAndSecondPause(long pauseMillis) {
     sendCurrentBatches(1, 0);
     long backlogMillis = fixture.scheduler.getEpochMillis();
@@ -214,24 +214,54 @@ class ProducerProgressTest {
     assertThat(fixture.postRows(createNextHeaders(), backlogMillis + 100)).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a sparse producer without a backlog sends the same requests, and needs the close",
-      withExceptions = AssertionError.class)
-  void keepsHoldOnBacklogThatFollowsSingleRecordAtUsualInterval() {
-    long backlogMillis = 0;
+  @ParameterizedTest
+  @CsvSource({"700, 700", "1400, 1400", "3000, 2000", "4400, 4400", "9000, 9000", "1400, 9500"})
+  void keepsHoldOnBacklogThatFollowsSingleRecordAtUsualInterval(
+      long intervalMillis, long pauseMillis) {
     for (int index = 0; index < 10; index++) {
-      backlogMillis = sendCurrentRecord();
-      fixture.scheduler.runFor(3_000);
+      long backlogMillis = sendCurrentRecord();
+      fixture.scheduler.runFor(intervalMillis);
+      if (index >= 3) {
+        sendCurrentRecord();
+        fixture.scheduler.runFor(pauseMillis);
+        assertThat(fixture.postRows(createNextHeaders(), backlogMillis + 100)).isEmpty();
+      }
     }
-    sendCurrentRecord();
-    fixture.scheduler.runFor(2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30_000})
+  void keepsHoldOfRegisteredProducerWhoseFirstRecordHasWrongTime(long clockErrorMillis) {
+    fixture = new IngestFixture(1, IngestFixture.planJob("mode: live", 1));
+    fixture.postRows(new ProducerHeaders("a", null, null));
+    long backlogMillis = fixture.scheduler.getEpochMillis();
+    fixture.scheduler.runFor(6_000);
+    IngestFixture.Batch batch =
+        fixture.createBatch(
+            createNextHeaders(), fixture.scheduler.getEpochMillis() + clockErrorMillis);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      fixture.postBatch(0, batch);
+      fixture.scheduler.runFor(2_000);
+    }
 
     assertThat(fixture.postRows(createNextHeaders(), backlogMillis + 100)).isEmpty();
   }
 
+  @Test
+  void closesWindowsOfProducerThatStartsNewRunWithEachRecord() {
+    fixture = new IngestFixture(1, IngestFixture.planJob("mode: live", 1));
+    for (int index = 0; index < 30; index++) {
+      nextSequence = 0;
+      sendCurrentRecord();
+      fixture.scheduler.runFor(1_000);
+    }
+
+    assertThat(fixture.runAndGetSealed(0))
+        .isGreaterThan(fixture.scheduler.getEpochMillis() - 4_000);
+  }
+
   @ParameterizedTest
-  @CsvSource({"0s, 6000, 4400", "0s, 9000, 1400", "1m, 6000, 1400"})
+  @CsvSource({"0s, 6000, 10400", "0s, 9000, 10400", "1m, 6000, 1400"})
   void closesWindowsAfterSingleRecordThatEndsStall(
       String lateness, long stallMillis, long delayMillis) {
     fixture = new IngestFixture(1, IngestFixture.planJob("allowed_lateness: " + lateness, 1));
@@ -244,7 +274,8 @@ class ProducerProgressTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1_000, 3_000, 6_000})
-  void closesWindowsAtEachRecordOfSparseProducer(long intervalMillis) {
+  void closesWindowsAtEachRecordOfSparseProducerIfLatenessAdmitsBacklog(long intervalMillis) {
+    fixture = new IngestFixture(1, IngestFixture.planJob("allowed_lateness: 1m", 1));
     sendCurrentRecord();
     for (int index = 0; index < 10; index++) {
       fixture.scheduler.runFor(intervalMillis);
@@ -253,6 +284,36 @@ class ProducerProgressTest {
       // The job's first jump to the clock takes a second.
       assertThat(fixture.runAndGetSealed(index == 0 ? 1_400 : 100))
           .isGreaterThan(timeMillis - 1_600);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, 1_400, 4_400, 9_000})
+  void closesWindowsAtNextRecordOfSparseProducer(long intervalMillis) {
+    fixture = new IngestFixture(1, IngestFixture.planJob("mode: live", 1));
+    long previousMillis = sendCurrentRecord();
+    for (int index = 0; index < 10; index++) {
+      fixture.scheduler.runFor(intervalMillis);
+      long timeMillis = sendCurrentRecord();
+
+      assertThat(fixture.runAndGetSealed(100)).isGreaterThan(previousMillis - 1_500);
+      previousMillis = timeMillis;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a single record may have a wrong time, so the close waits for the next one",
+      withExceptions = AssertionError.class)
+  void closesWindowsWithinTwoSecondsForProducerWithOneRecordEachSecond() {
+    fixture = new IngestFixture(1, IngestFixture.planJob("mode: live", 1));
+    for (int tick = 0; tick < 300; tick++) {
+      if (tick % 10 == 0) {
+        sendCurrentRecord();
+      }
+      long nextEndMillis = fixture.runAndGetSealed(100) + 1_000;
+
+      assertThat(tick < 20 || fixture.scheduler.getEpochMillis() - nextEndMillis < 2_000).isTrue();
     }
   }
 
