@@ -23,6 +23,9 @@ Otherwise the sink stops, and the reset of its group accepts the risk, as [witho
 
 **Cost of that.** An upgrade from those releases needs the reset if Kafka has deleted the last exact message, or the sink has written none.
 
-**Limits.** A window that the log has finished and expired counts as a match. If the old release itself continued after a restore, nothing shows that.
+**Third fix.** A window that the log had finished and expired still counted as a match, although the old release may have written it again after a restore. Such a message now confirms nothing, so the sink stops with the same error.
+The cost is that reset for a job whose last written result expired before the upgrade, as after a day without input.
+
+**Limit.** If the old release itself continued after a restore, nothing shows that.
 
 **Tests.** `RestoredSinkTest`, `SinkTopicTest`.

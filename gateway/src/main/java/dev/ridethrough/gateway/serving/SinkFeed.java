@@ -90,9 +90,9 @@ public final class SinkFeed {
               && hasUnconfirmedLegacyPosition(topicState)) {
             callback.handleFailure(
                 createEvidenceError(
-                    "the topic has no exact message that confirms the position of the sink's"
-                        + " earlier release, so the sink cannot tell whether a backup was"
-                        + " restored"));
+                    "the topic has no exact message of an unexpired window that confirms the"
+                        + " position of the sink's earlier release, so the sink cannot tell"
+                        + " whether a backup was restored"));
           } else {
             callback.handleSuccess(
                 new SinkSubscription.Target(

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sink's topic and position outlast a restore of the log, which a second fixture stands for. */
 class RestoredSinkTest {
@@ -104,9 +103,6 @@ class RestoredSinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an expired window has no closing time to compare",
-      withExceptions = AssertionError.class)
   void refusesTheLastMessageOfAnEarlierReleaseWhoseRewrittenWindowHasExpired() {
     SimulatedSinkTopic legacyTopic = createLegacyTopic(20, 22, EXACT, 1, 0);
     var expired = new ResultFixture(1, 1_000);
@@ -116,6 +112,10 @@ class RestoredSinkTest {
     expired.publishResult(51 * WINDOW_MILLIS, EXACT, "later");
 
     assertThatThrownBy(() -> legacyTopic.copyResults(expired)).hasMessageContaining("restore");
+
+    legacyTopic.isReset = true;
+    legacyTopic.copyResults(expired);
+    assertThat(legacyTopic.listWindowNumbers()).endsWith(51);
   }
 
   /** The log has an exact version of window 22, which the topic lacks. */
