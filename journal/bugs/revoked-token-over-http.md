@@ -19,7 +19,8 @@
 | **Note each revoked hash outside the brokers' directories** | Chosen. Each gateway creates an empty file in `revoked/` of its credentials directory. After a restore it refuses those tokens at once, and appends their revocations again, for the gateways that have no note. |
 
 A Kubernetes secret and the Compose file's volume are read-only, so there nothing recorded a revocation. `--revocations-dir` now names another directory, and both give gateways a volume for it.
-A gateway that cannot write its directory creates no token, and answers a revocation with 409 after it has logged it. So no confirmed revocation is only in the log.
+A gateway that cannot write its directory creates no token. At first it still logged a revocation and answered 409, so the token vanished from the list, and a restore brought it back.
+It now writes the file first, and logs nothing if that fails, so every revocation that takes effect is also outside the log. The cost: if no gateway can write, a token stays valid until one gets `--revocations-dir`, which the 409 says.
 Refusing all named tokens on such a gateway was rejected, since an upgrade would then stop every producer. No kubelet or Docker has run the new volumes.
 
 **Tests.** `SecureClusterIT`, `RevocationSynchronizerTest`, `JobIdentityTest`.

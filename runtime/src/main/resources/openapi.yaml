@@ -535,7 +535,7 @@ paths:
       summary: Revoke a token, and end its streams
       parameters: [{name: Token-Id, in: header, description: Answer 404 unless the token has this `id`., schema: {type: string}}]
       responses:
-        "204": {description: It is revoked.}
+        "204": {description: It is revoked. A gateway that cannot write its revocations answers 409 and revokes nothing.}
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:

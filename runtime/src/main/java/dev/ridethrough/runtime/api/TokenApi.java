@@ -110,11 +110,13 @@ public final class TokenApi {
                 () ->
                     new ServingException(
                         ErrorCode.TOKEN_NOT_FOUND, "token=%s does not exist".formatted(name)));
-    appendRevocation(token.secretHash());
+    // The file comes first, because a restore would undo a revocation that is only in the log.
     if (revocations != null && revocations.addHash(token.secretHash()) instanceof String failure) {
       throw new ServingException(
-          ErrorCode.CONFLICT, "token=%s is revoked in the log, but %s".formatted(name, failure));
+          ErrorCode.CONFLICT,
+          "token=%s is not revoked, so use another gateway: %s".formatted(name, failure));
     }
+    appendRevocation(token.secretHash());
   }
 
   /** Returns the tokens that are valid on this gateway, and keeps them so through a restore. */

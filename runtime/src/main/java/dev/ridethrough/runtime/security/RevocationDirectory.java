@@ -48,17 +48,17 @@ public final class RevocationDirectory {
     }
   }
 
-  /** Returns why the hash is only in memory, or null once it is durable. */
+  /** Returns why the hash was not added, or null once it is durable. */
   public synchronized @Nullable String addHash(String secretHash) {
-    secretHashes.add(secretHash);
     try {
       Files.write(Files.createDirectories(directory).resolve(secretHash), new byte[0]);
       try (FileChannel channel = FileChannel.open(directory)) {
         channel.force(true);
       }
+      secretHashes.add(secretHash);
       return null;
     } catch (IOException e) {
-      LOGGER.warn("A revocation is only in the log: {}", describeFailure(e));
+      LOGGER.warn("A revocation was not recorded: {}", describeFailure(e));
       return describeFailure(e);
     }
   }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevocationSynchronizerTest {
   private static final TokenTable.Token NORTH = createToken("north", "0a");
@@ -39,7 +38,7 @@ class RevocationSynchronizerTest {
     assertThat(restored.getValidTokens()).isEqualTo(BACKUP);
   }
 
-  /** {@link TokenApi} then creates no token, and confirms no revocation. */
+  /** {@link TokenApi} then creates no token, and revokes none. */
   @Test
   void reportsADirectoryThatIsNotWritable() throws IOException {
     assertThat(new RevocationDirectory(directory.resolve("new")).findWriteFailure()).isNull();
@@ -51,19 +50,7 @@ class RevocationSynchronizerTest {
 
     assertThat(revocations.findWriteFailure()).contains("--revocations-dir");
     assertThat(revocations.addHash(NORTH.secretHash())).contains("--revocations-dir");
-    assertThat(revocations.containsHash(NORTH.secretHash())).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "nothing outside the log has a revocation that has got 409",
-      withExceptions = AssertionError.class)
-  void keepsRevocationOfAnEarlierTokenIfDirectoryIsNotWritable() throws IOException {
-    directory = Files.createFile(directory.resolve("file")).resolve("revoked");
-
-    RevocationSynchronizer restored = restoreBackupAfter(new TokenTable(List.of(SOUTH), 1));
-
-    assertThat(restored.getValidTokens().tokens()).containsExactly(SOUTH);
+    assertThat(revocations.containsHash(NORTH.secretHash())).isFalse();
   }
 
   private RevocationSynchronizer restoreBackupAfter(TokenTable laterTokens) {

@@ -303,6 +303,33 @@ class SecureClusterIT {
     admin.deleteJob("west-grid").requireStatus(204);
   }
 
+  /** A revocation that only the log had would end with the restore of a backup. */
+  @Test
+  void changesNoTokenWhileRevocationsCannotBeWritten() throws IOException {
+    URI url = machines.getFirst().getUrl("gateway");
+    ApiClient admin = createClient(url, "admin");
+    String secret = runTokenCommand("create", "central", "--rights=read").strip();
+    ApiClient team = new ApiClient(url, new Credentials(secret, credentials.resolve("ca.pem")));
+    Path revocations = credentials.resolve("revoked");
+    Path movedRevocations = Files.move(revocations, directory.resolve("revoked"));
+    // No user can create a file in a file.
+    Files.createFile(revocations);
+    try {
+      String body = "{\"name\": \"other\", \"rights\": [\"read\"]}";
+      assertThat(admin.sendPost("/v1/tokens", "application/json", body).requireStatus(409).body())
+          .contains("--revocations-dir");
+      ApiResponse refusal = admin.sendDelete("/v1/tokens/central").requireStatus(409);
+
+      assertThat(runTokenCommand("list")).contains("central").doesNotContain("other");
+      assertThat(refusal.body()).contains("is not revoked", "--revocations-dir");
+    } finally {
+      Files.delete(revocations);
+      Files.move(movedRevocations, revocations);
+    }
+    admin.sendDelete("/v1/tokens/central").requireStatus(204);
+    team.sendGet("/v1/jobs").requireStatus(401);
+  }
+
   @Test
   void requiresTokenOnEveryRole() {
     for (String role : List.of("worker", "gateway", "broker")) {
