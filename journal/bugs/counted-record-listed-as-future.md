@@ -12,6 +12,8 @@
 
 **Cost:** one more round trip to the log for such a batch.
 
+**Invalid records** had the same fault: an update can make one valid before the retry. They are now listed after the commit too, at the same cost (`RejectionCountTest.listsNoInvalidRecordOfAFailedAttemptThatAnUpdateHasMadeValid`).
+
 **Overlapping attempts** each listed the same rejections, because the list and the ledger have no common commit. A reader now omits a record of the list that equals one of the 32,768 before it
 and has a sequence (`DuplicateRejectionIndex`, `FirstAnswerTest.listsRejectionOfConcurrentAttemptsOnce`). A gateway that is first asked for a later page reads the list up to it once.
 Attempts that differ in their headers or rejections are still both listed.

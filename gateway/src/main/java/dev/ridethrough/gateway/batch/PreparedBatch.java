@@ -84,6 +84,7 @@ public record PreparedBatch(
     RowValidity validity = RowValidity.fromReply(reply);
     RowBatch keptRows =
         admission.extent().isWithin(range) && !admission.needsRestoredResponse(validity)
+            && !listsAfterCommit(admission, validity)
             ? null
             : rows;
     return new PreparedBatch(
@@ -132,10 +133,13 @@ public record PreparedBatch(
     return response.validity() == null || response.validity().equals(validity);
   }
 
-  /** A retry may accept the future rows of an attempt that is never committed. */
-  private boolean listsAfterCommit() {
+  /**
+   * A retry may accept the future rows of an attempt that is never committed, and after an update
+   * also its invalid ones.
+   */
+  private static boolean listsAfterCommit(Admission admission, RowValidity validity) {
     return admission.request().sourceAdvance() == null
-        && admission.range().untilMillis() != Long.MAX_VALUE;
+        && (admission.range().untilMillis() != Long.MAX_VALUE || validity.invalidRowsHash() != 0);
   }
 
   /** Both arguments are null unless the batch is from the source, and has rejections. */
@@ -146,7 +150,7 @@ public record PreparedBatch(
           .map(record -> RejectedCodec.addLabel(record, label, precondition))
           .toList();
     }
-    return listsAfterCommit() ? List.of() : rejectedRecords;
+    return listsAfterCommit(admission, validity) ? List.of() : rejectedRecords;
   }
 
   /**
@@ -154,7 +158,7 @@ public record PreparedBatch(
    * acceptedRange}.
    */
   public List<byte[]> encodeUnlistedRejections(AcceptedRange acceptedRange) {
-    if (!listsAfterCommit() || rows == null) {
+    if (!listsAfterCommit(admission, validity) || rows == null) {
       return List.of();
     }
     return !rejectedRecords.isEmpty() && acceptedRange.equals(admission.range())

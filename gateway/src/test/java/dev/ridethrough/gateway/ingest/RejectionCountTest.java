@@ -21,7 +21,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ledger's counts of rejected records. Totals are in the order late, future, invalid. */
 class RejectionCountTest {
@@ -52,18 +51,14 @@ class RejectionCountTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "invalid records are listed before their batch's commit",
-      withExceptions = AssertionError.class)
-  void marksInvalidRecordOfAFailedAttemptThatAnUpdateHasMadeValid() {
+  void listsNoInvalidRecordOfAFailedAttemptThatAnUpdateHasMadeValid() {
     IngestFixture fixture = new IngestFixture();
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("p", 0), HISTORY_MILLIS, -1);
     var retry =
         new IngestFixture.Batch(
             batch.producer(), batch.firstKey(), List.of(HISTORY_MILLIS, HISTORY_MILLIS));
 
-    assertThat(listRejectionsAfterRetry(fixture, batch, retry))
-        .allMatch(RejectedRecord::unconfirmed);
+    assertThat(listRejectionsAfterRetry(fixture, batch, retry)).isEmpty();
   }
 
   /** Kills the gateway of the first attempt between its appends and its commit. */
