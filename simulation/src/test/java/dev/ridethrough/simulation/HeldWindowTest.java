@@ -157,7 +157,7 @@ class HeldWindowTest {
     assertThat(findResult(30)).isPresent();
   }
 
-  /** No close follows the change to live mode, so the control topic does not have it. */
+  /** No close follows the change to live mode, which workers need for their backups. */
   @Test
   void publishesFirstWindowThatIsHeldAfterBackfill() {
     cluster.startProcess("worker", Role.WORKER, "rack-1", WorkerNode::new);
@@ -176,6 +176,7 @@ class HeldWindowTest {
 
     assertThat(gateway.getAgent().getIngestService().findStatus(job.getId()).orElseThrow().mode())
         .isEqualTo(IngestStatus.Mode.LIVE);
+    assertThat(job.isLive()).isTrue();
     assertThat(findResult(110)).isPresent();
   }
 
