@@ -24,6 +24,6 @@ Input that may exceed the log is refused before anything is sent. Closing only w
 The first version hung on real processes: once several loads had filled the log, a load with `--trust-times` got 429, and so never declared a watermark. It now sends one in an empty request before its first batch, and takes small batches if its probe of the body size is refused for 10 s.
 Sending it before that probe was wrong too: a model that tested the fix showed that a load which was then refused for an overlap had already closed windows.
 
-**Cost of that.** Such a job has no result until one of the options is given. A load into a job that earlier loads have filled reports the option only after the retry timeout of 9 minutes; the job's status has `log_full` at once.
+**Cost of that.** Such a job has no result until one of the options is given. A load into a job that earlier loads had filled reported the option only after the retry timeout of 9 minutes. `FullLogMonitor` now reads the job's status every 2 s while a request waits, and ends the load at `log_full` (`UntrustedTimesTest.namesTheOptionBeforeTheRetryTimeoutIfTheLogIsFull`).
 
 **Tests.** `UntrustedTimesTest`, `RepeatedLoadTest`, `LoadWatermarkTest`.

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class FileLoader {
   public record Report(LoadProgress progress, long resumedCount, RejectionSummary rejections) {}
 
   private final RidethroughClient client;
+  private final FullLogMonitor logMonitor;
   private final String job;
   private final PreparedInput input;
   private final List<InputFile> files;
@@ -84,6 +86,7 @@ public final class FileLoader {
       boolean trustsTimes)
       throws IOException {
     this.client = client;
+    logMonitor = new FullLogMonitor(probeClient, job);
     this.job = job;
     this.trustsTimes = trustsTimes;
     this.input = input;
@@ -235,11 +238,9 @@ public final class FileLoader {
       declareFirstTime(input.getEventTimes().getMin());
     }
     for (int index = 0; index < bodies.size(); index++) {
-      BatchReply reply =
-          client.sendBatch(
-              job,
-              new EncodedBatch(
-                  sampleProducerId, index, null, input.getContentType(), bodies.get(index)));
+      var batch =
+          new EncodedBatch(sampleProducerId, index, null, input.getContentType(), bodies.get(index));
+      BatchReply reply = sendUnlessJobIsFull(() -> client.sendBatch(job, batch));
       if (reply.acceptedCount() > 0) {
         throw new ConfigurationException(
             "job=%s has accepted %d records that were invalid when the input was read, so it was updated meanwhile or runs another release; no other record was sent"
@@ -310,9 +311,18 @@ public final class FileLoader {
     }
   }
 
-  /** Without a status, the retry timeout has elapsed. */
-  private void throwIfJobMayBeFull(ClientException cause) {
-    if (cause.getStatusCode().isEmpty() && !trustsTimes && input.findWatermark() != null) {
+  /** A load that withholds its watermarks frees no input, so its retries would not succeed. */
+  private <T> T sendUnlessJobIsFull(Supplier<T> request) {
+    if (trustsTimes || input.findWatermark() == null) {
+      return request.get();
+    }
+    try {
+      return logMonitor.runRequest(request::get, TRUST_REMEDY);
+    } catch (ClientException cause) {
+      if (cause.getStatusCode().isPresent()) {
+        throw cause;
+      }
+      // The retry timeout has elapsed, as at a limit that the status does not report.
       throw new ConfigurationException(
           "%s. The job may be full: %s".formatted(cause.getMessage(), TRUST_REMEDY), cause);
     }
@@ -325,9 +335,8 @@ public final class FileLoader {
   /** A group that was refused as a whole may be sent again with an added column. */
   private List<BatchReply> sendUnlessOutdated(List<PreparedInput.Batch> batches) {
     try {
-      return sendBatches(batches);
+      return sendUnlessJobIsFull(() -> sendBatches(batches));
     } catch (ClientException cause) {
-      throwIfJobMayBeFull(cause);
       if (cause.getStatusCode().orElse(0) != HttpURLConnection.HTTP_PRECON_FAILED) {
         throw cause;
       }

@@ -55,6 +55,7 @@ abstract class LoadFixture {
   final List<LoadSummary> summaries = new CopyOnWriteArrayList<>();
   final Queue<LoadSummary> concurrentSummaries = new ConcurrentLinkedQueue<>();
   volatile long finalMillis;
+  volatile boolean isLogFull;
   boolean allowsOverlap;
   boolean trustsTimes = true;
   private HttpServer server;
@@ -151,6 +152,16 @@ abstract class LoadFixture {
   void storeBatch(HttpExchange exchange) throws IOException {
     try (exchange) {
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      if (isLogFull && !body.isBlank()) {
+        exchange.sendResponseHeaders(429, -1);
+        return;
+      }
+      if (exchange.getRequestMethod().equals("GET")) {
+        String problems = isLogFull ? "{\"code\":\"log_full\",\"cause\":\"at its limit\"}" : "";
+        exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().write("{\"problems\":[%s]}".formatted(problems).getBytes(UTF_8));
+        return;
+      }
       if (body.startsWith("\n") && body.isBlank()) {
         exchange.sendResponseHeaders(200, 0);
         exchange.getResponseBody().write("{\"accepted\":0}".getBytes(UTF_8));

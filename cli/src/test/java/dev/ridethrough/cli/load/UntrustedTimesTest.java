@@ -52,6 +52,21 @@ class UntrustedTimesTest extends LoadFixture {
     assertThat(watermark).isNotNull();
   }
 
+  @Test
+  void namesTheOptionBeforeTheRetryTimeoutIfTheLogIsFull() throws IOException {
+    Path file = writeMinutes(100);
+    isLogFull = true;
+    retryTimeout = Duration.ofSeconds(30);
+    assertThatThrownBy(() -> loadFiles(file))
+        .hasMessageContainingAll("at its limit", "--trust-times");
+
+    isLogFull = false;
+    trustsTimes = true;
+    loadFiles(file);
+
+    assertThat(listStoredRecords()).hasSize(100);
+  }
+
   /** The input is large enough for a probe of the body size. */
   @Test
   void declaresNoWatermarkInATrustedLoadThatIsRefused() throws IOException {
