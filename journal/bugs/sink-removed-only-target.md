@@ -11,3 +11,16 @@
 **Test.** `SinkUpdateTest.keepsTheSinkOfItsOnlyQueryUntilThatIsDiscarded`, `refusesToLeaveTheKafkaOfAQueryThatItRemoves`.
 
 **Cost.** The sink runs until the query is discarded.
+
+## Deleting that topic
+
+The sink then created the topic again, or stopped for all topics if its ACL was revoked.
+
+| option | verdict |
+| --- | --- |
+| Drop the topic in a later update | The planner cannot know what the sink has written. Its expected failure in `SinkUpdateTest` asked for this, and is replaced. |
+| Never open a topic whose queries have finished | The log's position does not show whether a query that moved to it has caught up. |
+| **Omit such a topic if Kafka reports it missing or unauthorized** | Chosen. |
+
+`FinishedSinkTopics` finds the topics whose queries are removed, final and committed. They also delay no expiry. A running session fails once at the deletion, and the next omits the topic.
+`KafkaSinkContentIT.continuesWithoutTheDeletedTopicOfARemovedQuery` saw the topic return before the fix. No test revokes an ACL.

@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.SinkFormat;
-import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The topics and the format of a script's Kafka tables, at its submission and in updates. */
 class SinkUpdateTest {
@@ -80,22 +78,6 @@ class SinkUpdateTest {
     JobPlan plan = planJob(script + ROWS_SETTING);
     assertThat(planUpdate(script, plan, script + formatInsert("added")).plan().hasRowSink())
         .isTrue();
-  }
-
-  @Test
-  @ExpectedToFail("the planner cannot know that the sink has written a removed query's results")
-  void dropsTheTopicOfAQueryWhoseResultsHaveExpired() {
-    String script = SCRIPT + formatInsert("other");
-    JobPlan plan = planJob(script);
-    long yearMillis = Duration.ofDays(365).toMillis();
-    plan = planUpdate(script, plan, SCRIPT).createPlan(plan, new JobUpdate.Position(0, 0, 0, 0));
-
-    plan =
-        planUpdate(SCRIPT, plan, SCRIPT + "SET 'results.retention' = '1h';")
-            .createPlan(
-                plan, new JobUpdate.Position(yearMillis, yearMillis, yearMillis, yearMillis));
-
-    assertThat(plan.resultSink().listTopics()).containsExactly("counts");
   }
 
   private static String formatInsert(String name) {

@@ -239,7 +239,8 @@ public final class FileLoader {
     }
     for (int index = 0; index < bodies.size(); index++) {
       var batch =
-          new EncodedBatch(sampleProducerId, index, null, input.getContentType(), bodies.get(index));
+          new EncodedBatch(
+              sampleProducerId, index, null, input.getContentType(), bodies.get(index));
       BatchReply reply = sendUnlessJobIsFull(() -> client.sendBatch(job, batch));
       if (reply.acceptedCount() > 0) {
         throw new ConfigurationException(

@@ -103,8 +103,8 @@ public final class EventTimeTracker {
   }
 
   /**
-   * Returns whether the pending time counts after {@code silentMillis} without a batch. That needs a
-   * lateness that admits a backlog. After a stall it first waits for one, to avoid a revision.
+   * Returns whether the pending time counts after {@code silentMillis} without a batch. That needs
+   * a lateness that admits a backlog. After a stall it first waits for one, to avoid a revision.
    */
   public boolean isPendingTimeDue(long silentMillis, SourcePlan source) {
     long advanceMillis = pendingMillis - reachedMillis;

@@ -83,8 +83,9 @@ public record PreparedBatch(
             rows, 0, rows.getRowCount(), range.untilMillis(), request.contentHash());
     RowValidity validity = RowValidity.fromReply(reply);
     RowBatch keptRows =
-        admission.extent().isWithin(range) && !admission.needsRestoredResponse(validity)
-            && !listsAfterCommit(admission, validity)
+        admission.extent().isWithin(range)
+                && !admission.needsRestoredResponse(validity)
+                && !listsAfterCommit(admission, validity)
             ? null
             : rows;
     return new PreparedBatch(

@@ -87,12 +87,7 @@ final class JobResults {
     this.partition = Topics.getResults(jobId);
     this.fragmentStore = fragmentStore;
     this.reader = new ResultReader(environment, partition, plan, fragmentStore);
-    this.barrier =
-        new ReadBarrier(
-            environment,
-            partition,
-            plan,
-            topic -> reader.getIndex().findDeliveredTimeMillis(topic));
+    this.barrier = new ReadBarrier(environment, partition, plan, this::findSinkTimeMillis);
     this.indexMemory =
         environment
             .memory()
@@ -102,6 +97,12 @@ final class JobResults {
   /** The instance changes when a snapshot is restored. */
   ResultIndex getIndex() {
     return reader.getIndex();
+  }
+
+  private long findSinkTimeMillis(String topic) {
+    return FinishedSinkTopics.listTopics(plan, getIndex()).contains(topic)
+        ? getIndex().getMaxAppendTimeMillis()
+        : getIndex().findDeliveredTimeMillis(topic);
   }
 
   QueryHandle createHandle(int queryIndex) {

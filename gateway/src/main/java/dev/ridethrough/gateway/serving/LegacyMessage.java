@@ -35,9 +35,9 @@ public record LegacyMessage(
 
   /**
    * Returns whether the sink may continue after {@code position}, whose query's last messages are
-   * {@code tail}. The first must be an exact one that this log still has, because an expired
-   * window may have been written again after a restore. The later ones may be from another
-   * history, if the log has their windows and has yet to send exact versions after them.
+   * {@code tail}. The first must be an exact one that this log still has, because an expired window
+   * may have been written again after a restore. The later ones may be from another history, if the
+   * log has their windows and has yet to send exact versions after them.
    */
   static boolean confirmsPosition(
       ResultIndex index, List<LegacyMessage> tail, SinkPosition position) {

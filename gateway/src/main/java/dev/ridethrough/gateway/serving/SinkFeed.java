@@ -53,6 +53,11 @@ public final class SinkFeed {
                     .isAfter(SinkPosition.START)));
   }
 
+  /** Returns the {@link FinishedSinkTopics}, for which a subscription needs no target. */
+  public Set<String> listFinishedTopics() {
+    return FinishedSinkTopics.listTopics(job.getPlan(), job.getIndex());
+  }
+
   /**
    * Fails with {@link ErrorCode#CONFLICT} if the topic has versions that the log lacks, since no
    * continuation is right then. Also fails if Kafka has deleted the evidence of what was written.
@@ -277,7 +282,9 @@ public final class SinkFeed {
             subscription.queryTopics(),
             plan.resultSink() == null ? null : plan.resultSink().queryTopics())
         && (plan.resultSink() == null
-            || subscription.targetsByTopic().keySet().containsAll(plan.resultSink().listTopics()))
+            || plan.resultSink().listTopics().stream()
+                .filter(topic -> !subscription.targetsByTopic().containsKey(topic))
+                .allMatch(topic -> listFinishedTopics().contains(topic)))
         && (!plan.hasRowSink() || job.getIndex().retainsSupersededVersions());
   }
 

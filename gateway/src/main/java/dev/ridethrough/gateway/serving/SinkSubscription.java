@@ -5,7 +5,6 @@ import dev.ridethrough.core.result.codec.SinkPosition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -85,8 +84,7 @@ public record SinkSubscription(
   /** Returns the topic that lacks the version at {@code change}, or null. */
   @Nullable String findTopic(String queryName, SinkPosition change) {
     String topic = queryTopics == null ? targetsByTopic.firstKey() : queryTopics.get(queryName);
-    return topic == null || Objects.requireNonNull(targetsByTopic.get(topic)).hasVersion(change)
-        ? null
-        : topic;
+    Target target = topic == null ? null : targetsByTopic.get(topic);
+    return target == null || target.hasVersion(change) ? null : topic;
   }
 }

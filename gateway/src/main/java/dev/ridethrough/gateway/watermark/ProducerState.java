@@ -215,8 +215,8 @@ public final class ProducerState {
   }
 
   /**
-   * A run's first record may have a wrong time, so it raises a live hold at most to the clock at the
-   * producer's previous request, such as its registration. A repeat of it raises nothing.
+   * A run's first record may have a wrong time, so it raises a live hold at most to the clock at
+   * the producer's previous request, such as its registration. A repeat of it raises nothing.
    *
    * @param requestActiveMillis the time of that request, or 0 if the run already had a record
    */

@@ -16,6 +16,7 @@ import dev.ridethrough.runtime.node.AgentCaller;
 import dev.ridethrough.runtime.result.RecordLoader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +50,8 @@ final class SinkSession {
 
   /** After a wait for results, lets those of one close share a transaction. */
   private static final Duration LINGER = Duration.ofMillis(50);
+
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
   private final AgentCaller caller;
   private final ResultService results;
@@ -112,16 +115,27 @@ final class SinkSession {
       Set<UUID> fencedJobIds,
       Runnable progressHandler)
       throws ExecutionException, InterruptedException {
-    topic.fenceOtherWriters();
+    Set<String> omittedTopics = topic.fenceOtherWriters(listFinishedTopics());
     JobContext context = contextReader.get().orElse(null);
     if (context == null) {
+      return;
+    }
+    List<String> topicNames =
+        sink.endpoint().listTopics().stream()
+            .filter(name -> !omittedTopics.contains(name))
+            .toList();
+    if (topicNames.isEmpty()) {
+      while (!needsOmittedTopic(topicNames)) {
+        progressHandler.run();
+        Thread.sleep(IDLE_INTERVAL);
+      }
       return;
     }
     Map<String, TopicWriter> writersByTopic = new HashMap<>();
     try {
       Map<String, SinkSubscription.Target> targetsByTopic = new HashMap<>();
       Map<String, TopicPositions> startPositionsByTopic = new HashMap<>();
-      for (String topicName : sink.endpoint().listTopics()) {
+      for (String topicName : topicNames) {
         OpenedTopic opened = openTopic(topic, topicName, context, fencedJobIds);
         targetsByTopic.put(topicName, opened.target);
         startPositionsByTopic.put(topicName, opened.positions);
@@ -232,7 +246,7 @@ final class SinkSession {
     JobPlan plan = firstPlan;
     SinkPosition committed = subscription.position();
     SinkSubscription.Batch batch = SinkSubscription.Batch.createEmpty(subscription);
-    while (true) {
+    while (!needsOmittedTopic(writersByTopic.keySet())) {
       if (!batch.writes().isEmpty()) {
         JobPlan batchPlan = batch.writes().getFirst().result().query().plan();
         if (batchPlan.getVersion() > plan.getVersion()) {
@@ -257,6 +271,19 @@ final class SinkSession {
       }
       batch = nextBatch;
     }
+  }
+
+  /** An update may give a finished topic a query again, without changing the sink. */
+  private boolean needsOmittedTopic(Collection<String> openedTopics) {
+    List<String> omittedTopics = new ArrayList<>(sink.endpoint().listTopics());
+    omittedTopics.removeAll(openedTopics);
+    return !omittedTopics.isEmpty() && !listFinishedTopics().containsAll(omittedTopics);
+  }
+
+  private Set<String> listFinishedTopics() {
+    return sink.endpoint().queryTopics() == null
+        ? Set.of()
+        : callFeed((feed, callback) -> callback.handleSuccess(feed.listFinishedTopics()));
   }
 
   private MessageRenderer createRenderer(

@@ -7,6 +7,7 @@ import dev.ridethrough.runtime.kafka.BoundedClients;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -127,13 +128,25 @@ final class SinkTopic implements AutoCloseable {
     }
   }
 
-  /** Creates the missing topics. After this, the brokers refuse earlier writers. */
-  void fenceOtherWriters() throws ExecutionException, InterruptedException {
+  /**
+   * Creates the missing topics. After this, the brokers refuse earlier writers.
+   *
+   * @return those of {@code optionalTopics} that are missing or unauthorized, and so are omitted
+   */
+  Set<String> fenceOtherWriters(Set<String> optionalTopics)
+      throws ExecutionException, InterruptedException {
+    Set<String> omittedTopics = new HashSet<>();
     for (var description : admin.describeTopics(topics).topicNameValues().entrySet()) {
       String topic = description.getKey();
       try {
         idsByTopic.put(topic, description.getValue().get().topicId());
       } catch (ExecutionException e) {
+        if (optionalTopics.contains(topic)
+            && (e.getCause() instanceof UnknownTopicOrPartitionException
+                || e.getCause() instanceof TopicAuthorizationException)) {
+          omittedTopics.add(topic);
+          continue;
+        }
         if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
           throw e;
         }
@@ -143,6 +156,7 @@ final class SinkTopic implements AutoCloseable {
     }
     producer.initTransactions();
     hasFencedWriters = true;
+    return omittedTopics;
   }
 
   /**

@@ -134,7 +134,7 @@ class CancelledSinkTest {
   void abortsOpenTransactionWhenSessionIsInterrupted() throws Exception {
 
     try (SinkTopic topic = createSinkTopic()) {
-      topic.fenceOtherWriters();
+      topic.fenceOtherWriters(Set.of());
       assertThatThrownBy(
               () ->
                   topic.writeResults(

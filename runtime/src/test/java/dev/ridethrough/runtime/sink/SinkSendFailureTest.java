@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -28,7 +29,7 @@ class SinkSendFailureTest {
                 new UUID(1, 0),
                 SinkTopic.MAX_MESSAGE_BYTES,
                 SinkTopic.MIN_TRANSACTION_TIMEOUT)) {
-      topic.fenceOtherWriters();
+      topic.fenceOtherWriters(Set.of());
       admin.deleteTopics(List.of("output")).all().get();
       while (admin.listTopics().names().get().contains("output")) {
         Thread.sleep(10);

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -307,7 +308,7 @@ class SinkTopicTest {
             JOB_ID,
             SinkTopic.MAX_MESSAGE_BYTES,
             Duration.ofMinutes(2));
-    topic.fenceOtherWriters();
+    topic.fenceOtherWriters(Set.of());
     return topic;
   }
 

@@ -308,14 +308,15 @@ class SecureClusterIT {
   void changesNoTokenWhileRevocationsCannotBeWritten() throws IOException {
     URI url = machines.getFirst().getUrl("gateway");
     ApiClient admin = createClient(url, "admin");
-    String secret = runTokenCommand("create", "central", "--rights=read").strip();
+    String secret =
+        runTokenCommand("create", "central", "--rights=read", "--job-prefix=central-").strip();
     ApiClient team = new ApiClient(url, new Credentials(secret, credentials.resolve("ca.pem")));
     Path revocations = credentials.resolve("revoked");
     Path movedRevocations = Files.move(revocations, directory.resolve("revoked"));
     // No user can create a file in a file.
     Files.createFile(revocations);
     try {
-      String body = "{\"name\": \"other\", \"rights\": [\"read\"]}";
+      String body = "{\"name\": \"other\", \"rights\": [\"read\"], \"job_prefix\": \"\"}";
       assertThat(admin.sendPost("/v1/tokens", "application/json", body).requireStatus(409).body())
           .contains("--revocations-dir");
       ApiResponse refusal = admin.sendDelete("/v1/tokens/central").requireStatus(409);

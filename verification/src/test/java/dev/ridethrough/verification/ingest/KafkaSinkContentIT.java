@@ -9,8 +9,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,46 @@ class KafkaSinkContentIT {
           Duration.ofMinutes(1),
           () -> job.getStatus().path("sink_error").toString().contains("format=windows"));
       assertThat(reader.waitForMessages(1)).hasSize(1);
+    }
+  }
+
+  @Test
+  void continuesWithoutTheDeletedTopicOfARemovedQuery() throws Exception {
+    String oldTopic = job.name() + "-2";
+    String file = formatJob("format: rows, topics: {first: TOPIC, second: TOPIC-2}");
+    file = file.replace("allowed_lateness: 1h", "").replace("revision_interval: 1s", "");
+    try (var reader = new TopicReader(servers, job.name());
+        Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
+      job.gateway().submitJob(file).requireStatus(201);
+      publishWindow(0, 1);
+      updateJob(file.replace(", second: " + oldTopic, "").replaceAll("  second: \\{sql.*", ""));
+      // Each batch tells the log that Kafka has the previous one.
+      for (int id = 2; id <= 4; id++) {
+        publishWindow(100 * id, id);
+        reader.waitForMessages(id);
+      }
+
+      admin.deleteTopics(List.of(oldTopic)).all().get();
+      publishWindow(500, 5);
+      reader.waitForMessages(5);
+      publishWindow(600, 6);
+
+      waitForRows(reader, "first:1", "first:2", "first:3", "first:4", "first:5", "first:6");
+      assertThat(admin.listTopics().names().get()).doesNotContain(oldTopic);
+
+      job.gateway().updateJob(job.name(), "?discard=second", file).requireStatus(200);
+      publishWindow(700, 7);
+      Waits.waitUntil(
+          "the topic of the query that was added again",
+          Duration.ofMinutes(1),
+          () ->
+              admin
+                  .listTopics()
+                  .names()
+                  .toCompletionStage()
+                  .toCompletableFuture()
+                  .join()
+                  .contains(oldTopic));
     }
   }
 
