@@ -19,6 +19,7 @@ import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.gateway.batch.BatchRequest;
@@ -41,6 +42,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -140,6 +142,11 @@ final class IngestFixture {
   }
 
   SimulatedProcess<Gateway> startGateway(int index) {
+    return startGateway(index, UnaryOperator.identity());
+  }
+
+  /** The ingest service gets the environment that {@code decorator} returns. */
+  SimulatedProcess<Gateway> startGateway(int index, UnaryOperator<NodeEnvironment> decorator) {
     SimulatedProcess<Gateway> process =
         cluster.startProcess(
             "gateway-" + index,
@@ -150,7 +157,7 @@ final class IngestFixture {
               return new Gateway(
                   member,
                   new IngestService(
-                      environment,
+                      decorator.apply(environment),
                       member.getControlClient(),
                       member.getPeerMonitor(),
                       _ -> _ -> null));
