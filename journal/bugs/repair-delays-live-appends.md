@@ -1,6 +1,6 @@
 # A broker's return delays live appends
 
-**Found by** the `two-racks` benchmark, whose brokers share a disk. Repair was the suspect. **It is the smaller of two causes, and the larger one is open.**
+**Found by** the `two-racks` benchmark, whose brokers share a disk. Repair was the suspect. It is the smaller of two causes.
 
 ## Method
 
@@ -26,4 +26,21 @@ The second row's run also had three late results outside the 25 s that the table
 2. **Hedges multiply a short stall.** Writing the segment stops the disk for up to 0.3 s, which exceeds the hedge delay. The hedges are stored too, so gateways stored 21 bytes a reading instead of 14.
    The backlog then grows until [the append limit](../append-backlog.md) makes duplicates wait for their originals, at about 1.5 s. The client now hedges less while gateways respond, which did not remove it.
 
-Not built: an append limit that follows the log's latency. It would drop duplicates sooner, but could starve a log that is slow without being saturated.
+## Hedges that wait for their first attempt
+
+| option | verdict |
+| --- | --- |
+| An append limit that follows the log's latency | Not built. It could starve a log that is slow without being saturated. It also holds back first attempts, which then start together with their hedges. |
+| A header that marks a hedge | Not built. Only the Java client would send it. |
+| **Delay the batches of producers that usually send elsewhere** | Chosen (`HedgeDelay`). While an append has taken over 150 ms, such a batch waits for the batches in flight. Its first attempt has reached the same log before those. |
+
+`SaturatedDiskTest` simulates three gateways on one disk that is 85% busy, and producers that hedge every request after 200 ms. Its batches are too small for the append limit, and the Java client hedges less, so real gains are smaller.
+
+| case | before | after |
+| --- | --- | --- |
+| a stall of 300 ms: copies of each batch in the next 12 s | 1.91 | 1.01 |
+| the same: slowest request | 4.8 s and growing | 0.36 s |
+| a stall of 1 s: slowest request | 5.2 s and growing | 1.06 s |
+| a gateway stops while every append takes 150 to 160 ms: slowest request | 0.42 s | 0.61 s |
+
+The last row is the cost: the first hedges of a producer wait for one more append. The runs on real processes above were not repeated.

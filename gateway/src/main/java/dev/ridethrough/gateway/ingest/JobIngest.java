@@ -102,6 +102,9 @@ final class JobIngest implements LedgerReader.Listener {
     if (!planGuard.checkPlans()) {
       return workCount;
     }
+    if (planGuard.closeReopenedWindows()) {
+      admissions.requireBarrier();
+    }
     workCount += conditions.runContinuations();
     workCount += pipeline.runDueAppends(closes.isClosing());
     if (nowMillis >= slowCheckTimeMillis) {

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares the ledger's plan with the control topic's plan of the same version. The first decides
  * which rows are acknowledged and the second which are counted, so a job stops if they differ,
- * unless a {@link PlanRepair} applies.
+ * unless a {@link PlanRepair} applies. The two must also agree on which windows have closed.
  */
 final class PlanGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlanGuard.class);
@@ -27,6 +27,9 @@ final class PlanGuard {
 
   /** The latest version whose two plans are equal, and need no repair. */
   private int checkedVersion = -1;
+
+  /** The control topic's closed time when this gateway first caught up with the ledger. */
+  private long publishedClosedMillis = -1;
 
   private @Nullable JobUpdate repair;
   private @Nullable JobProblem conflict;
@@ -47,8 +50,7 @@ final class PlanGuard {
       return conflict == null;
     }
     if (repair == null || repair.plan().getVersion() != version) {
-      repair =
-          PlanRepair.planUpdate(ledger.getState(), job.getSourceText(), published).orElse(null);
+      repair = PlanRepair.planUpdate(ledger.getState(), job).orElse(null);
     }
     if (repair != null) {
       ledger.submitUnlessPending(
@@ -64,6 +66,25 @@ final class PlanGuard {
       stopJob(published);
     }
     return conflict == null;
+  }
+
+  /**
+   * Closes the windows that are closed in the control topic but open in the replayed ledger, and
+   * returns whether there are any. No result would count their rows, so no batch may be admitted.
+   */
+  boolean closeReopenedWindows() {
+    if (!ledger.isCaughtUp()) {
+      return false;
+    }
+    if (publishedClosedMillis < 0) {
+      publishedClosedMillis = ledger.getState().getPlan().getLastCloseTime(job.getClosedTimeMillis());
+    }
+    if (ledger.getState().getClosingMillis() >= publishedClosedMillis) {
+      return false;
+    }
+    LedgerCommand command = new LedgerCommand.ForceClose(publishedClosedMillis);
+    ledger.submitUnlessPending(command, command);
+    return true;
   }
 
   /** Delays an update, which would otherwise replace the evidence that a repair needs. */

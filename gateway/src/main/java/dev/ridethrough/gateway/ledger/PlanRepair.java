@@ -1,6 +1,7 @@
 package dev.ridethrough.gateway.ledger;
 
 import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobPlan;
@@ -38,15 +39,15 @@ public final class PlanRepair {
     rule = PaneSplitting.chooseRule(published.source().maxLogBytes());
   }
 
-  /** {@code published} is the control topic's plan, and has the version of the ledger's. */
-  public static Optional<JobUpdate> planUpdate(
-      LedgerState ledger, String sourceText, JobPlan published) {
-    return ledger.getPlanState().mayNeedRepair() && hasLegacyUpdate(published)
-        ? new PlanRepair(ledger, published).createUpdate(sourceText)
+  /** The plan of {@code job}, which is the published one, has the version of the ledger's. */
+  public static Optional<JobUpdate> planUpdate(LedgerState ledger, JobState job) {
+    return ledger.getPlanState().mayNeedRepair() && hasLegacyUpdate(job.getPlan())
+        ? new PlanRepair(ledger, job.getPlan())
+            .createUpdate(job.getSourceText(), job.getClosedTimeMillis())
         : Optional.empty();
   }
 
-  private Optional<JobUpdate> createUpdate(String sourceText) {
+  private Optional<JobUpdate> createUpdate(String sourceText, long publishedClosedMillis) {
     List<InputEpoch> epochs = published.history().epochs();
     boolean mayHaveDiffered =
         !published.hasSameDecisions(ledger.getPlan())
@@ -60,7 +61,7 @@ public final class PlanRepair {
       return Optional.empty();
     }
     // The ledger may also have voided commits between those panes, and late rows of earlier ones.
-    TimeRanges span = suspectTimes.limitRangeCount(1);
+    TimeRanges span = addReopenedTimes(suspectTimes, publishedClosedMillis).limitRangeCount(1);
     PlanHistory history =
         published.history().withEpochs(splitEpochs(span)).withSuspectTimes(addLateness(span));
     return Optional.of(
@@ -71,6 +72,29 @@ public final class PlanRepair {
             List.of(),
             List.of(),
             epochs.getLast().parserVersion()));
+  }
+
+  /**
+   * A voided commit leaves a gap in its producer's sequence, which stops the watermark of the
+   * replay. The ledger has then acknowledged rows of windows that were published already, until its
+   * first close after {@code suspectTimes}. If it is still behind, that close is yet to come.
+   */
+  private TimeRanges addReopenedTimes(TimeRanges suspectTimes, long publishedClosedMillis) {
+    TimeRanges times =
+        suspectTimes.addRanges(TimeRanges.of(ledger.getClosingMillis(), publishedClosedMillis));
+    if (!suspectTimes.hasAny()) {
+      return times;
+    }
+    long endMillis = suspectTimes.ranges().getLast().endMillis();
+    long nextCloseMillis =
+        streamCloseTimes().filter(timeMillis -> timeMillis > endMillis).min().orElse(endMillis);
+    return times.addRanges(TimeRanges.of(endMillis, nextCloseMillis));
+  }
+
+  private LongStream streamCloseTimes() {
+    return LongStream.concat(
+        ledger.getClosedInput().recentCloses().stream().mapToLong(Seal::timeMillis),
+        LongStream.of(ledger.getClosingMillis()));
   }
 
   private TimeRanges addLateness(TimeRanges span) {
@@ -84,9 +108,7 @@ public final class PlanRepair {
 
   private TimeRanges findPartlyClosedPanes() {
     return TimeRanges.computeUnion(
-        LongStream.concat(
-                ledger.getClosedInput().recentCloses().stream().mapToLong(Seal::timeMillis),
-                LongStream.of(ledger.getClosingMillis()))
+        streamCloseTimes()
             .filter(timeMillis -> panes.getPaneStart(timeMillis) != timeMillis)
             .mapToObj(this::findPane));
   }

@@ -53,6 +53,27 @@ class PlanConflictTest {
         .containsExactly(JobProblem.Code.PLAN_CONFLICT);
   }
 
+  /** A replay under other rules can end before the closes that were published. */
+  @Test
+  void rejectsRowsOfWindowsThatOnlyTheControlTopicHasClosed() {
+    SampleCluster sample = new SampleCluster(new SimulatedCluster(1));
+    sample.cluster.getScheduler().runFor(2_000);
+    JobPlan plan = JobPlanner.planJob(SampleCluster.JOB_FILE, new ClusterSize(1, 1));
+    UUID jobId =
+        sample.callGateway(
+            (node, callback) -> node.submitJob(SampleCluster.JOB_FILE, plan, callback));
+    sample.postWindow(0);
+    sample.gateway.killProcess();
+    long closedMillis = SampleCluster.START_MILLIS + 3 * SampleCluster.WINDOW_MILLIS;
+    ControlRecord record = new ControlRecord.JobClosed(jobId, closedMillis, false, null);
+    sample.cluster.getBroker().appendRecord(Topics.CONTROL, 0, record.encodeRecord());
+
+    SampleCluster restarted = new SampleCluster(sample.cluster);
+
+    assertThat(restarted.postWindow(2, 1).acceptedCount()).isZero();
+    assertThat(restarted.postWindow(3, 2).acceptedCount()).isEqualTo(4);
+  }
+
   @Test
   void splitsPanesByTheRuleThatTheUpdateStores() {
     JobUpdate update =

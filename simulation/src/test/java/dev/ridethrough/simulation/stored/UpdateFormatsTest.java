@@ -2,7 +2,9 @@ package dev.ridethrough.simulation.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.WindowSpec;
@@ -23,12 +25,14 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +94,24 @@ class UpdateFormatsTest {
     assertThat(problem.cause())
         .endsWith(
             "query=query_0 with window_end from 2022-01-08T04:00:00Z to 2022-01-08T09:00:00Z");
+  }
+
+  @Test
+  void namesTheWindowsThatAnEarlierUpgradeHasReopened() throws IOException {
+    SimulatedCluster cluster =
+        LogSample.loadCluster(DIRECTORY.resolve("v5-final-v6-final/48.txt"), 3);
+    UUID jobId =
+        cluster.getBroker().listPartitions().stream()
+            .flatMap(partition -> Topics.findJobId(partition.topic()).stream())
+            .findFirst()
+            .orElseThrow();
+    long closedMillis = Instant.parse("2022-01-09T00:00:00Z").toEpochMilli();
+    ControlRecord record = new ControlRecord.JobClosed(jobId, closedMillis, false, null);
+    cluster.getBroker().appendRecord(Topics.CONTROL, 0, record.encodeRecord());
+    SampleCluster sample = new SampleCluster(cluster);
+    startWorker(sample);
+
+    assertThat(SuspectWindows.findEnds(sample.findJob(), 0).containsTime(closedMillis)).isTrue();
   }
 
   @ParameterizedTest
