@@ -16,7 +16,9 @@ import java.util.function.BooleanSupplier;
  * journal/bugs/repair-delays-live-appends.md}.
  */
 final class HedgeDelay {
-  /** A little below the Java client's hedge delay. On a faster log, a hedge bypasses a slow gateway. */
+  /**
+   * A little below the Java client's hedge delay. On a faster log, a hedge bypasses a slow gateway.
+   */
   private static final long SLOW_APPEND_MILLIS = 150;
 
   private static final int MAX_PRODUCER_COUNT = 4_096;

@@ -77,7 +77,8 @@ final class PlanGuard {
       return false;
     }
     if (publishedClosedMillis < 0) {
-      publishedClosedMillis = ledger.getState().getPlan().getLastCloseTime(job.getClosedTimeMillis());
+      publishedClosedMillis =
+          ledger.getState().getPlan().getLastCloseTime(job.getClosedTimeMillis());
     }
     if (ledger.getState().getClosingMillis() >= publishedClosedMillis) {
       return false;
