@@ -23,4 +23,4 @@ The sink then created the topic again, or stopped for all topics if its ACL was 
 | **Omit such a topic if Kafka reports it missing or unauthorized** | Chosen. |
 
 `FinishedSinkTopics` finds the topics whose queries are removed, final and committed. They also delay no expiry. A running session fails once at the deletion, and the next omits the topic.
-`KafkaSinkContentIT.continuesWithoutTheDeletedTopicOfARemovedQuery` saw the topic return before the fix. No test revokes an ACL.
+`KafkaSinkContentIT.continuesWithoutTheDeletedTopicOfARemovedQuery` saw the topic return before the fix. `CancelledSinkTest` has the revoked ACL.

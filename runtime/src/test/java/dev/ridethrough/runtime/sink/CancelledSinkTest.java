@@ -3,6 +3,8 @@ package dev.ridethrough.runtime.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.SinkFormat;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +29,7 @@ import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -68,7 +71,7 @@ class CancelledSinkTest {
   void endsSessionIfJobIsCancelledOnceItHasItsProducerEpoch() throws Exception {
     List<Boolean> fenceStatesAtBarrier = new ArrayList<>();
     try (SinkTopic topic = createSinkTopic()) {
-      new SinkSession(null, null, null, null)
+      new SinkSession(null, null, new Sink(JOB_ID, "job", new KafkaEndpoint("output", null), SinkFormat.WINDOWS), null)
           .copyResults(
               topic,
               () -> {
@@ -112,20 +115,28 @@ class CancelledSinkTest {
     String grantedId = formatTransactionalId(retiredJobIds.getLast());
     admin.fenceProducers(List.of(revokedId, grantedId)).all().get();
     int epoch = readProducerEpoch(grantedId);
-    AclBinding denial =
-        new AclBinding(
-            new ResourcePattern(ResourceType.TRANSACTIONAL_ID, revokedId, PatternType.LITERAL),
-            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY));
-    admin.createAcls(List.of(denial)).all().get();
-    while (admin.describeAcls(denial.toFilter()).values().get().isEmpty()) {
-      Thread.sleep(10);
-    }
+    denyAccess(ResourceType.TRANSACTIONAL_ID, revokedId);
 
     try (SinkTopic topic = createSinkTopic()) {
       topic.fenceRetiredJobs(retiredJobIds, new HashSet<>());
     }
 
     assertThat(readProducerEpoch(grantedId)).isGreaterThan(epoch);
+  }
+
+  @Test
+  @Timeout(120)
+  void omitsOnlyOptionalTopicsThatAreMissingOrUnauthorized() throws Exception {
+    kafka.createTopic("denied", 0);
+    denyAccess(ResourceType.TOPIC, "denied");
+    List<String> topics = List.of("denied", "missing", "output");
+
+    try (SinkTopic topic = createSinkTopic(topics)) {
+      assertThat(topic.fenceOtherWriters(Set.copyOf(topics)))
+          .containsExactlyInAnyOrder("denied", "missing");
+      assertThatThrownBy(() -> topic.fenceOtherWriters(Set.of("missing")))
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+    }
   }
 
   /** Kafka itself aborts the transaction only after the test's timeout. */
@@ -164,10 +175,25 @@ class CancelledSinkTest {
     }
   }
 
+  private static void denyAccess(ResourceType type, String name) throws Exception {
+    AclBinding denial =
+        new AclBinding(
+            new ResourcePattern(type, name, PatternType.LITERAL),
+            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY));
+    admin.createAcls(List.of(denial)).all().get();
+    while (admin.describeAcls(denial.toFilter()).values().get().isEmpty()) {
+      Thread.sleep(10);
+    }
+  }
+
   private static SinkTopic createSinkTopic() {
+    return createSinkTopic(List.of("output"));
+  }
+
+  private static SinkTopic createSinkTopic(List<String> topics) {
     return new SinkTopic(
         kafka.createSettings(),
-        List.of("output"),
+        topics,
         JOB_ID,
         SinkTopic.MAX_MESSAGE_BYTES,
         Duration.ofMinutes(2));
