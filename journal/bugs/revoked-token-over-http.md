@@ -23,4 +23,10 @@ A gateway that cannot write its directory creates no token. At first it still lo
 It now writes the file first, and logs nothing if that fails, so every revocation that takes effect is also outside the log. The cost: if no gateway can write, a token stays valid until one gets `--revocations-dir`, which the 409 says.
 Refusing all named tokens on such a gateway was rejected, since an upgrade would then stop every producer. No kubelet or Docker has run the new volumes.
 
+## A gateway that was down
+
+A model that tested the operator's tools stopped one gateway during a revocation. It restarted, and after a restore it accepted the token until the other gateway ran.
+A gateway noted only the hashes that vanished between two of its own polls. `TokenTable` now keeps the last 10,000 revoked hashes, in version 5 of the control snapshot, and each gateway notes all of them and retries failed writes.
+Noting the valid tokens instead would also cover revocations that 00fc8218 has folded into a snapshot, but only a clock would tell those from tokens created later. The cost is 64 characters in each snapshot for each revocation.
+
 **Tests.** `SecureClusterIT`, `RevocationSynchronizerTest`, `JobIdentityTest`.

@@ -2,19 +2,32 @@ package dev.ridethrough.core.control;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The named access tokens of a cluster, by name. It is immutable, so any thread may read it.
  *
  * @param revocationCount fences creations, so that a repeated one cannot undo a revocation
+ * @param revokedHashes those of the latest revocations, oldest first, for gateways that start later
  */
-public record TokenTable(List<Token> tokens, long revocationCount) {
-  public static final TokenTable EMPTY = new TokenTable(List.of(), 0);
+public record TokenTable(List<Token> tokens, long revocationCount, List<String> revokedHashes) {
+  public static final TokenTable EMPTY = new TokenTable(List.of(), 0, List.of());
 
   /** Every node reads all tokens in every snapshot. */
   public static final int MAX_TOKEN_COUNT = 1_000;
+
+  static final int MAX_REVOKED_HASH_COUNT = 10_000;
+
+  /** A snapshot before version 5 has no {@code revokedHashes}. */
+  public TokenTable(
+      List<Token> tokens, long revocationCount, @Nullable List<String> revokedHashes) {
+    this.tokens = tokens;
+    this.revocationCount = revocationCount;
+    this.revokedHashes = Objects.requireNonNullElse(revokedHashes, List.of());
+  }
 
   /**
    * A token without its secret.
@@ -47,7 +60,8 @@ public record TokenTable(List<Token> tokens, long revocationCount) {
         Stream.concat(tokens.stream(), Stream.of(creation.token()))
             .sorted(Comparator.comparing(Token::name))
             .toList(),
-        revocationCount);
+        revocationCount,
+        revokedHashes);
   }
 
   TokenTable applyRevocation(ControlRecord.TokenRevoked revocation) {
@@ -55,6 +69,11 @@ public record TokenTable(List<Token> tokens, long revocationCount) {
         tokens.stream().filter(token -> !token.secretHash.equals(revocation.secretHash())).toList();
     return remaining.size() == tokens.size()
         ? this
-        : new TokenTable(remaining, revocationCount + 1);
+        : new TokenTable(
+            remaining,
+            revocationCount + 1,
+            Stream.concat(revokedHashes.stream(), Stream.of(revocation.secretHash()))
+                .skip(revokedHashes.size() < MAX_REVOKED_HASH_COUNT ? 0 : 1)
+                .toList());
   }
 }

@@ -38,6 +38,21 @@ class TokenTableTest {
         .containsExactly("second");
   }
 
+  @Test
+  void keepsTheLatestRevokedHashesInASnapshot() {
+    for (int index = 0; index <= TokenTable.MAX_REVOKED_HASH_COUNT; index++) {
+      applyRecord(state, createToken("hash-" + index, index));
+      applyRecord(state, new ControlRecord.TokenRevoked("hash-" + index));
+    }
+
+    ClusterState restored = ClusterState.decodeSnapshot(state.createSnapshot().encodeSnapshot());
+
+    assertThat(restored.getTokens().revokedHashes())
+        .hasSize(TokenTable.MAX_REVOKED_HASH_COUNT)
+        .startsWith("hash-1")
+        .endsWith("hash-" + TokenTable.MAX_REVOKED_HASH_COUNT);
+  }
+
   private static ControlRecord createToken(String secretHash, long revocationCount) {
     return new ControlRecord.TokenCreated(
         new TokenTable.Token("team", List.of("read"), "team-", secretHash, 0), revocationCount);

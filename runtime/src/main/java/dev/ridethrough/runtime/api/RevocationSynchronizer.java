@@ -6,7 +6,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,8 +20,6 @@ final class RevocationSynchronizer {
   private final RevocationDirectory directory;
   private final Supplier<TokenTable> loggedTokens;
   private final Consumer<String> revoker;
-
-  private TokenTable previousTable = TokenTable.EMPTY;
 
   /** {@code revoker} appends the revocation of a hash to the log, and may block. */
   RevocationSynchronizer(
@@ -48,26 +45,26 @@ final class RevocationSynchronizer {
         table.tokens().stream()
             .filter(token -> !directory.containsHash(token.secretHash()))
             .toList(),
-        table.revocationCount());
+        table.revocationCount(),
+        table.revokedHashes());
   }
 
   /** Only one thread may call this. */
   void synchronizeRevocations() {
     TokenTable table = loggedTokens.get();
-    if (table.revocationCount() > previousTable.revocationCount()) {
-      streamHashes(previousTable)
-          .filter(hash -> table.findByHash(hash).isEmpty())
-          .forEach(directory::addHash);
+    for (String hash : table.revokedHashes().reversed()) {
+      if (!directory.containsHash(hash) && directory.addHash(hash) != null) {
+        // The next call tries again.
+        break;
+      }
     }
-    previousTable = table;
     try {
-      streamHashes(table).filter(directory::containsHash).forEach(revoker);
+      table.tokens().stream()
+          .map(TokenTable.Token::secretHash)
+          .filter(directory::containsHash)
+          .forEach(revoker);
     } catch (RuntimeException e) {
       LOGGER.debug("A revocation is not yet in the log again: {}", e.toString());
     }
-  }
-
-  private static Stream<String> streamHashes(TokenTable table) {
-    return table.tokens().stream().map(TokenTable.Token::secretHash);
   }
 }

@@ -22,6 +22,9 @@ public final class RevocationDirectory {
   private final Path directory;
   private final Set<String> secretHashes = ConcurrentHashMap.newKeySet();
 
+  /** Whether the latest write failed, so that its retries are not logged. */
+  private boolean hasFailed;
+
   public RevocationDirectory(Path directory) {
     this.directory = directory;
     if (Files.exists(directory)) {
@@ -56,9 +59,13 @@ public final class RevocationDirectory {
         channel.force(true);
       }
       secretHashes.add(secretHash);
+      hasFailed = false;
       return null;
     } catch (IOException e) {
-      LOGGER.warn("A revocation was not recorded: {}", describeFailure(e));
+      if (!hasFailed) {
+        LOGGER.warn("A revocation was not recorded: {}", describeFailure(e));
+      }
+      hasFailed = true;
       return describeFailure(e);
     }
   }

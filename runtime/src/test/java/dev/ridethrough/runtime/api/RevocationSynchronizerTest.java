@@ -15,7 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 class RevocationSynchronizerTest {
   private static final TokenTable.Token NORTH = createToken("north", "0a");
   private static final TokenTable.Token SOUTH = createToken("south", "0b");
-  private static final TokenTable BACKUP = new TokenTable(List.of(NORTH, SOUTH), 0);
+  private static final TokenTable BACKUP = new TokenTable(List.of(NORTH, SOUTH), 0, List.of());
+  private static final TokenTable REVOKED =
+      new TokenTable(List.of(SOUTH), 1, List.of(NORTH.secretHash()));
 
   private final List<String> revokedHashes = new ArrayList<>();
   private TokenTable loggedTokens = BACKUP;
@@ -24,11 +26,26 @@ class RevocationSynchronizerTest {
 
   @Test
   void repeatsRevocationThatARestoreHasDiscarded() {
-    RevocationSynchronizer restored = restoreBackupAfter(new TokenTable(List.of(SOUTH), 1));
+    RevocationSynchronizer restored = restoreBackupAfter(REVOKED);
 
     assertThat(restored.getValidTokens().tokens()).containsExactly(SOUTH);
     restored.synchronizeRevocations();
     assertThat(revokedHashes).containsExactly(NORTH.secretHash());
+  }
+
+  @Test
+  void recordsRevocationThatPrecedesItsStartOnceTheDirectoryIsWritable() throws IOException {
+    loggedTokens = REVOKED;
+    directory = directory.resolve("revoked");
+    RevocationSynchronizer synchronizer = createSynchronizer();
+    Files.createFile(directory);
+    synchronizer.synchronizeRevocations();
+    Files.delete(directory);
+    synchronizer.synchronizeRevocations();
+
+    loggedTokens = BACKUP;
+
+    assertThat(createSynchronizer().getValidTokens().tokens()).containsExactly(SOUTH);
   }
 
   @Test

@@ -71,7 +71,11 @@ class CancelledSinkTest {
   void endsSessionIfJobIsCancelledOnceItHasItsProducerEpoch() throws Exception {
     List<Boolean> fenceStatesAtBarrier = new ArrayList<>();
     try (SinkTopic topic = createSinkTopic()) {
-      new SinkSession(null, null, new Sink(JOB_ID, "job", new KafkaEndpoint("output", null), SinkFormat.WINDOWS), null)
+      new SinkSession(
+              null,
+              null,
+              new Sink(JOB_ID, "job", new KafkaEndpoint("output", null), SinkFormat.WINDOWS),
+              null)
           .copyResults(
               topic,
               () -> {
@@ -192,11 +196,7 @@ class CancelledSinkTest {
 
   private static SinkTopic createSinkTopic(List<String> topics) {
     return new SinkTopic(
-        kafka.createSettings(),
-        topics,
-        JOB_ID,
-        SinkTopic.MAX_MESSAGE_BYTES,
-        Duration.ofMinutes(2));
+        kafka.createSettings(), topics, JOB_ID, SinkTopic.MAX_MESSAGE_BYTES, Duration.ofMinutes(2));
   }
 
   private static int readProducerEpoch(String transactionalId) throws Exception {
