@@ -104,8 +104,8 @@ final class HostedShard {
 
   /** Runs one step of each reader, or of the compaction. Returns false if there was no work. */
   boolean runStep() {
-    if (compactor.runStep()) {
-      return true;
+    if (compactor.isEncoding()) {
+      return compactor.runStep();
     }
     boolean hasWorked = false;
     for (int index = readers.size() - 1; index >= 0; index--) {

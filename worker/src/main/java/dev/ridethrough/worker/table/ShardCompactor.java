@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Compacts one shard of a job's tables. The primary of a partition appends a snapshot once most of
  * its rows in the shard are dead, or once another partition has a snapshot of a later generation.
  * When every partition has one, the shard is trimmed to the lowest base.
+ *
+ * <p>Without memory for the whole snapshot, each part is appended before the next is encoded, and
+ * the reader waits for that. Without memory for a second copy, the dead rows stay in memory.
  *
  * <p>A snapshot is a function of the shard, so any worker may write one, any number of times.
  */
@@ -36,7 +40,8 @@ final class ShardCompactor {
   private static final long MIN_DEAD_RECORD_COUNT = 4_096;
 
   private static final long ROWS_PER_RECORD = 4;
-  private static final int KEYS_PER_STEP = 16_384;
+  private static final int MAX_KEYS_PER_STEP = 16_384;
+  private static final long MAX_BYTES_PER_STEP = 2 << 20;
   private static final long RETRY_DELAY_MILLIS = 2_000;
 
   private final NodeEnvironment environment;
@@ -49,6 +54,11 @@ final class ShardCompactor {
   private final Deque<Runnable> steps = new ArrayDeque<>();
 
   private final List<byte[]> records = new ArrayList<>();
+
+  /** The offsets of the snapshot's records that are durable. */
+  private final List<Long> offsets = new ArrayList<>();
+
+  private boolean isAppending;
   private @Nullable TablePartition rebuilt;
 
   /** The offset of the latest snapshot of this compactor, which it must read before another. */
@@ -70,9 +80,9 @@ final class ShardCompactor {
     this.partitionFactory = partitionFactory;
   }
 
-  /** Runs one step of a snapshot's encoding, or returns false. */
+  /** Runs one step of a snapshot's encoding, or returns false if there is none or it waits. */
   boolean runStep() {
-    Runnable step = steps.pollFirst();
+    Runnable step = isAppending ? null : steps.pollFirst();
     if (step != null) {
       step.run();
     }
@@ -107,11 +117,10 @@ final class ShardCompactor {
       TablePartition tables = reader.getSink(partition);
       long liveCount = tables.countLiveRows();
       boolean isMostlyDead =
-          tables.countAppliedRows() - liveCount > Math.max(liveCount, MIN_DEAD_ROW_COUNT)
+          tables.countDeadRowsSinceSnapshot() > Math.max(liveCount, MIN_DEAD_ROW_COUNT)
               || reader.countRecordsSinceSnapshot()
                   > Math.max(liveCount / ROWS_PER_RECORD, MIN_DEAD_RECORD_COUNT);
-      if ((generation < maxGeneration || isMostlyDead)
-          && hasRoom.test(2 * tables.getRetainedBytes())) {
+      if (generation < maxGeneration || isMostlyDead) {
         awaitedOffset = Long.MAX_VALUE;
         TableRecord.Snapshot header =
             new TableRecord.Snapshot(
@@ -121,8 +130,7 @@ final class ShardCompactor {
                 reader.getCompleteUntilMillis(partition),
                 reader.getBaseOffset(),
                 List.of());
-        startRebuild(tables, partition, true);
-        steps.add(() -> appendSnapshot(header));
+        startSnapshot(tables, header, hasRoom);
         return;
       }
     }
@@ -136,72 +144,113 @@ final class ShardCompactor {
         && reader.isSettled()
         && tables.countAppliedRows() - liveCount > 2 * Math.max(liveCount, MIN_DEAD_ROW_COUNT)
         && hasRoom.test(tables.getRetainedBytes())) {
-      startRebuild(tables, partition, false);
+      rebuilt = partitionFactory.apply(partition);
+      addEncodingSteps(tables, (_, _) -> {}, () -> {});
+      steps.add(() -> finishRebuild(tables));
     }
   }
 
-  private void startRebuild(TablePartition tables, int partition, boolean keepsRecords) {
-    TablePartition target = partitionFactory.apply(partition);
-    rebuilt = target;
+  private void startSnapshot(
+      TablePartition tables, TableRecord.Snapshot header, LongPredicate hasRoom) {
+    long tableBytes = tables.getRetainedBytes();
+    rebuilt = hasRoom.test(tableBytes) ? partitionFactory.apply(header.partition()) : null;
+    offsets.clear();
+    addEncodingSteps(
+        tables,
+        (tableIndex, block) ->
+            records.add(new TableRecord.Rows(tableIndex, header.partition(), block).encodeRecord()),
+        hasRoom.test(2 * tableBytes) ? () -> {} : this::appendPart);
+    steps.add(
+        () -> {
+          finishRebuild(tables);
+          tables.recordSnapshot();
+          appendRecords(() -> appendHeader(header));
+        });
+  }
+
+  /** Each step adds some keys to {@link #rebuilt} and {@code output}, and runs {@code listener}. */
+  private void addEncodingSteps(
+      TablePartition tables, BiConsumer<Integer, byte[]> output, Runnable listener) {
     tables
         .copyTables()
         .forEach(
             (tableIndex, table) -> {
               List<Column> columns =
                   TableShards.listStoredColumns(planSupplier.get().tables().get(tableIndex));
-              for (int keyId = 0; keyId < table.getKeyCount(); keyId += KEYS_PER_STEP) {
+              int stepKeyCount =
+                  Math.clamp(
+                      MAX_BYTES_PER_STEP * table.getKeyCount() / table.getRetainedBytes(),
+                      1,
+                      MAX_KEYS_PER_STEP);
+              for (int keyId = 0; keyId < table.getKeyCount(); keyId += stepKeyCount) {
                 int fromId = keyId;
                 steps.add(
                     () -> {
-                      for (byte[] block :
-                          table.encodeKeys(
-                              fromId, Math.min(table.getKeyCount(), fromId + KEYS_PER_STEP))) {
-                        target.applyRows(tableIndex, PlainBlocks.decodeBlock(columns, block), 0);
-                        if (keepsRecords) {
-                          records.add(
-                              new TableRecord.Rows(tableIndex, partition, block).encodeRecord());
+                      int toId = Math.min(table.getKeyCount(), fromId + stepKeyCount);
+                      for (byte[] block : table.encodeKeys(fromId, toId)) {
+                        if (rebuilt != null) {
+                          rebuilt.applyRows(tableIndex, PlainBlocks.decodeBlock(columns, block), 0);
                         }
+                        output.accept(tableIndex, block);
                       }
+                      listener.run();
                     });
               }
             });
-    steps.add(
-        () -> {
-          tables.replaceTables(target);
-          rebuilt = null;
-        });
   }
 
-  private void appendSnapshot(TableRecord.Snapshot header) {
+  private void finishRebuild(TablePartition tables) {
+    if (rebuilt != null) {
+      tables.replaceTables(rebuilt);
+      rebuilt = null;
+    }
+  }
+
+  private void appendPart() {
+    isAppending = true;
+    appendRecords(() -> isAppending = false);
+  }
+
+  private void appendRecords(Runnable successListener) {
     OrderedAppender.appendRecords(
         environment.log(),
         topic,
         List.copyOf(records),
         Callback.of(
-            offsets -> {
-              byte[] record =
-                  new TableRecord.Snapshot(
-                          header.partition(),
-                          header.generation(),
-                          header.version(),
-                          header.completeUntilMillis(),
-                          header.baseOffset(),
-                          offsets)
-                      .encodeRecord();
+            addedOffsets -> {
+              offsets.addAll(addedOffsets);
               records.clear();
-              environment
-                  .log()
-                  .appendRecord(
-                      topic,
-                      0,
-                      record,
-                      Log.AppendMode.IMMEDIATE,
-                      Callback.of(offset -> awaitedOffset = offset, _ -> abandonSnapshot()));
+              successListener.run();
             },
             _ -> abandonSnapshot()));
   }
 
+  private void appendHeader(TableRecord.Snapshot header) {
+    byte[] record =
+        new TableRecord.Snapshot(
+                header.partition(),
+                header.generation(),
+                header.version(),
+                header.completeUntilMillis(),
+                header.baseOffset(),
+                List.copyOf(offsets))
+            .encodeRecord();
+    environment
+        .log()
+        .appendRecord(
+            topic,
+            0,
+            record,
+            Log.AppendMode.IMMEDIATE,
+            Callback.of(offset -> awaitedOffset = offset, _ -> abandonSnapshot()));
+  }
+
   private void abandonSnapshot() {
+    if (isAppending) {
+      isAppending = false;
+      steps.clear();
+      rebuilt = null;
+    }
     records.clear();
     awaitedOffset = -1;
     nextAttemptMillis = environment.clock().getMonotonicMillis() + RETRY_DELAY_MILLIS;

@@ -18,6 +18,9 @@ final class TablePartition implements TableSink {
   /** The applied rows of the tables that have been dropped or replaced. */
   private long droppedRowCount;
 
+  /** The dead rows that the tables still hold, although the latest snapshot has omitted them. */
+  private long omittedRowCount;
+
   TablePartition(Supplier<JobPlan> planSupplier, int partition, IntPredicate isTableNeeded) {
     this.isTableNeeded = isTableNeeded;
     this.planSupplier = planSupplier;
@@ -65,6 +68,15 @@ final class TablePartition implements TableSink {
     tables.clear();
     tables.putAll(compacted.tables);
     droppedRowCount = 0;
+    omittedRowCount = 0;
+  }
+
+  void recordSnapshot() {
+    omittedRowCount = countAppliedRows() - countLiveRows();
+  }
+
+  long countDeadRowsSinceSnapshot() {
+    return countAppliedRows() - countLiveRows() - omittedRowCount;
   }
 
   /** Removes the rows that apply only before {@code floorMillis}, and the unneeded tables. */

@@ -20,7 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log drops the overwritten changes of a table. */
 class ShardCompactorTest {
@@ -52,7 +53,10 @@ class ShardCompactorTest {
 
     @Override
     public int doWork() {
-      if (compactor.runStep() || reader.runStep()) {
+      if (compactor.isEncoding()) {
+        return compactor.runStep() ? 1 : 0;
+      }
+      if (reader.runStep()) {
         return 1;
       }
       long tableBytes = reader.getSink(TableShards.COPIED_PARTITION).getRetainedBytes();
@@ -66,12 +70,10 @@ class ShardCompactorTest {
     assertLogIsTrimmed(3);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a snapshot needs free memory of twice the size of the table",
-      withExceptions = AssertionError.class)
-  void trimsTheLogWithoutRoomForASecondCopyOfTheTable() {
-    assertLogIsTrimmed(0.9);
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.9, 1.5})
+  void trimsTheLogWithoutRoomForASecondCopyOfTheTable(double freeMemoryRatio) {
+    assertLogIsTrimmed(freeMemoryRatio);
   }
 
   private void assertLogIsTrimmed(double freeMemoryRatio) {
@@ -91,19 +93,34 @@ class ShardCompactorTest {
       appendChange(log, version);
     }
 
+    CompactingAgent agent = runAgent("worker", freeMemoryRatio);
+
+    assertThat(agent.reader.getVersion(TableShards.COPIED_PARTITION)).isEqualTo(versionCount);
+    Log.OffsetRange range = awaitCall(callback -> agent.log.getOffsetRange(topic, callback));
+    assertThat(range.startOffset()).as("startOffset of %s", range).isPositive();
+    assertThat(agent.reader.getLatestSnapshots().get(TableShards.COPIED_PARTITION).generation())
+        .isOne();
+    assertThat(encodeTable(runAgent("later worker", freeMemoryRatio)))
+        .containsExactlyElementsOf(encodeTable(agent));
+  }
+
+  private CompactingAgent runAgent(String id, double freeMemoryRatio) {
     CompactingAgent agent =
         cluster
             .startProcess(
-                "worker",
+                id,
                 NodeIdentity.Role.WORKER,
                 "rack",
                 environment -> new CompactingAgent(environment, freeMemoryRatio))
             .getAgent();
     cluster.getScheduler().runFor(60_000);
+    return agent;
+  }
 
-    assertThat(agent.reader.getVersion(TableShards.COPIED_PARTITION)).isEqualTo(versionCount);
-    Log.OffsetRange range = awaitCall(callback -> agent.log.getOffsetRange(topic, callback));
-    assertThat(range.startOffset()).as("startOffset of %s", range).isPositive();
+  private static List<byte[]> encodeTable(CompactingAgent agent) {
+    VersionedTable table = agent.reader.getSink(TableShards.COPIED_PARTITION).openTable(0);
+    assertThat(table.getKeyCount()).isEqualTo(20_000);
+    return table.encodeKeys(0, table.getKeyCount());
   }
 
   /** Overwrites every row of the table. */
