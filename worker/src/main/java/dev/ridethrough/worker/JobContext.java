@@ -67,7 +67,7 @@ record JobContext(
             tables,
             speed);
     PartitionHost host =
-        new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
+        new PartitionHost(environment, memory, mergeService, standbyStore, backups, live, replay);
     return new JobContext(
         environment,
         worker.peerMonitor(),

@@ -4,6 +4,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.merge.PartialBatch;
 import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.merge.FinishedWindows;
 import dev.ridethrough.worker.state.partition.PartitionState;
 import java.util.ArrayList;
@@ -28,12 +29,14 @@ final class SkippedWindowReplay {
   private record Entry(PartitionState state, List<TimeRanges> endsByOperator) {}
 
   private final ReplayScheduler replay;
+  private final JobMemory memory;
   private final Consumer<PartialBatch> output;
   private final Map<Integer, Entry> entries = new TreeMap<>();
   private List<TimeRanges> skippedEnds = List.of();
 
-  SkippedWindowReplay(ReplayScheduler replay, Consumer<PartialBatch> output) {
+  SkippedWindowReplay(ReplayScheduler replay, JobMemory memory, Consumer<PartialBatch> output) {
     this.replay = replay;
+    this.memory = memory;
     this.output = output;
   }
 
@@ -118,6 +121,7 @@ final class SkippedWindowReplay {
             .getPaneEnd(TimeRanges.computeUnion(ends.stream()).ranges().getLast().endMillis());
     PartitionState state =
         new PartitionState(job.getPlan(), finished.operators(), partition, liveStartMillis, output);
+    state.setMemory(memory);
     entries.put(partition, new Entry(state, ends));
   }
 

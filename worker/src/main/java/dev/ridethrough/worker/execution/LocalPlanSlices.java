@@ -5,9 +5,11 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.PlanNode;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.worker.memory.StepMemory;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the plan of a {@link Reduction.LocalTable} on slices of a partition's rows, so that its
@@ -20,27 +22,33 @@ public final class LocalPlanSlices {
 
   private static final long EXPRESSION_BYTES = 24;
 
-  /** The room beside the pool, and for each row the share of the job's reserve for a step. */
-  private static final long MIN_SLICE_BYTES = 16 << 20;
+  /** A slice takes the larger of these two, if that is at most half of the available memory. */
+  private static final long TARGET_SLICE_BYTES = 16 << 20;
 
   private static final long SLICE_BYTES_PER_INPUT_ROW = 128;
+  private static final long MIN_SLICE_BYTES = 64 << 10;
 
   private LocalPlanSlices() {}
 
   /**
-   * Returns the partial of one partition.
+   * Returns the partial of one partition, or null if {@code memory} does not admit it.
    *
    * @param input the output of the plan's exchange for the partition's rows
    * @param keyIndex the column of {@code input} that holds the partition key
    */
-  public static byte[] computePartial(
+  public static byte @Nullable [] computePartial(
       Reduction.LocalTable reduction,
       IntervalTable input,
       int keyIndex,
       ColumnType keyType,
-      TimeRange window) {
+      TimeRange window,
+      StepMemory memory) {
     int rowCount = input.rowCount();
-    double sliceBytes = Math.max(MIN_SLICE_BYTES, SLICE_BYTES_PER_INPUT_ROW * rowCount);
+    long sliceBytes =
+        Math.clamp(
+            memory.getAvailableBytes() / 2,
+            MIN_SLICE_BYTES,
+            Math.max(TARGET_SLICE_BYTES, SLICE_BYTES_PER_INPUT_ROW * rowCount));
     int sliceCount =
         (int)
             Math.min(
@@ -56,6 +64,10 @@ public final class LocalPlanSlices {
       IntervalTable sliceRows =
           input.keepRows(Arrays.copyOfRange(rows, starts[slice], starts[slice + 1]));
       merger.addPartial(LocalTableMerger.computePartial(reduction, sliceRows, window));
+      // The encoding takes no more than the merger, and can reuse the memory of the slices.
+      if (!memory.admitBytes(2 * merger.getRetainedBytes())) {
+        return null;
+      }
     }
     return merger.encodePartial();
   }

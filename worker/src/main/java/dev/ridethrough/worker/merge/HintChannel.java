@@ -69,12 +69,16 @@ final class HintChannel {
   }
 
   long getRetainedBytes() {
-    return receivedHints.values().stream().mapToLong(ScaleHints::getRetainedBytes).sum();
+    return receivedHints.values().stream().mapToLong(ScaleHints::getRetainedBytes).sum()
+        + deferredBatches.values().stream()
+            .flatMap(batch -> batch.windows().values().stream())
+            .mapToLong(MergedBatch.Window::byteCount)
+            .sum();
   }
 
   /** Returns false if there were none. */
   boolean dropHints() {
-    boolean hasHints = !receivedHints.isEmpty();
+    boolean hasHints = !receivedHints.isEmpty() || hasDeferredHints();
     receivedHints.clear();
     deferredBatches.clear();
     return hasHints;

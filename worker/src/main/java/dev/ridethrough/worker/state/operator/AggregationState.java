@@ -7,6 +7,8 @@ import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.worker.memory.JobMemory;
+import dev.ridethrough.worker.memory.StepMemory;
 import dev.ridethrough.worker.state.approximation.BackupDecoder;
 import dev.ridethrough.worker.state.approximation.BackupEncoder;
 import dev.ridethrough.worker.state.approximation.Completeness;
@@ -15,6 +17,7 @@ import dev.ridethrough.worker.state.array.IntMapping;
 import dev.ridethrough.worker.state.measure.AggregationSchema;
 import dev.ridethrough.worker.state.partial.Partial;
 import dev.ridethrough.worker.state.partial.PartialColumns;
+import dev.ridethrough.worker.state.partial.PartialEstimator;
 import dev.ridethrough.worker.state.partial.ReductionOperator;
 import dev.ridethrough.worker.state.partial.SummaryReducer;
 import dev.ridethrough.worker.state.segment.KeyDictionary;
@@ -24,6 +27,7 @@ import dev.ridethrough.worker.state.segment.Segment;
 import dev.ridethrough.worker.state.segment.SegmentOwner;
 import dev.ridethrough.worker.state.segment.Snapshot;
 import dev.ridethrough.worker.state.segment.Summary;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -55,6 +59,7 @@ public final class AggregationState implements SegmentOwner {
 
   private final RowBuffer buffer;
   private KeyDictionary dictionary;
+  private @Nullable JobMemory memory;
 
   /** The next pane reuses these, so that the collector does not copy and promote new arrays. */
   private @Nullable KeySlots spareSlots;
@@ -221,6 +226,24 @@ public final class AggregationState implements SegmentOwner {
   /** Encodes reductions of the sum of the disjoint parts of {@code window}, for their mergers. */
   public List<byte[]> encodePartials(
       List<Reduction> reductions, List<Segment> parts, TimeRange window) {
+    return encodePartials(reductions, parts, window, StepMemory.UNLIMITED).orElseThrow();
+  }
+
+  /**
+   * As {@link #encodePartials(List, List, TimeRange)}, but returns nothing if the job's memory does
+   * not admit them. If {@code isRequired}, the worker then frees memory for a further call.
+   */
+  public Optional<List<byte[]>> tryEncodePartials(
+      List<Reduction> reductions, List<Segment> parts, TimeRange window, boolean isRequired) {
+    return encodePartials(reductions, parts, window, new StepMemory(memory, isRequired, 0));
+  }
+
+  public void setMemory(JobMemory jobMemory) {
+    memory = jobMemory;
+  }
+
+  private Optional<List<byte[]>> encodePartials(
+      List<Reduction> reductions, List<Segment> parts, TimeRange window, StepMemory stepMemory) {
     Optional<Summary> summary =
         reductions.stream()
                 .map(ReductionOperator::createOperator)
@@ -229,18 +252,29 @@ public final class AggregationState implements SegmentOwner {
             : Optional.empty();
     if (summary.isPresent()) {
       SummaryReducer reducer = new SummaryReducer(this, summary.get());
-      return reductions.stream().map(reducer::buildPartial).map(Partial::encodePartial).toList();
+      return Optional.of(
+          reductions.stream().map(reducer::buildPartial).map(Partial::encodePartial).toList());
     }
     Snapshot snapshot = Snapshot.fromSegments(this, parts);
-    return reductions.stream()
-        .map(
-            reduction ->
-                reduction instanceof Reduction.LocalTable local
-                    ? PartialColumns.computeLocalPartial(local, snapshot, partitionKeyIndex, window)
-                    : ReductionOperator.createOperator(reduction)
-                        .createPartial(snapshot)
-                        .encodePartial())
-        .toList();
+    List<byte[]> partials = new ArrayList<>();
+    long encodedBytes = 0;
+    for (Reduction reduction : reductions) {
+      long requiredBytes = encodedBytes + PartialEstimator.estimateBytes(reduction, snapshot);
+      if (!stepMemory.admitBytes(requiredBytes)) {
+        return Optional.empty();
+      }
+      byte[] partial =
+          reduction instanceof Reduction.LocalTable local
+              ? PartialColumns.computeLocalPartial(
+                  local, snapshot, partitionKeyIndex, window, stepMemory.excludeBytes(requiredBytes))
+              : ReductionOperator.createOperator(reduction).createPartial(snapshot).encodePartial();
+      if (partial == null) {
+        return Optional.empty();
+      }
+      partials.add(partial);
+      encodedBytes += partial.length;
+    }
+    return Optional.of(partials);
   }
 
   /** Returns the size of the dictionary and the buffers, without the segments. */

@@ -11,6 +11,7 @@ import dev.ridethrough.worker.execution.BuildBudget;
 import dev.ridethrough.worker.execution.IntervalColumn;
 import dev.ridethrough.worker.execution.IntervalTable;
 import dev.ridethrough.worker.execution.LocalPlanSlices;
+import dev.ridethrough.worker.memory.StepMemory;
 import dev.ridethrough.worker.state.measure.MeasureColumn;
 import dev.ridethrough.worker.state.segment.Snapshot;
 import dev.ridethrough.worker.state.vector.LongVector;
@@ -59,9 +60,14 @@ public final class PartialColumns {
    * Runs the plan of {@code reduction} on one partition's rows of {@code window}.
    *
    * @param partitionKeyIndex the partition key's index among the aggregation's group columns
+   * @return null unless {@code memory} admits the plan and its output
    */
-  public static byte[] computeLocalPartial(
-      Reduction.LocalTable reduction, Snapshot snapshot, int partitionKeyIndex, TimeRange window) {
+  public static byte @Nullable [] computeLocalPartial(
+      Reduction.LocalTable reduction,
+      Snapshot snapshot,
+      int partitionKeyIndex,
+      TimeRange window,
+      StepMemory memory) {
     PlanNode.Exchange exchange = reduction.plan().listNodes(PlanNode.Exchange.class).getFirst();
     // Without member columns, each slot is the group of the same number.
     int[] groups = snapshot.table().presentSlots().listIndexes();
@@ -84,6 +90,7 @@ public final class PartialColumns {
         new IntervalTable(groups.length, columns),
         keyIndex,
         exchange.keys().get(keyIndex).type(),
-        window);
+        window,
+        memory);
   }
 }

@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.merge.OperatorPlan;
 import dev.ridethrough.worker.state.operator.AggregationState;
 import dev.ridethrough.worker.state.segment.Segment;
@@ -48,6 +49,7 @@ public final class PartitionState {
   private int liveLogPartition;
   private RowRouter router;
   private @Nullable Pane lastSealedPane;
+  private @Nullable JobMemory memory;
 
   private long previousLiveSealMillis;
   private long sealedLiveRowCount;
@@ -286,6 +288,12 @@ public final class PartitionState {
         + revisions.getRetainedBytes();
   }
 
+  /** Makes the partials wait until {@code jobMemory} has room for them. */
+  public void setMemory(JobMemory jobMemory) {
+    memory = jobMemory;
+    aggregations.forEach(aggregation -> aggregation.setMemory(jobMemory));
+  }
+
   public void setOpenPaneLimit(Supplier<OpenPaneLimit> limit) {
     openPaneLimit = limit;
   }
@@ -431,6 +439,9 @@ public final class PartitionState {
     plan = loadedPlan;
     paneLayout = plan.createPaneLayout();
     addAggregations(aggregations, plan, partition);
+    if (memory != null) {
+      setMemory(memory);
+    }
     compactor = new KeyCompactor(plan, aggregations);
     router = new RowRouter(plan, partition);
     for (OperatorPlan operator : operatorPlans) {

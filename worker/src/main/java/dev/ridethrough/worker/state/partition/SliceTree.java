@@ -118,13 +118,13 @@ final class SliceTree {
 
   /**
    * Returns the partials of the window that ends at {@code endMillis}, which must have a slice.
-   * Returns nothing if {@code budget} is exhausted while sums are built; the next call reuses them.
+   * Returns nothing if {@code budget} is exhausted while sums are built, which the next call
+   * reuses, or until the worker has freed memory for the partials.
    */
   Optional<List<byte[]>> encodePartials(long endMillis, StepBudget budget) {
     TimeRange range = new TimeRange(window.getStart(endMillis), endMillis);
     SortedMap<Long, Slice> slices = slicesByStart.subMap(range.startMillis(), endMillis);
     if (cachedPartials == null
-        || readsWindowBounds
         || cachedPartials.firstMillis() != slices.firstKey()
         || cachedPartials.lastMillis() != slices.lastKey()) {
       List<Segment> segments = new ArrayList<>();
@@ -132,8 +132,12 @@ final class SliceTree {
         return Optional.empty();
       }
       budget.chargeSegments(segments);
-      List<byte[]> partials = encodeSegments(endMillis, segments);
-      cachedPartials = new CachedPartials(slices.firstKey(), slices.lastKey(), partials);
+      cachedPartials = null;
+      Optional<List<byte[]>> partials = encodeSegments(endMillis, segments, true);
+      if (partials.isPresent() && !readsWindowBounds) {
+        cachedPartials = new CachedPartials(slices.firstKey(), slices.lastKey(), partials.get());
+      }
+      return partials;
     }
     return Optional.of(cachedPartials.partials());
   }
@@ -157,13 +161,18 @@ final class SliceTree {
     }
     segments.addAll(lateSegments);
     budget.chargeSegments(segments);
-    return Optional.of(encodeSegments(endMillis, segments));
+    return encodeSegments(endMillis, segments, true);
   }
 
-  /** Returns the partials of the window that ends at {@code endMillis} and has {@code segments}. */
-  List<byte[]> encodeSegments(long endMillis, List<Segment> segments) {
-    return aggregation.encodePartials(
-        plan.reductions(), segments, new TimeRange(window.getStart(endMillis), endMillis));
+  /** See {@link AggregationState#tryEncodePartials}. The window ends at {@code endMillis}. */
+  Optional<List<byte[]>> encodeSegments(
+      long endMillis, List<Segment> segments, boolean isRequired) {
+    TimeRange range = new TimeRange(window.getStart(endMillis), endMillis);
+    return aggregation.tryEncodePartials(plan.reductions(), segments, range, isRequired);
+  }
+
+  static long countBytes(List<byte[]> partials) {
+    return partials.stream().mapToLong(partial -> partial.length).sum();
   }
 
   /**
@@ -198,7 +207,7 @@ final class SliceTree {
     }
     unmeasuredSlices.values().forEach(slice -> measuredBytes += slice.measureGrowth());
     unmeasuredSlices.clear();
-    return measuredBytes;
+    return measuredBytes + (cachedPartials == null ? 0 : countBytes(cachedPartials.partials()));
   }
 
   /**

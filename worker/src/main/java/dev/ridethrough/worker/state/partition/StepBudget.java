@@ -22,7 +22,7 @@ final class StepBudget {
 
   void chargeWindow(List<byte[]> partials) {
     windowCount++;
-    partialBytes += partials.stream().mapToLong(partial -> partial.length).sum();
+    partialBytes += SliceTree.countBytes(partials);
   }
 
   boolean isExhausted() {

@@ -374,7 +374,9 @@ public final class WindowOperator {
     return OVERHEAD_BYTES
         + tree.getRetainedBytes()
         + lateSlices.getRetainedBytes()
-        + pending.getRetainedBytes();
+        + pending.getRetainedBytes()
+        + early.getRetainedBytes()
+        + readyPartials.values().stream().mapToLong(SliceTree::countBytes).sum();
   }
 
   public Stream<Segment> streamSegments() {
@@ -423,12 +425,13 @@ public final class WindowOperator {
     if (segment.isEmpty() || !isNeeded(startMillis)) {
       return;
     }
+    long endMillis = paneLayout.getPaneEnd(startMillis);
     if (isWholePane
         && paneLayout.isOnePane(window, startMillis)
-        && !tree.getSlices().containsKey(startMillis)) {
-      readyPartials.put(
-          paneLayout.getPaneEnd(startMillis),
-          tree.encodeSegments(paneLayout.getPaneEnd(startMillis), List.of(segment)));
+        && !tree.getSlices().containsKey(startMillis)
+        && tree.encodeSegments(endMillis, List.of(segment), false).orElse(null)
+            instanceof List<byte[]> partials) {
+      readyPartials.put(endMillis, partials);
     } else {
       tree.openSlice(startMillis).addExactPane(paneStartMillis, segment);
     }
