@@ -19,6 +19,8 @@ interface JobComponent {
     HEDGES,
     STANDBY_COPIES,
     SCALE_HINTS,
+    /** The separate slices from which a standby could emit a cumulative window's steps again. */
+    EMITTED_STEPS,
     MERGER_BACKLOG,
     /** All open panes but the oldest. */
     OPEN_PANES

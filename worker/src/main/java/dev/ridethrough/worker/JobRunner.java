@@ -233,7 +233,11 @@ final class JobRunner {
 
   /** Returns whether a window has closed, and has no exact result. */
   boolean hasOverdueWindow() {
-    return applied.getFirstUnfinishedEndMillis() <= applied.getJob().getClosedTimeMillis();
+    // A partition can read a manifest before the control topic has its close.
+    long endMillis = applied.getFirstUnfinishedEndMillis();
+    return endMillis <= applied.getJob().getClosedTimeMillis()
+        || context.host().listPartitions().stream()
+            .anyMatch(state -> endMillis <= state.getLiveAssembler().getSealedTimeMillis());
   }
 
   PassPolicy getPassPolicy() {

@@ -102,6 +102,8 @@ final class LiveComponent implements JobComponent {
     return switch (kind) {
       case BACKLOG_PANES -> halveOpenPanes(OpenPaneLimit.MAX.paneCount());
       case UNUSED_KEYS -> host.listPartitions().stream().anyMatch(PartitionState::dropUnusedKeys);
+      case EMITTED_STEPS ->
+          host.listPartitions().stream().anyMatch(PartitionState::mergeEmittedSteps);
       case OPEN_PANES -> halveOpenPanes(1);
       default -> false;
     };

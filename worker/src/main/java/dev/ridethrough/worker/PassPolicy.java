@@ -16,6 +16,9 @@ enum PassPolicy {
   /** In addition, reading pauses at each window's end until that window is finished. */
   MINIMAL(1, 64);
 
+  /** A job's reserve for a step grows like at most this many further partitions. */
+  private static final int STEP_RESERVE_PARTITION_COUNT = 3;
+
   private final int openPaneCount;
 
   /** The further open panes of all partitions take the pool's capacity divided by this. */
@@ -40,6 +43,8 @@ enum PassPolicy {
         openPaneCount,
         Math.min(
             OpenPaneLimit.MAX.furtherBytes(),
-            pool.getCapacityBytes() / poolDivisor / Math.max(1, partitionCount)));
+            pool.getCapacityBytes() / poolDivisor / Math.max(1, partitionCount)),
+        (pool.getCapacityBytes() - pool.getReservedBytes())
+            / (partitionCount + STEP_RESERVE_PARTITION_COUNT));
   }
 }

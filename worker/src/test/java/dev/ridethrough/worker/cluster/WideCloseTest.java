@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backfill whose workers have enough memory if each step has its own watermark. */
 class WideCloseTest extends WorkerFixture {
@@ -23,9 +22,6 @@ class WideCloseTest extends WorkerFixture {
           + " GROUP BY window_start, window_end";
 
   @Test
-  @ExpectedToFail(
-      value = "a watermark that closes many steps needs more memory than one watermark per step",
-      withExceptions = AssertionError.class)
   void closesManyStepsWithOneWatermarkWithoutSuspension() {
     // The peak depends on the timing of the workers' messages, so no single size always shows it.
     for (int heapKibibytes = 2_700; heapKibibytes <= 3_100; heapKibibytes += 50) {

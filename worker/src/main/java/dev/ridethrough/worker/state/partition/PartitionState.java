@@ -316,6 +316,13 @@ public final class PartitionState {
     return hasRenumbered;
   }
 
+  /** Merges the slices of the cumulative steps that it has emitted, or returns false if none. */
+  public boolean mergeEmittedSteps() {
+    return operators.stream()
+        .filter(operator -> operator.getPlan().window().isCumulative())
+        .anyMatch(each -> each.getTree().mergeSlices(TimeRanges.of(1, each.getFirstPendingEnd())));
+  }
+
   Pane createPane(long startMillis) {
     return new Pane(
         startMillis,

@@ -78,8 +78,12 @@ final class SliceTree {
     return layout;
   }
 
-  /** Merges the slices on both sides of {@code ends}, whose windows it will not encode again. */
-  void mergeSlices(TimeRanges ends) {
+  /**
+   * Merges the slices on both sides of {@code ends}, whose windows it will not encode again.
+   * Returns whether that has left fewer slices.
+   */
+  boolean mergeSlices(TimeRanges ends) {
+    int sliceCount = slicesByStart.size();
     for (TimeRange range : layout.removeBoundaries(ends).ranges()) {
       SortedMap<Long, Slice> slices = slicesByStart.subMap(range.startMillis(), range.endMillis());
       for (long startMillis : List.copyOf(slices.keySet())) {
@@ -88,6 +92,7 @@ final class SliceTree {
         }
       }
     }
+    return slicesByStart.size() < sliceCount;
   }
 
   /**
