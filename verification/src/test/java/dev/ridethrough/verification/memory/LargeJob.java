@@ -19,10 +19,11 @@ final class LargeJob {
   private static final int MAX_INPUT_BYTES = 40 << 20;
   private static final int MAX_BATCH_BYTES = 2 << 20;
   private static final int SITE_COUNT = 50;
-  private static final String TUMBLE = "TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' MINUTE)";
+  private static final String CURRENT_TIME = "@";
   private static final String BOUNDS = "window_start, window_end";
 
   private final SplittableRandom random;
+  private final boolean isLive;
   private final int valueCount;
   private final String valueType;
   private final int textLength;
@@ -34,13 +35,14 @@ final class LargeJob {
 
   LargeJob(String name, long seed) {
     random = new SplittableRandom(seed);
+    isLive = seed % 4 == 0;
     valueCount = drawElement(1, 2, 6, 30);
     valueType = drawElement("BIGINT", "DOUBLE", "DECIMAL(18, 4)");
     textLength = drawElement(8, 8, 8, 100, 2_000, 16_000);
     tableTextLength = drawElement(10, 500, 20_000);
     rowCount = Math.min(500_000, MAX_INPUT_BYTES / getRowBytes()) / drawElement(1, 1, 2, 4, 8);
     hasTakeover = random.nextInt(3) == 0;
-    hasLateRows = random.nextInt(4) == 0;
+    hasLateRows = random.nextInt(4) == 0 && !isLive;
     jobFile =
         """
         name: %s
@@ -49,7 +51,7 @@ final class LargeJob {
           columns: {id: BIGINT, other_id: BIGINT, site: INT, body: VARCHAR, %s, ts: TIMESTAMP}
           partition_key: id
           event_time: ts
-          mode: backfill
+          mode: %s
           partitions: %d
           %s
         tables:
@@ -65,12 +67,13 @@ final class LargeJob {
             .formatted(
                 name,
                 joinValues(index -> "v%d: '%s'".formatted(index, valueType)),
+                isLive ? "live" : "backfill",
                 drawElement(1, 3, 3, 12),
                 hasLateRows ? "allowed_lateness: 1h\n  revision_interval: 1s" : "",
                 drawElement("0", "2%", "2%"),
                 // A slow replay makes the workers keep backups, and serve approximate results.
                 hasTakeover ? rowCount : 10_000_000,
-                TUMBLE,
+                formatWindow("TUMBLE"),
                 BOUNDS,
                 drawQuery());
   }
@@ -79,8 +82,8 @@ final class LargeJob {
     return jobFile;
   }
 
-  int getRowCount() {
-    return rowCount;
+  boolean isLive() {
+    return isLive;
   }
 
   boolean hasTakeover() {
@@ -98,7 +101,12 @@ final class LargeJob {
         .collect(Collectors.joining("", "site,notes\n", ""));
   }
 
-  /** Returns CSV bodies, whose times ascend through the first window. */
+  /** Returns a batch of {@link #formatBatches} as it is sent now. */
+  static String insertCurrentTime(String batch) {
+    return batch.replace(CURRENT_TIME, Long.toString(System.currentTimeMillis()));
+  }
+
+  /** Returns CSV bodies. In a backfill, their times ascend through the first window. */
   List<String> formatBatches() {
     String header = "id,other_id,site,body," + joinValues(index -> "v" + index) + ",ts\n";
     List<String> batches = new ArrayList<>();
@@ -111,7 +119,8 @@ final class LargeJob {
         for (int index = 0; index < valueCount; index++) {
           csv.append(random.nextInt(1_000_000)).append(valueType.equals("BIGINT") ? "," : ".37,");
         }
-        csv.append(START_MILLIS + WINDOW_MILLIS * row / rowCount).append('\n');
+        csv.append(isLive ? CURRENT_TIME : START_MILLIS + WINDOW_MILLIS * row / rowCount);
+        csv.append('\n');
       }
       batches.add(csv.toString());
     }
@@ -127,13 +136,7 @@ final class LargeJob {
   private String drawQuery() {
     String source =
         "TABLE(%s) AS e"
-            .formatted(
-                drawElement(
-                    TUMBLE,
-                    TUMBLE,
-                    "HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '20' SECOND, INTERVAL '1' MINUTE)",
-                    "CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '20' SECOND,"
-                        + " INTERVAL '1' MINUTE)"));
+            .formatted(formatWindow(drawElement("TUMBLE", "TUMBLE", "HOP", "CUMULATE")));
     String key = drawElement("id", "id", "other_id", "body", "id, body");
     String values = joinValues(index -> drawAggregate("v" + index) + " AS a" + index);
     String grouped = formatGrouping(key, "SUM(v0) AS s, " + values, source);
@@ -185,6 +188,14 @@ final class LargeJob {
                   formatGrouping("id, body", "SUM(v0) AS s", source),
                   drawElement("%", "%777"));
     };
+  }
+
+  private String formatWindow(String function) {
+    long sizeSeconds = isLive ? 6 : WINDOW_MILLIS / 1_000;
+    String slide =
+        function.equals("TUMBLE") ? "" : "INTERVAL '%d' SECOND, ".formatted(sizeSeconds / 3);
+    return "%s(TABLE events, DESCRIPTOR(ts), %sINTERVAL '%d' SECOND)"
+        .formatted(function, slide, sizeSeconds);
   }
 
   private static String formatGrouping(String keys, String aggregates, String source) {

@@ -11,7 +11,9 @@ import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.ApiResponse;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
@@ -40,8 +42,8 @@ final class SmallHeapCluster implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final ApiClient gateway;
+  private final Map<String, Long> batchCountsByJob = new HashMap<>();
   private long smallJobTimeMillis = START_MILLIS;
-  private long nextSequence;
 
   SmallHeapCluster(String workerJavaOptions) {
     cluster =
@@ -69,9 +71,14 @@ final class SmallHeapCluster implements AutoCloseable {
     return gateway;
   }
 
-  void postRecords(String job, String csv) {
-    String[] headers = {"Producer-Id", job, "Producer-Sequence", Long.toString(nextSequence++)};
-    retryRequest(() -> gateway.postRecords(job, "text/csv", csv, headers)).requireStatus(200);
+  /** Returns the count of accepted records. */
+  long postRecords(String job, String csv) {
+    String sequence = Long.toString(batchCountsByJob.merge(job, 1L, Long::sum) - 1);
+    String[] headers = {"Producer-Id", job, "Producer-Sequence", sequence};
+    ApiResponse response = retryRequest(() -> gateway.postRecords(job, "text/csv", csv, headers));
+    // A slow request to a live job can be late.
+    assertThat(response.status()).as(response::body).isIn(200, 422);
+    return response.parseJson().get("accepted").asLong();
   }
 
   void closeWindows(String job, long timeMillis) {
