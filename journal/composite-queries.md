@@ -20,7 +20,7 @@ The keyed state is unchanged. Everything new is a stateless operator at the clos
 | Percentiles | The value is a hidden key with a count. | A sketch, whose bounds are not certain. |
 | `REGEXP_EXTRACT` | RE2/J. | `java.util.regex`: one pattern could stall a gateway, and a stack overflow is not deterministic. |
 | Rounding in backups | None for a query that compares aggregates for equality or rank. | Rounding, which made each such window unavailable. |
-| A join's size | At most 20,000 rows more than its inputs, which the root reserves. | Reserving the product of the inputs, which no heap has. |
+| A join's size | The root reserves 20,000 rows more than its inputs. That was a limit at first; the join now [reserves further ones](bugs/served-text-exceeds-estimate.md) itself. | Reserving the product of the inputs, which no heap has. |
 
 ## Cost
 

@@ -20,7 +20,7 @@ Those are single runs on a shared, heavily loaded machine, with a Python client.
 ## What failed
 
 Groups that contain the partition key need no lookup in a merge, which is 0.16 s here (bb72a0ac). Without the hash index, however, a window of 8,000 rows on an 8 MiB heap counted as fitting it,
-could not be built beside the job's own partitions, and suspended the job instead of being reported as too large. That gap between the two rules exists for other sizes too, and should be closed first.
+could not be built beside the job's own partitions, and suspended the job instead of being reported as too large. That gap between the two rules exists for other sizes too, and is [closed now](bugs/window-beside-state-suspends-job.md).
 
 Not tried: a columnar payload, rendering on several threads, and streaming before all fragments are durable.
 

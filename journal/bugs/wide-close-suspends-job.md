@@ -1,12 +1,19 @@
-# One watermark that closes many steps suspends a job
+# One watermark that closed many steps suspended a job
 
-Open. A model that tested replay found it, in three of three runs. Commit 00fc8218 fails too.
+**Found by** a model that tested replay, in three of three runs. A backfill with `CUMULATE`, `HOP` and `TUMBLE`, and 30,000 rows in each step, fits workers of 88 MB. One watermark then closed 19 steps.
+The workers asked for 85 to 94 MiB and suspended the job, and the first retry waited 30 s instead of 2 s.
 
-A backfill with `CUMULATE`, `HOP` and `TUMBLE`, and 30,000 rows in each step, fits workers of 88 MB. One watermark then closes 19 steps.
-The workers ask for 85 to 94 MiB and suspend the job, and the first retry waits 30 s instead of 2 s. The results follow.
+**Causes.** Open panes can be dropped, but a seal copied all of them into the slices of each operator. A worker also kept up to 8 emitted steps of a `CUMULATE` apart until they were finished.
 
-In the test, each partition has sealed the whole backlog when it is suspended, and holds no open pane. The slices of its `HOP` or `CUMULATE` then take up to 390 kB with the dictionary, and the reserve for a step is 2.5 times that.
-Open panes can be dropped and read again, but sealed slices cannot, and nothing limits how many one manifest seals. A fix must seal a backlog in parts, or make such slices expendable; neither was tried.
-The long wait means that `JobRunner.hasOverdueWindow` was false at the suspension, probably because the worker had read the manifest before the control topic's close.
+| fix | heaps from 2,700 to 3,100 kB, of 9, that suspend the test's job |
+| --- | --- |
+| none | 4 |
+| A seal takes only the panes whose slices fit the free memory | 9: the small passes ran further ahead of the root |
+| Emitted steps are expendable | 2 |
+| **Both** | 0 |
 
-`WideCloseTest` is expected to fail. It shows the suspension, but not the long wait.
+With both, the job still is suspended at 2,400 kB and below 2,350 kB, although its first 12 steps, each with its own watermark, fit 2,000 kB. The manual asks to leave a sixth of the pool free.
+
+The early retry needs a closed window, and now also counts one that a partition has sealed before the control topic says so. That is the probable cause of the long wait, which no test shows.
+
+**Test.** `WideCloseTest`.
