@@ -117,7 +117,15 @@ class PartitionHostTest {
       replay = new ReplayScheduler(environment, _ -> 0, job, codec, tables, speed);
       BackupScheduler backups =
           new BackupScheduler(environment, job, merges, speed, () -> 0, BackupThresholds.DEFAULT);
-      host = new PartitionHost(environment, new JobMemory(base.memory(), "job"), merges, store, backups, live, replay);
+      host =
+          new PartitionHost(
+              environment,
+              new JobMemory(base.memory(), "job"),
+              merges,
+              store,
+              backups,
+              live,
+              replay);
       passedDeadline = new StepDeadline(base.clock(), base.clock().getNanos());
     }
 

@@ -266,7 +266,11 @@ public final class AggregationState implements SegmentOwner {
       byte[] partial =
           reduction instanceof Reduction.LocalTable local
               ? PartialColumns.computeLocalPartial(
-                  local, snapshot, partitionKeyIndex, window, stepMemory.excludeBytes(requiredBytes))
+                  local,
+                  snapshot,
+                  partitionKeyIndex,
+                  window,
+                  stepMemory.excludeBytes(requiredBytes))
               : ReductionOperator.createOperator(reduction).createPartial(snapshot).encodePartial();
       if (partial == null) {
         return Optional.empty();
