@@ -39,3 +39,12 @@ Before, it evicted about ten every 4.6 s. Closed connections of a fleet that was
   But the rule needs the worker's wall clock, and a worker whose clock is ahead would never skip.
 - **Returning a partition to its evicted worker.** Not built. The placement would have to store each partition's previous primary, and the worker has dropped its state by then.
 - **Merging a partial at once when the queue is full.** Not built. A burst of 48 partials would keep the event loop from answering probes for about a second.
+
+## Not reproduced, or not fixed
+
+- **Two partitions that sealed nothing for 28 s after a full restart.** In 100 seeds of `FullRestartTest`, with production brokers, slow disks and any order of restarts, no window waited once the disks were fast again.
+  The simulation has no connections or handshakes, which remain a possible cause.
+- **The loss of the root's rack in `benchmarks/run shared-hosts`.** With 40 simulated workers and the same steal times, an exact result took 4 to 14 s, depending on the time for an input record.
+  It waited for the standbys' catch-up: in the fastest run, the last ones needed 4 to 5 s for 1.2 s of reading. No timeout was involved, and suppressing all needless hedges gained nothing (5.9, 10.4 and 16 s against 4.4, 10.6 and 13.7).
+  A rack that has just become slow keeps its standbys for about 20 s, which fits the benchmark. It was not traced on real processes.
+- **One root merges all groups.** Shards would not help: with 600 partitions, each of 16 shards would get 30 MB of an operator, against the root's 19 MB. The repeats after 1, 2 and 4 s fit the worst delay of 7.7 s, and are fixed above.

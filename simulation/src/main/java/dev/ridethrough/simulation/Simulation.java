@@ -1,8 +1,11 @@
 package dev.ridethrough.simulation;
 
+import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.merge.MergeMessage;
+import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.simulation.check.RunReport;
 import dev.ridethrough.simulation.client.JobDriver;
@@ -33,6 +36,7 @@ public final class Simulation {
   private static final int RACK_SIZE = 20;
   private static final int MAX_TRACED_RECORD_BYTES = 300;
   private static final long START_TIMEOUT_MILLIS = 10_000;
+  private static final long SLOW_RACK_DETECTION_MILLIS = 25_000;
 
   /**
    * The outcome of one seed.
@@ -55,6 +59,7 @@ public final class Simulation {
   private final boolean allowsLateness;
   private final boolean hasTables;
   private final boolean favorsUpdates;
+  private final boolean hasSlowRack;
   private final BrokerFleet brokers;
   private final Fleet fleet;
   private final BackupThresholds backupThresholds;
@@ -67,6 +72,7 @@ public final class Simulation {
     backupThresholds = chooseBackupThresholds(seed);
     hasTables = Math.floorMod(seed, 5) == 3;
     favorsUpdates = favorsUpdates(seed);
+    hasSlowRack = hasSlowRack(seed);
     scheduler = cluster.getScheduler();
     random = scheduler.getRandom().split();
     report = new RunReport(scheduler, trace);
@@ -74,7 +80,7 @@ public final class Simulation {
     int minRackCount =
         spansFiveRacks
             ? BrokerFleet.TWO_FAULT_RACK_COUNT
-            : backupThresholds.forcesOmission() ? 3 : 1;
+            : backupThresholds.forcesOmission() || hasSlowRack ? 3 : 1;
     workerCount =
         fixedWorkerCount == null ? Math.max(minRackCount, drawWorkerCount()) : fixedWorkerCount;
     int rackCount = Math.max(workerCount / RACK_SIZE, Math.max(minRackCount, random.nextInt(1, 5)));
@@ -94,7 +100,7 @@ public final class Simulation {
     report.traceEvent(
         () -> "%s in %d racks, brokers=%s".formatted(fleet.listMachines(), rackCount, brokers));
     cluster.getBroker().addAppendListener(this::traceControlRecord);
-    cluster.getNetwork().setSendListener(this::countBackups);
+    cluster.getNetwork().setSendListener(this::countMessage);
   }
 
   /** Returns whether the jobs of {@code seed} have an allowed lateness. */
@@ -108,6 +114,11 @@ public final class Simulation {
    */
   public static boolean favorsUpdates(long seed) {
     return seed >= 2_000 && seed % 13 == 12;
+  }
+
+  /** Returns whether {@code seed} has a slow rack, and enough workers for its duplicates. */
+  public static boolean hasSlowRack(long seed) {
+    return seed >= 2_000 && seed % 37 == 36;
   }
 
   /** Returns whether the production brokers of {@code seed} run in five racks. */
@@ -149,6 +160,9 @@ public final class Simulation {
   }
 
   private int drawWorkerCount() {
+    if (hasSlowRack) {
+      return random.nextInt(26, 33);
+    }
     if (random.nextInt(20_000) == 0) {
       return LARGEST_WORKER_COUNT;
     }
@@ -156,15 +170,7 @@ public final class Simulation {
   }
 
   private void runFaults() {
-    FaultProfile profile =
-        brokers.spansFiveRacks()
-                && workerCount >= BrokerFleet.TWO_FAULT_RACK_COUNT
-                && random.nextInt(3) == 0
-            ? FaultProfile.createTwoRackProfile()
-            : backupThresholds.forcesOmission() && random.nextInt(4) > 0
-                ? FaultProfile.createTakeoverProfile()
-                : FaultProfile.drawProfile(random, workerCount < RACK_SIZE, brokers.isReplicated());
-
+    FaultProfile profile = drawProfile();
     report.traceEvent(profile::toString);
     if (profile.scope() != FaultProfile.Scope.EVERYTHING || brokers.toleratesTwoRacks()) {
       scheduler.runUntil(() -> brokers.findIncompleteBroker() == null, START_TIMEOUT_MILLIS);
@@ -181,9 +187,31 @@ public final class Simulation {
     }
     scheduler.runFor(random.nextLong(3_000));
     FaultInjector injector = new FaultInjector(cluster, fleet, brokers, profile, report);
+    if (hasSlowRack) {
+      injector.startSlowRack();
+      scheduler.runFor(SLOW_RACK_DETECTION_MILLIS);
+      ClusterState state = fleet.getClusterState();
+      report.addCount(
+          RunReport.Counter.SLOW_WORKER,
+          state.listMembers(NodeIdentity.Role.WORKER).stream().filter(state::isSlow).count());
+    }
     injector.startFaults();
     scheduler.runFor(profile.durationMillis());
     injector.stopFaults();
+  }
+
+  private FaultProfile drawProfile() {
+    if (hasSlowRack) {
+      return FaultProfile.drawSlowRackProfile(random);
+    }
+    if (brokers.spansFiveRacks()
+        && workerCount >= BrokerFleet.TWO_FAULT_RACK_COUNT
+        && random.nextInt(3) == 0) {
+      return FaultProfile.createTwoRackProfile();
+    }
+    return backupThresholds.forcesOmission() && random.nextInt(4) > 0
+        ? FaultProfile.createTakeoverProfile()
+        : FaultProfile.drawProfile(random, workerCount < RACK_SIZE, brokers.isReplicated());
   }
 
   private JobDriver startJob(String name, FaultProfile profile) {
@@ -210,7 +238,7 @@ public final class Simulation {
     return jobs.getLast();
   }
 
-  private void countBackups(Transport.Channel channel, byte[] bytes) {
+  private void countMessage(Transport.Channel channel, byte[] bytes) {
     if (channel == Transport.Channel.BACKUP) {
       BackupMessage message = BackupMessage.decodeMessage(bytes);
       if (message.hasSelfContainedBackup()) {
@@ -218,6 +246,9 @@ public final class Simulation {
       } else if (message.omitsValues()) {
         report.addCount(RunReport.Counter.SPARSE_BACKUP, 1);
       }
+    } else if (channel == Transport.Channel.MERGE
+        && MergeMessage.decodeMessage(bytes) instanceof MergeMessage.EarlyPublication) {
+      report.addCount(RunReport.Counter.EARLY_PUBLICATION, 1);
     }
   }
 

@@ -16,6 +16,8 @@
  *       resuming subscriber for each query.
  *   <li>Process faults: kill, power loss, pause, a zombie beside its replacement, drain, join, a
  *       shortage of worker memory; for one node, two, a rack or all.
+ *   <li>A slow rack: from seed 2,000 on, one seed in 37 has about 30 workers, of which one rack
+ *       loses two thirds of its time.
  *   <li>Network faults: one-way and two-way partitions; a broken link between two workers; lost,
  *       repeated, reordered and delayed messages.
  *   <li>Backups: in two of 11 seeds, they omit light members whatever the risk, and are

@@ -47,12 +47,12 @@ public final class CountingJob {
     return submitJobFile(scheduler, gateway, formatJobFile(partitionCount) + settings);
   }
 
-  static String formatJobFile(int partitionCount) {
+  public static String formatJobFile(int partitionCount) {
     return JOB_FILE.formatted(partitionCount);
   }
 
   /** Like {@link #submitJob}, for any {@code jobFile} with the name {@code job}. */
-  static JobState submitJobFile(Scheduler scheduler, GatewayNode gateway, String jobFile) {
+  public static JobState submitJobFile(Scheduler scheduler, GatewayNode gateway, String jobFile) {
     scheduler.runFor(500);
     gateway.submitJob(
         jobFile, JobPlanner.planJob(jobFile, new ClusterSize(1, 1)), Callback.ignoreOutcome());
@@ -72,7 +72,7 @@ public final class CountingJob {
     postRows(gateway, job, timeMillis, 4);
   }
 
-  static void postRows(GatewayNode gateway, JobState job, long timeMillis, int rowCount) {
+  public static void postRows(GatewayNode gateway, JobState job, long timeMillis, int rowCount) {
     RowBatch rows =
         RowBatch.fromRows(
             job.getPlan(),

@@ -21,7 +21,8 @@ class SimulationTest {
   @Test
   void keepsPromisesInFixedSeedsThatExerciseEveryOutcome() {
     List<Outcome> outcomes =
-        LongStream.range(0, 200)
+        LongStream.concat(
+ LongStream.range(0, 200), LongStream.range(2_000, 2_080).filter(Simulation::hasSlowRack))
             .parallel()
             .boxed()
             .flatMap(

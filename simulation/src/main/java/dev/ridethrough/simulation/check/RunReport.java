@@ -22,6 +22,8 @@ public final class RunReport {
     OUTDATED_BATCH,
     SPARSE_BACKUP,
     SELF_CONTAINED_BACKUP,
+    SLOW_WORKER,
+    EARLY_PUBLICATION,
     EXACT_VERSION,
     APPROXIMATE_VERSION,
     UNAVAILABLE_VERSION,
@@ -43,7 +45,9 @@ public final class RunReport {
   }
 
   public void addCount(Counter counter, long count) {
-    counts.merge(counter, count, Long::sum);
+    if (count > 0) {
+      counts.merge(counter, count, Long::sum);
+    }
   }
 
   public void traceEvent(Supplier<String> description) {

@@ -94,6 +94,21 @@ public final class FaultInjector {
     }
   }
 
+  /** Takes two thirds of the time from the workers of one rack, until the faults end. */
+  public void startSlowRack() {
+    stealTime(Draws.drawFromList(random, fleet.listWorkers()).getProcess().getIdentity().rack());
+  }
+
+  private void stealTime(String rack) {
+    if (!stopped) {
+      fleet.listWorkers().stream()
+          .map(Machine::getProcess)
+          .filter(process -> process.getIdentity().rack().equals(rack))
+          .forEach(process -> process.pauseProcess(60));
+      scheduler.scheduleMillis(90, () -> stealTime(rack));
+    }
+  }
+
   private void scheduleNextFault() {
     scheduler.scheduleMillis(
         random.nextLong(2 * profile.meanGapMillis()),

@@ -109,6 +109,11 @@ public record FaultProfile(
     return new FaultProfile(Scope.WORKERS, CRASH_KINDS, true, 3_000, 8_000, 30_000);
   }
 
+  /** Returns crashes of workers, half of the time while replay is held. */
+  public static FaultProfile drawSlowRackProfile(RandomGenerator random) {
+    return new FaultProfile(Scope.WORKERS, CRASH_KINDS, random.nextBoolean(), 3_000, 8_000, 20_000);
+  }
+
   long drawFaultMillis(RandomGenerator random) {
     if (scope == Scope.ONE_LINK || scope == Scope.TWO_RACKS) {
       return maxFaultMillis;

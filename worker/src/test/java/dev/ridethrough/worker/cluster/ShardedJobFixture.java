@@ -34,7 +34,7 @@ abstract class ShardedJobFixture extends WorkerFixture {
     assertExactResults();
   }
 
-  void startJob(int rowCount, LongFunction<List<Long>> rowFactory, String... queries) {
+  void startJob(int rowCount, LongFunction<List<?>> rowFactory, String... queries) {
     addWorkers(6, 1 << 30);
     job = submitJob(formatJob("job", 48, "", queries));
     ingestRows(job, rowCount, rowFactory);

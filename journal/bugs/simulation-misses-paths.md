@@ -1,0 +1,29 @@
+# The simulation missed some paths, and its regression seeds their bugs
+
+**Found by** a model that removed each fix and repeated its seed, and that counted the paths which seeds reach.
+
+## Regression seeds
+
+| seed | without its fix | directed test |
+| --- | --- | --- |
+| 104000613 | It passed, and sent no snapshot from a former leader. | `FormerLeaderSnapshotTest` is new. Without the fix, it has the original `NullPointerException`. |
+| 81204657 | It passed without the replay in hedges, as did the 27 directed tests of takeovers that were tried. | `HedgeReplayTest` is new, and fails without that replay. A hedge that outlasts its worker's role still has no test: an attempt passed without the rule too. |
+| 6210734 | Not tried. | `TolerantCursorTest` |
+| 132085, 19005935, 91100560 | Not tried. Their fixes were in a repair by offset gaps, which `RepairReader` no longer has. | |
+
+The seeds stay in `SimulationTest` as ordinary seeds.
+
+## Paths
+
+| path | before | now |
+| --- | --- | --- |
+| early merges | Reached, but not counted. | `SimulationTest` requires an early publication. |
+| a second standby | Reached: over 700 streams in 700 seeds. | Unchanged. |
+| duplicates of a slow primary, and roles that leave slow workers | No fault made a worker slow, and few seeds have 24 workers. | From seed 2,000 on, one in 37 has about 30 workers and a slow rack. `SimulationTest` runs two. |
+| approximate partials in shards | Not reached. One seed in 200 had enough partitions, and a sharded ranking is never rounded. | `ShardedApproximationTest`, with a window over a window. |
+| a restart of all machines, with a limit on the delay | Only the 5 minutes were checked. | `FullRestartTest` |
+
+None of these found a violation. Seeds that drew a sharded ranking on purpose were tried first, and dropped: nine of them had no approximate partial.
+
+**Seen on the way.** After the first window, the scale hints lack the keys of new inner windows, so those values stay exact. The backup still counts as rounded, because its dead keys get large steps.
+The result is then `approximate` with bounds of no width, until replay ends.
