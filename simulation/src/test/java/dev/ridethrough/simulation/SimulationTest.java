@@ -22,7 +22,8 @@ class SimulationTest {
   void keepsPromisesInFixedSeedsThatExerciseEveryOutcome() {
     List<Outcome> outcomes =
         LongStream.concat(
- LongStream.range(0, 200), LongStream.range(2_000, 2_080).filter(Simulation::hasSlowRack))
+                LongStream.range(0, 200),
+                LongStream.range(2_000, 2_080).filter(Simulation::hasSlowRack))
             .parallel()
             .boxed()
             .flatMap(

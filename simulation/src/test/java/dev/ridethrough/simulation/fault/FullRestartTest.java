@@ -38,7 +38,8 @@ class FullRestartTest {
     CountingJob.submitJobFile(
         scheduler,
         getGateway(fleet),
-        CountingJob.formatJobFile(18).replace("  partitions:", "  log_partitions: 6\n  partitions:"));
+        CountingJob.formatJobFile(18)
+            .replace("  partitions:", "  log_partitions: 6\n  partitions:"));
     postRowsRepeatedly(scheduler, fleet);
     scheduler.runFor(random.nextLong(15_000, 25_000));
 
@@ -58,7 +59,9 @@ class FullRestartTest {
     long restartMillis = scheduler.getEpochMillis();
     assertThat(
             scheduler.runUntil(
-                () -> findJob(fleet) instanceof JobState job && job.getClosedTimeMillis() > restartMillis,
+                () ->
+                    findJob(fleet) instanceof JobState job
+                        && job.getClosedTimeMillis() > restartMillis,
                 MAX_RESTART_DELAY_MILLIS))
         .isTrue();
     scheduler.runFor(restartMillis + MAX_RESTART_DELAY_MILLIS - scheduler.getEpochMillis());

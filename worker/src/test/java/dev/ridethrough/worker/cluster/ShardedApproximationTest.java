@@ -22,8 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A worker is lost while replay is blocked, so the shards get approximate partials. Only the sums
- * below a window over a window are both sharded and rounded.
- * {@code -Dshard.seeds} runs more seeds.
+ * below a window over a window are both sharded and rounded. {@code -Dshard.seeds} runs more seeds.
  */
 class ShardedApproximationTest extends WorkerFixture {
   private static final long WINDOW_MILLIS = 10_000;
@@ -112,9 +111,14 @@ class ShardedApproximationTest extends WorkerFixture {
     WindowResult result = getResult(job, endMillis - WINDOW_MILLIS);
     assertThat(result.status()).isEqualTo(expectedStatus);
     WindowResult.Row row = result.groups().getFirst().rows().getFirst();
-    assertThat(row.bounds().stream().anyMatch(each -> each != null && !each.lower().equals(each.upper())))
+    assertThat(
+            row.bounds().stream()
+                .anyMatch(each -> each != null && !each.lower().equals(each.upper())))
         .isEqualTo(expectedStatus == ResultStatus.APPROXIMATE);
-    List<Long> expected = List.of(Collections.max(sums.values()), sums.values().stream().mapToLong(Long::longValue).sum());
+    List<Long> expected =
+        List.of(
+            Collections.max(sums.values()),
+            sums.values().stream().mapToLong(Long::longValue).sum());
     for (int index = 0; index < expected.size(); index++) {
       BigDecimal value = (BigDecimal) Objects.requireNonNull(row.values().get(index));
       WindowResult.Bounds bounds =
