@@ -1,15 +1,17 @@
 package dev.ridethrough.formats;
 
-import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * The fields of a JSON record whose value means something else than its text, according to the
@@ -20,9 +22,15 @@ public final class ConnectTypes {
   static final String DECIMAL_NAME = "org.apache.kafka.connect.data.Decimal";
   static final String VARIABLE_DECIMAL_NAME = "io.debezium.data.VariableScaleDecimal";
 
+  /** Bounds the recursion through references and branches. */
+  private static final int MAX_SEARCH_DEPTH = 200;
+
   /** {@code scale} applies to a decimal, of which a string is the unscaled value in Base64. */
   record FieldType(String name, @Nullable TimeEncoding timeEncoding, int scale) {
-    private static final FieldType PLAIN = new FieldType("", null, 0);
+    static final FieldType PLAIN = new FieldType("", null, 0);
+
+    /** The type of a value that lies too deep in its schema. */
+    static final FieldType UNKNOWN = new FieldType("unknown", null, 0);
 
     private static FieldType fromName(JsonNode nameNode, JsonNode parameters) {
       String name = nameNode.asString("");
@@ -34,8 +42,26 @@ public final class ConnectTypes {
     }
   }
 
-  /** A part of the schema, and the segments of a column's path that lie below it. */
-  private record Candidate(JsonNode schema, List<String> segments) {
+  /**
+   * A part of the schema, and the segments of a column's path that lie below it.
+   *
+   * @param value what the record has at that part; missing if that is unknown
+   */
+  private record Candidate(JsonNode schema, List<String> segments, JsonNode value) {
+    Candidate withSchema(JsonNode newSchema) {
+      return new Candidate(newSchema, segments, value);
+    }
+
+    /**
+     * {@code key} is a property's name or an array's index, and has {@code segmentCount} segments.
+     */
+    Candidate selectChild(JsonNode childSchema, String key, int segmentCount) {
+      return new Candidate(
+          childSchema,
+          segments.subList(segmentCount, segments.size()),
+          value.at(JsonPointer.empty().appendProperty(key)));
+    }
+
     /** Equal texts in two documents may refer to different schemas. */
     @Override
     @SuppressWarnings("ReferenceEquality")
@@ -57,7 +83,7 @@ public final class ConnectTypes {
   private final @Nullable JsonSchemaReferences references;
 
   private final boolean isEmpty;
-  private final Map<String, FieldType> typesByPath = new ConcurrentHashMap<>();
+  private final Map<String, List<FieldType>> typesByPath = new ConcurrentHashMap<>();
 
   private ConnectTypes(JsonNode root, @Nullable Map<String, JsonNode> referencedByName) {
     this.root = root;
@@ -68,14 +94,16 @@ public final class ConnectTypes {
             && referencedByName.values().stream().noneMatch(this::containsType);
   }
 
-  /** Returns the types of a record whose only field is this one's value at {@code path}. */
-  ConnectTypes selectValue(String path, String fieldName) {
-    FieldType type = findType(path);
-    if (type.equals(FieldType.PLAIN)) {
+  /**
+   * Returns the types of a record whose only field is the value at {@code path} of {@code record}.
+   */
+  ConnectTypes selectValue(String path, JsonNode record, String fieldName) {
+    List<FieldType> types = listTypes(path, record);
+    if (types.equals(List.of(FieldType.PLAIN))) {
       return NONE;
     }
     ConnectTypes selected = fromEnvelopeSchema(NONE.root);
-    selected.typesByPath.put(fieldName, type);
+    selected.typesByPath.put(fieldName, types);
     return selected;
   }
 
@@ -93,9 +121,16 @@ public final class ConnectTypes {
     return isEmpty;
   }
 
-  /** Returns the type of the value at {@code path}, whose name is empty for a plain one. */
-  FieldType findType(String path) {
-    return typesByPath.computeIfAbsent(path, this::searchSchema);
+  /** Returns the types that the schema's branches give the value at {@code path}; at least one. */
+  List<FieldType> listTypes(String path) {
+    return typesByPath.computeIfAbsent(
+        path, _ -> new Search().listTypes(path, MissingNode.getInstance()));
+  }
+
+  /** The same, without the branches that {@code record} cannot match. */
+  List<FieldType> listTypes(String path, JsonNode record) {
+    List<FieldType> types = listTypes(path);
+    return references == null || types.size() == 1 ? types : new Search().listTypes(path, record);
   }
 
   private boolean containsType(JsonNode schema) {
@@ -109,81 +144,136 @@ public final class ConnectTypes {
         : FieldType.fromName(schema.path("title"), schema.path("connect.parameters"));
   }
 
-  private FieldType searchSchema(String path) {
-    List<String> segments = splitName(path);
-    Queue<Candidate> candidates = new ArrayDeque<>();
-    if (references == null) {
-      addField("payload", root, segments, candidates);
-    } else {
-      candidates.add(new Candidate(root, segments));
-    }
-    Set<Candidate> followedReferences = new HashSet<>();
-    for (Candidate candidate; (candidate = candidates.poll()) != null; ) {
-      JsonNode schema = candidate.schema;
-      if (candidate.segments.isEmpty() && !readType(schema).equals(FieldType.PLAIN)) {
-        return readType(schema);
-      }
+  /** One search for the types of a path. */
+  private final class Search {
+    private final Map<Candidate, Set<FieldType>> typesByCandidate = new HashMap<>();
+    private final @Nullable JsonSchemaMatcher matcher =
+        references == null ? null : new JsonSchemaMatcher(references);
+
+    List<FieldType> listTypes(String path, JsonNode record) {
+      Candidate start = new Candidate(root, splitName(path), record);
+      List<Candidate> starts = new ArrayList<>();
       if (references == null) {
-        addEnvelopeChildren(schema, candidate.segments, candidates);
-        continue;
+        addField("payload", root, start, starts);
+      } else {
+        starts.add(start);
       }
-      Candidate target = new Candidate(references.findTarget(schema), candidate.segments);
-      if (target.schema.isObject() && followedReferences.add(target)) {
-        candidates.add(target);
-      }
-      addJsonSchemaChildren(schema, candidate.segments, candidates);
+      // An envelope's schema has no branches.
+      List<FieldType> types =
+          starts.stream()
+              .flatMap(candidate -> collectTypes(candidate, 0).stream())
+              .limit(references == null ? 1 : Long.MAX_VALUE)
+              .toList();
+      return types.isEmpty() ? List.of(FieldType.PLAIN) : types;
     }
-    return FieldType.PLAIN;
+
+    /** Returns no type if the candidate does not declare the path. */
+    private Set<FieldType> collectTypes(Candidate candidate, int depth) {
+      boolean isLeaf = candidate.segments.isEmpty();
+      FieldType ownType = isLeaf ? readType(candidate.schema) : FieldType.PLAIN;
+      if (!ownType.equals(FieldType.PLAIN) || depth == MAX_SEARCH_DEPTH) {
+        return Set.of(depth == MAX_SEARCH_DEPTH ? FieldType.UNKNOWN : ownType);
+      }
+      // The empty set ends a cycle of references.
+      if (typesByCandidate.putIfAbsent(candidate, Set.of()) instanceof Set<FieldType> known) {
+        return known;
+      }
+      Set<FieldType> types = new LinkedHashSet<>();
+      boolean isTyped = false;
+      for (List<Candidate> alternatives : listConstraints(candidate)) {
+        Set<FieldType> union = new LinkedHashSet<>();
+        for (Candidate alternative : alternatives) {
+          union.addAll(collectTypes(alternative, depth + 1));
+        }
+        isTyped |= !union.isEmpty() && !union.contains(FieldType.PLAIN);
+        types.addAll(union);
+      }
+      if (isTyped) {
+        types.remove(FieldType.PLAIN);
+      } else if (isLeaf && !candidate.schema.path("type").asString("").equals("null")) {
+        types.add(FieldType.PLAIN);
+      }
+      typesByCandidate.put(candidate, types);
+      return types;
+    }
+
+    /** The value matches one candidate of each list. */
+    private List<List<Candidate>> listConstraints(Candidate parent) {
+      List<List<Candidate>> constraints = new ArrayList<>();
+      List<Candidate> children = new ArrayList<>();
+      if (references == null || matcher == null) {
+        addEnvelopeChildren(parent, children);
+      } else {
+        for (String keyword : List.of("oneOf", "anyOf")) {
+          List<Candidate> branches =
+              parent.schema.path(keyword).valueStream().map(parent::withSchema).toList();
+          List<Candidate> matches =
+              branches.stream()
+                  .filter(each -> matcher.mayMatchBranch(each.schema, each.value))
+                  .toList();
+          constraints.add(matches.isEmpty() ? branches : matches);
+        }
+        JsonNode target = references.findTarget(parent.schema);
+        if (target.isObject()) {
+          children.add(parent.withSchema(target));
+        }
+        parent.schema.path("allOf").forEach(part -> children.add(parent.withSchema(part)));
+        addJsonSchemaChildren(parent, children);
+      }
+      children.forEach(child -> constraints.add(List.of(child)));
+      return constraints;
+    }
   }
 
-  private static void addEnvelopeChildren(
-      JsonNode schema, List<String> segments, Queue<Candidate> candidates) {
+  private static void addEnvelopeChildren(Candidate parent, List<Candidate> candidates) {
+    JsonNode schema = parent.schema;
     for (JsonNode field : schema.path("fields")) {
-      addField(field.path("field").asString(""), field, segments, candidates);
+      addField(field.path("field").asString(""), field, parent, candidates);
     }
-    addItem(schema.path("items"), segments, 1, candidates);
+    addItem(schema.path("items"), parent, 1, candidates);
     if (schema.path("keys").path("type").asString("string").equals("string")) {
-      addItem(schema.path("values"), segments, segments.size(), candidates);
-    } else if (!segments.isEmpty()) {
+      addItem(schema.path("values"), parent, parent.segments.size(), candidates);
+    } else if (!parent.segments.isEmpty()) {
       // A map with other keys is an array of pairs.
-      addField("0", schema.path("keys"), segments.subList(1, segments.size()), candidates);
-      addField("1", schema.path("values"), segments.subList(1, segments.size()), candidates);
+      Candidate pair = parent.selectChild(schema, parent.segments.getFirst(), 1);
+      addField("0", schema.path("keys"), pair, candidates);
+      addField("1", schema.path("values"), pair, candidates);
     }
   }
 
-  private static void addJsonSchemaChildren(
-      JsonNode schema, List<String> segments, Queue<Candidate> candidates) {
-    for (String keyword : List.of("oneOf", "anyOf", "allOf")) {
-      schema.path(keyword).forEach(branch -> candidates.add(new Candidate(branch, segments)));
-    }
+  private static void addJsonSchemaChildren(Candidate parent, List<Candidate> candidates) {
+    JsonNode schema = parent.schema;
     int earlierCount = candidates.size();
     schema
         .path("properties")
-        .forEachEntry((name, child) -> addField(name, child, segments, candidates));
+        .forEachEntry((name, child) -> addField(name, child, parent, candidates));
     if (candidates.size() == earlierCount) {
-      addItem(schema.path("additionalProperties"), segments, segments.size(), candidates);
+      addItem(schema.path("additionalProperties"), parent, parent.segments.size(), candidates);
     }
     JsonNode items = schema.path("items");
-    addItem(items, segments, 1, candidates);
+    addItem(items, parent, 1, candidates);
     for (int index = 0; items.isArray() && index < items.size(); index++) {
-      addField(Integer.toString(index), items.get(index), segments, candidates);
+      addField(Integer.toString(index), items.get(index), parent, candidates);
     }
   }
 
   private static void addField(
-      String name, JsonNode schema, List<String> segments, Queue<Candidate> candidates) {
+      String name, JsonNode schema, Candidate parent, List<Candidate> candidates) {
     List<String> prefix = splitName(name);
-    if (prefix.size() <= segments.size() && prefix.equals(segments.subList(0, prefix.size()))) {
-      candidates.add(new Candidate(schema, segments.subList(prefix.size(), segments.size())));
+    if (prefix.size() <= parent.segments.size()
+        && prefix.equals(parent.segments.subList(0, prefix.size()))) {
+      candidates.add(parent.selectChild(schema, name, prefix.size()));
     }
   }
 
   /** An item's key is up to {@code maxKeyLength} segments, since that of a map may have dots. */
   private static void addItem(
-      JsonNode schema, List<String> segments, int maxKeyLength, Queue<Candidate> candidates) {
+      JsonNode schema, Candidate parent, int maxKeyLength, List<Candidate> candidates) {
     if (schema.isObject()) {
-      for (int length = 1; length <= Math.min(maxKeyLength, segments.size()); length++) {
-        candidates.add(new Candidate(schema, segments.subList(length, segments.size())));
+      for (int length = 1; length <= Math.min(maxKeyLength, parent.segments.size()); length++) {
+        candidates.add(
+            parent.selectChild(
+                schema, String.join(".", parent.segments.subList(0, length)), length));
       }
     }
   }

@@ -3,12 +3,16 @@ package dev.ridethrough.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.formats.ConnectTypes.FieldType;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -20,19 +24,25 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** Appends one JSON value to a batch as a record. Jackson parses what the fast path declines. */
 final class JsonRecordParser {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
   private static final ObjectReader SCHEMA_READER =
-      JsonMapper.shared().reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+      JsonMapper.shared()
+          .reader()
+          .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
   private static final String ARRAY_ERROR =
       "the record is not a JSON object; an array of records has the format application/json";
   private static final int MAX_COMPARED_KEYS = 64;
 
   /** Kafka Connect's JsonConverter writes this key beside the payload, with schemas.enable. */
   private static final String SCHEMA_KEY = "schema";
+
+  private static final String PAYLOAD_KEY = "payload";
 
   private static final byte[] QUOTED_SCHEMA_KEY = ('"' + SCHEMA_KEY + '"').getBytes(UTF_8);
 
@@ -54,13 +64,19 @@ final class JsonRecordParser {
   /** Those of the current record. */
   private ConnectTypes types = ConnectTypes.NONE;
 
+  /** Parses the current record again, which only a schema with conflicting branches needs. */
+  private Supplier<JsonNode> treeReader = MissingNode::getInstance;
+
   private boolean isEnvelope;
+  private boolean hasSchemaKey;
+  private boolean hasNullPayload;
+  private int nullEnvelopeRow = -1;
 
   /** {@code multiLine} says whether a record may contain line ends. */
   JsonRecordParser(BatchBuilder builder, boolean multiLine) {
     this.builder = builder;
     names = new ColumnNames(builder.getSource());
-    readsPayload = names.isParentPath("payload");
+    readsPayload = names.isParentPath(PAYLOAD_KEY);
     scanner = new FlatJsonScanner(builder, names, multiLine);
   }
 
@@ -103,6 +119,11 @@ final class JsonRecordParser {
     return end;
   }
 
+  /** Returns the last row that has had only a schema and a null payload, or -1. */
+  int getNullEnvelopeRow() {
+    return nullEnvelopeRow;
+  }
+
   private boolean tryFastPath(byte[] bytes, int start, int limit) {
     return types.isEmpty()
         && scanner.scanObject(bytes, start, limit)
@@ -121,11 +142,19 @@ final class JsonRecordParser {
   private void finishRow() {
     if (error == null) {
       checkKeys();
+      if (hasSchemaKey
+          && hasNullPayload
+          && undeclaredKeysWithValue.isEmpty()
+          && IntStream.range(0, builder.getColumnCount()).noneMatch(builder::hasValue)) {
+        nullEnvelopeRow = builder.getRowCount();
+      }
       builder.finishSparseRow();
     } else {
       builder.finishInvalidRow(error);
     }
     types = ConnectTypes.NONE;
+    hasSchemaKey = false;
+    hasNullPayload = false;
     undeclaredKeysWithValue.clear();
     misplacedColumns.clear();
     nullColumns.clear();
@@ -136,6 +165,7 @@ final class JsonRecordParser {
       return scanner.getEnd();
     }
     builder.clearRow();
+    treeReader = () -> SCHEMA_READER.readTree(bytes, start, limit - start);
     int bareValueEnd = skipBareValue(bytes, start, limit);
     if (bareValueEnd > start) {
       error = "the record is not a JSON object";
@@ -232,6 +262,7 @@ final class JsonRecordParser {
 
   private void readUndeclaredField(JsonParser parser, String path) {
     JsonToken token = parser.currentToken();
+    hasSchemaKey |= path.equals(SCHEMA_KEY);
     if (names.isParentPath(path)) {
       if (token == JsonToken.START_OBJECT) {
         readFields(parser, path + ".");
@@ -242,6 +273,7 @@ final class JsonRecordParser {
         return;
       }
       if (token == JsonToken.VALUE_NULL) {
+        hasNullPayload |= path.equals(PAYLOAD_KEY);
         names.listNestedColumns(path).forEach(nullColumns::set);
         return;
       }
@@ -303,16 +335,15 @@ final class JsonRecordParser {
 
   /** Returns false if the value means what its text says. */
   private boolean tryAppendTyped(JsonParser parser, int column) throws InvalidRecordException {
-    ConnectTypes.FieldType type = types.findType(getName(column));
-    TimeEncoding encoding = type.timeEncoding();
-    if (encoding != null
-        && parser.currentToken() == JsonToken.VALUE_NUMBER_INT
-        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+    FieldType type = selectType(parser, column);
+    if (type.equals(FieldType.PLAIN)) {
+      return false;
+    }
+    if (type.timeEncoding() instanceof TimeEncoding encoding) {
       new Cell(builder, column).setEncodedTime(parser.getLongValue(), encoding);
       return true;
     }
-    if (type.name().equals(ConnectTypes.VARIABLE_DECIMAL_NAME)
-        && parser.currentToken() == JsonToken.START_OBJECT) {
+    if (type.name().equals(ConnectTypes.VARIABLE_DECIMAL_NAME)) {
       JsonNode decimal = SCHEMA_READER.readTree(parser);
       if (!decimal.path("scale").isInt() || !decimal.path("value").isString()) {
         throw new InvalidRecordException(
@@ -321,12 +352,52 @@ final class JsonRecordParser {
       appendDecimal(column, decimal.path("value").asString(), decimal.path("scale").asInt());
       return true;
     }
-    if (!type.name().equals(ConnectTypes.DECIMAL_NAME)
-        || parser.currentToken() != JsonToken.VALUE_STRING) {
-      return false;
-    }
     appendDecimal(column, parser.getString(), type.scale());
     return true;
+  }
+
+  /** Returns the type by which to read the current token. Throws unless the schema decides it. */
+  private FieldType selectType(JsonParser parser, int column) throws InvalidRecordException {
+    String name = getName(column);
+    FieldType type = findCommonType(types.listTypes(name), parser, column);
+    if (type == null) {
+      type = findCommonType(types.listTypes(name, treeReader.get()), parser, column);
+    }
+    if (type == null || type.equals(FieldType.UNKNOWN)) {
+      throw new InvalidRecordException(
+          name
+              + " has no single Kafka Connect type in the branches of its schema that the record"
+              + " may match; give each branch a const or required property");
+    }
+    return type;
+  }
+
+  /** Returns null if {@code candidates} read the current token differently. */
+  private @Nullable FieldType findCommonType(
+      List<FieldType> candidates, JsonParser parser, int column) {
+    FieldType common = null;
+    for (FieldType candidate : candidates) {
+      FieldType type = changesValue(candidate, parser, column) ? candidate : FieldType.PLAIN;
+      if (common != null && !common.equals(type)) {
+        return null;
+      }
+      common = type;
+    }
+    return common;
+  }
+
+  private boolean changesValue(FieldType type, JsonParser parser, int column) {
+    JsonToken token = parser.currentToken();
+    if (type.timeEncoding() != null) {
+      return token == JsonToken.VALUE_NUMBER_INT
+          && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER
+          && builder.getParser(column).getColumn().type().kind() == ColumnType.Kind.TIMESTAMP;
+    }
+    return switch (type.name()) {
+      case ConnectTypes.DECIMAL_NAME -> token == JsonToken.VALUE_STRING;
+      case ConnectTypes.VARIABLE_DECIMAL_NAME -> token == JsonToken.START_OBJECT;
+      default -> true;
+    };
   }
 
   private void appendDecimal(int column, String base64, int scale) throws InvalidRecordException {

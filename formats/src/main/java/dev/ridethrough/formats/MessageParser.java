@@ -136,6 +136,11 @@ public final class MessageParser {
     return builder.isRejected(builder.getRowCount() - 1);
   }
 
+  /** Returns whether the last row is Kafka Connect's envelope of a null value, and is valid. */
+  public boolean isLastRowNullEnvelope() {
+    return json.getNullEnvelopeRow() == builder.getRowCount() - 1 && !isLastRowRejected();
+  }
+
   public boolean isFull() {
     return builder.isFull();
   }
@@ -182,6 +187,7 @@ public final class MessageParser {
       return;
     }
     ConnectTypes types = schemaTypes;
+    JsonNode key = value;
     String path = "";
     if (value.size() == 2 && value.has("schema") && value.has("payload")) {
       types = ConnectTypes.fromEnvelopeSchema(value.path("schema"));
@@ -192,7 +198,7 @@ public final class MessageParser {
       path = RecordTarget.joinPath(path, value.propertyNames().iterator().next());
       value = value.iterator().next();
     }
-    types = types.selectValue(path, keyColumnName);
+    types = types.selectValue(path, key, keyColumnName);
     if (value.isContainer() && types.isEmpty()) {
       rejectMessage(COMPOSITE_KEY_ERROR);
       return;

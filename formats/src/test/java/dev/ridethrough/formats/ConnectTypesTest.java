@@ -148,6 +148,57 @@ class ConnectTypesTest {
         TIME_MILLIS - 7_200_000);
   }
 
+  /** The value is in milliseconds in the first branch, and in microseconds in the second. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'properties':{'v':%s,'kind':{'const':'a'}}         | 'properties':{'v':%s,'kind':{'const':'b'}}
+          'properties':{'v':%s,'kind':{'enum':['a','c']}}    | 'properties':{'v':%s}
+          'properties':{'v':%s,'kind':{'type':'integer'}}    | 'properties':{'v':%s,'kind':{'type':['string']}}
+          'properties':{'v':%s},'required':['site']          | 'properties':{'v':%s},'required':['kind']
+          'properties':{'v':%s},'additionalProperties':false | 'allOf':[{'properties':{'v':{}}},{'properties':{'v':%s}}]
+          '$ref':'#/oneOf/0/d','d':{'allOf':[{'required':['site']}],'properties':{'v':%s}} | 'properties':{'v':%s}
+          """)
+  void takesTheTypeOfTheBranchThatARecordMatches(String firstBranch, String secondBranch) {
+    String schema =
+        "{'oneOf':[{%s},{%s}]}"
+            .formatted(
+                firstBranch.formatted("{'title':'%s'}".formatted(DEBEZIUM_TIMESTAMP)),
+                secondBranch.formatted("{'title':'io.debezium.time.MicroTimestamp'}"));
+
+    assertValue(
+        parseRecord(schema, "{'id':1,'ts':%1$d,'v':%1$d000,'kind':'b'}".formatted(TIME_MILLIS)),
+        TIME_MILLIS - 7_200_000);
+  }
+
+  @Test
+  void takesTheTypeOfTheBranchThatAValueMatches() {
+    columnType = "DECIMAL";
+    String type =
+        "{'oneOf':[{'type':'integer','title':'io.debezium.time.Date'},{'type':'number','title':'%s','connect.parameters':{'scale':'2'}}]}"
+            .formatted(ConnectTypes.DECIMAL_NAME);
+
+    assertValue(parseJson("'type':'bytes'", type, "'BNI='").getFirst(), 1_234);
+  }
+
+  @Test
+  void rejectsAValueThatTwoBranchesReadDifferently() {
+    String dateOrNumber = "{'anyOf':[{'title':'io.debezium.time.Date'},{'type':'integer'}]}";
+    assertRejection(parseJson("'type':'int32'", dateOrNumber, "20000").getFirst(), "branches");
+    columnType = "BIGINT";
+    assertValue(parseJson("'type':'int32'", dateOrNumber, "20000").getFirst(), 20_000);
+
+    columnType = "DECIMAL";
+    String decimalOrText =
+        "{'oneOf':[{'title':'%s','connect.parameters':{'scale':'2'}},{'type':'string'}]}"
+            .formatted(ConnectTypes.DECIMAL_NAME);
+    assertRejection(parseJson("'type':'string'", decimalOrText, "'1234'").getFirst(), "branches");
+    assertValue(parseJson("'type':'string'", decimalOrText, "12.5").getFirst(), 1_250);
+  }
+
   @Test
   void convertsAVariableScaleDecimalInJson() {
     columnType = "DECIMAL";
@@ -194,12 +245,16 @@ class ConnectTypesTest {
     String envelope =
         "{'schema':{'fields':[{'field':'v',%s}]},'payload':%s}".formatted(envelopeType, record);
     return List.of(
-        TestMessages.parsePayloads(
-            createSchema(""),
-            WriterSchema.parseJson(List.of(new Document("", formatJson(schema)))),
-            record.getBytes(UTF_8)),
+        parseRecord(schema, record),
         BatchParser.parseBatch(
             InputFormat.NDJSON, formatJson(envelope).getBytes(UTF_8), createSchema("payload.")));
+  }
+
+  private RowBatch parseRecord(String jsonSchema, String record) {
+    return TestMessages.parsePayloads(
+        createSchema(""),
+        WriterSchema.parseJson(List.of(new Document("", formatJson(jsonSchema)))),
+        formatJson(record).getBytes(UTF_8));
   }
 
   private RowBatch parseProtobuf(FieldDescriptorProto.Builder field, Object value) {

@@ -135,6 +135,7 @@ final class TableMessages implements AutoCloseable {
     int valueRow = cursor.hasValue() ? values.getRowCount() : -1;
     if (cursor.hasValue()) {
       SourceDecoder.parseMessage(cursor, values, hasRegistry);
+      valueRow = values.isLastRowNullEnvelope() ? -1 : valueRow;
     }
     boolean readsHeaders =
         hasRegistry && cursor.getValueAndHeadersLength() <= MessageCursor.MAX_VALUE_BYTES;

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tombstone deletes the row that an upsert with the same message key has written. */
 class TableMessagesTest {
@@ -138,6 +139,38 @@ class TableMessagesTest {
     assertThat(
             readMessage(key, encodeText("{'before':null,'after':null,'op':'t'}")).failure.cause())
         .contains("op=t");
+  }
+
+  /** Kafka Connect's JsonConverter writes these for a null value, with schemas.enable. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          payload.       | {'schema':null,'payload':null}
+          payload.       | {'payload':null,'schema':{'type':'struct','optional':true}}
+          payload.after. | {'schema':null,'payload':null}
+          """)
+  void deletesTheKeyOfAConnectEnvelopeWithoutAPayload(String prefix, String value) {
+    plan = JobPlanner.planJob(JOB_FILE.formatted(prefix, "BIGINT"), new ClusterSize(1, 1));
+
+    assertDeletion(readMessage(encodeRow(7), encodeText(value)), 7L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'schema':null,'payload':{}}",
+        "{'schema':null,'payload':{'feeder_id':null}}",
+        "{'payload':null}",
+        "{'schema':null,'payload':null,'site':1}",
+        "{'schema':null,'payload':null,'payload.feeder_id':1}"
+      })
+  void upsertsAnyOtherValueWithoutAPrimaryKey(String value) {
+    plan = JobPlanner.planJob(JOB_FILE.formatted("payload.", "BIGINT"), new ClusterSize(1, 1));
+
+    assertThat(readMessage(encodeRow(7), encodeText(value)).isDeletion).isFalse();
   }
 
   @Test
