@@ -53,6 +53,22 @@ That pass reads to the topic's current end, and fails only if a key has vanished
 
 A table whose keys exceed half of the reader's memory limit falls back to the count. It, and a topic whose retention deletes a segment during every load, may repeat without end; the status shows each repeat.
 
+## Open transactions
+
+A `read_committed` fetch ends at the first open transaction, which [hid later changes](bugs/table-hides-open-transaction.md). A Flink sink nearly always has one open, so that alone is no error. The options were compared on paper.
+
+| option | verdict |
+| --- | --- |
+| Report any transaction that is open for some seconds. | A false alarm between all checkpoints of a healthy sink. |
+| Report one that is open for minutes. | A change is hidden that long, and a sink with longer checkpoints still raises alarms. |
+| Ask Kafka for the partition's producers. | It does not list the messages of a producer without an ID, or tell a commit from an abort. |
+| Apply the committed messages behind the transaction. | The transaction's messages would then apply after later ones of their keys, unless the ledger stored which those are. |
+| **Fetch the uncommitted batches, and read their headers and markers.** | Chosen. It finds exactly the committed messages that wait. |
+
+The subtasks of a parallel sink pass a checkpoint at slightly different times. So one's last messages follow another's next transaction, and wait for one more checkpoint although all is well.
+Such a message, whose transaction began before the open one, is reported after 3 minutes, and any other after 4 s. The lag counts both from the start.
+A reader that has just taken over has not seen those beginnings, so it may report such a message early, until the next checkpoint.
+
 ## The speed of a load
 
 A load of 900,000 JSON keys had seemed to slow from 2.8 to 3.5 s to 4.0 to 5.5 s, on a machine with a load of 70 to 150. On 8 reserved cores the difference was smaller, and a profile showed its cause:

@@ -81,6 +81,24 @@ public record TableTopic(
         reloadCause);
   }
 
+  public TableTopic withOffsets(List<CommittedSourceOffset> newOffsets, List<Long> newEndOffsets) {
+    return new TableTopic(
+        commitCount,
+        identity,
+        newOffsets,
+        newEndOffsets,
+        stage,
+        keyLayout,
+        invalidMessages,
+        failures,
+        reloadCause);
+  }
+
+  /** Returns 0 for a partition whose end is unknown. */
+  public long getEndOffset(int partitionIndex) {
+    return partitionIndex < endOffsets.size() ? endOffsets.get(partitionIndex) : 0;
+  }
+
   public boolean isLoaded() {
     return stage == Stage.LOADED;
   }

@@ -25,6 +25,9 @@ public record TableStatus(
     boolean partitioned,
     @Nullable Topic kafka,
     @JsonIgnore @Nullable JobProblem problem) {
+  /** Starts a reader's error that only explains a load, as a healthy producer may cause it. */
+  public static final String LOAD_HOLD_PREFIX = "the load waits for an open transaction";
+
   /**
    * The table's Kafka topic.
    *
@@ -86,10 +89,17 @@ public record TableStatus(
         table.name(), table.getKeyColumn().name(), table.partitioned(), kafka, problem);
   }
 
-  private static @Nullable JobProblem findTopicProblem(
+  static @Nullable JobProblem findTopicProblem(
       String name, String topicName, TableTopic topic, @Nullable String error) {
     List<TableFailure> failures = topic.failures().listed();
-    if (error != null) {
+    boolean isHeld = error != null && error.startsWith(LOAD_HOLD_PREFIX);
+    if (isHeld && (topic.stage() == TableTopic.Stage.LOADING || topic.reloadCause() != null)) {
+      return new JobProblem(
+          JobProblem.Code.TABLE_LOADING,
+          "table=%s is loading topic=%s, but %s".formatted(name, topicName, error),
+          "wait until its producer ends it, or Kafka does after transaction.timeout.ms");
+    }
+    if (error != null && !isHeld) {
       return new JobProblem(
           JobProblem.Code.TABLE_ERROR,
           "table=%s cannot read topic=%s: %s%s"

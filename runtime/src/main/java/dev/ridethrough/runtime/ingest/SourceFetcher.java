@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -121,8 +122,7 @@ final class SourceFetcher {
         cursorsByBroker.computeIfAbsent(broker, _ -> new ArrayList<>()).add(cursor);
       }
     }
-    long totalBytes = Math.min(limits.getFetchBytes(), memoryLimitBytes / ROW_TO_FETCH_RATIO);
-    int maxBytes = (int) Math.max(MIN_FETCH_BYTES, totalBytes / topic.leaderCount());
+    int maxBytes = computeMaxBytes(topic, memoryLimitBytes);
     cursorsByBroker.forEach(
         (broker, cursors) -> {
           Fetch fetch =
@@ -133,9 +133,38 @@ final class SourceFetcher {
                   limits.getTimeout(),
                   cursors.stream().anyMatch(SourceCursor::mayHaveBacklog),
                   partitionCount,
-                  isBehindClock);
+                  isBehindClock,
+                  IsolationLevel.READ_COMMITTED);
           kafka.sendFetch(broker, topic, addPositions(cursors, fetch), options, fetch);
         });
+  }
+
+  /**
+   * Fetches from {@code positions} without regard to open transactions, and returns the context of
+   * that fetch. It moves no cursor, so {@link #handleResponse} returns none of its partitions.
+   */
+  Fetch sendUncommittedFetch(
+      Node broker,
+      SourceClient.Topic topic,
+      SequencedMap<Integer, SourcePosition> positions,
+      long memoryLimitBytes) {
+    int maxBytes = computeMaxBytes(topic, memoryLimitBytes);
+    Fetch fetch = new Fetch(Map.of(), Map.of(), null, maxBytes, System.nanoTime());
+    var options =
+        new SourceClient.FetchOptions(
+            maxBytes,
+            limits.getTimeout(),
+            false,
+            Integer.MAX_VALUE,
+            false,
+            IsolationLevel.READ_UNCOMMITTED);
+    kafka.sendFetch(broker, topic, positions, options, fetch);
+    return fetch;
+  }
+
+  private int computeMaxBytes(SourceClient.Topic topic, long memoryLimitBytes) {
+    long totalBytes = Math.min(limits.getFetchBytes(), memoryLimitBytes / ROW_TO_FETCH_RATIO);
+    return (int) Math.max(MIN_FETCH_BYTES, totalBytes / topic.leaderCount());
   }
 
   private static boolean checkGaps(

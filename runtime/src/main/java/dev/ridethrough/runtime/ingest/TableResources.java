@@ -3,17 +3,20 @@ package dev.ridethrough.runtime.ingest;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.TablePlan;
+import dev.ridethrough.core.table.TableChange;
 import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.gateway.batch.CommittedSourceOffset;
 import dev.ridethrough.gateway.entry.TableFailure;
 import dev.ridethrough.gateway.entry.TableKeyLayout;
 import dev.ridethrough.gateway.entry.TableTopic;
 import dev.ridethrough.gateway.entry.TopicRanges;
+import dev.ridethrough.gateway.table.TopicBatch;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,15 @@ record TableResources(
 
   TableMessages createMessages() {
     return new TableMessages(getTable(), valueRegistry, keyRegistry, reservations.get());
+  }
+
+  /** Returns a commit of {@code topic} without rows. */
+  TopicBatch createEmptyBatch(TableTopic topic) {
+    return new TopicBatch(
+        ThreadLocalRandom.current().nextLong(),
+        TableChange.createEmpty(plan, tableIndex),
+        topic,
+        null);
   }
 
   /** {@code stopOffsets} may be empty, and {@code starts} may lack the last partitions. */

@@ -7,8 +7,10 @@ import dev.ridethrough.gateway.entry.TableFailure;
 import dev.ridethrough.gateway.entry.TableKeyLayout;
 import dev.ridethrough.gateway.entry.TableTopic;
 import dev.ridethrough.gateway.entry.TableTopic.Stage;
+import dev.ridethrough.gateway.table.TableStatus;
 import dev.ridethrough.gateway.table.TopicBatch;
 import dev.ridethrough.runtime.kafka.SourceClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * {@code journal/kafka-tables.md}.
  */
 final class TableSession implements AutoCloseable {
+  /** The minimum interval between the commits that change only the topic's ends. */
+  private static final Duration LAG_INTERVAL = Duration.ofSeconds(2);
+
   /**
    * A session starts with any but {@code VERIFY}, and then passes those that it needs, in order.
    */
@@ -66,6 +71,7 @@ final class TableSession implements AutoCloseable {
   private long loadedMessageCount;
   private long rowCountBeforeBatch;
   private boolean hasEnded;
+  private long lagDueNanos = System.nanoTime();
 
   /** {@code maxRowCount} applies only if the table needs an index. */
   TableSession(
@@ -132,6 +138,27 @@ final class TableSession implements AutoCloseable {
     return reader.findSchemaFailure();
   }
 
+  /** Describes an open transaction that holds the load, or hides a committed change. */
+  @Nullable String findOpenTransaction() {
+    long nowNanos = System.nanoTime();
+    for (TopicScan.Partition partition : reader.getScan().listPartitions()) {
+      int index = partition.getIndex();
+      if (partition.getTransactions().findHiddenOffset(nowNanos) instanceof Long hiddenOffset) {
+        return ("an open transaction in partition=%d at offset=%d hides the committed message at"
+                + " offset=%d, until its producer ends it, or Kafka does after"
+                + " transaction.timeout.ms")
+            .formatted(index, partition.createOffset().offset(), hiddenOffset);
+      }
+      if (phase == Phase.LOAD
+          && partition.getTransactions().isHeld(nowNanos)
+          && !partition.hasPassed(current.getEndOffset(index))) {
+        return "%s in partition=%d at offset=%d"
+            .formatted(TableStatus.LOAD_HOLD_PREFIX, index, partition.createOffset().offset());
+      }
+    }
+    return null;
+  }
+
   /** Returns whether no partition can be fetched. */
   boolean isDisconnected() {
     return reader.getScan().listPartitions().stream().allMatch(each -> each.findFailure() != null);
@@ -140,7 +167,11 @@ final class TableSession implements AutoCloseable {
   /** Returns whether it is reading new messages of all partitions. */
   boolean isReading() {
     return phase != Phase.REPLAY
-        && reader.getScan().listPartitions().stream().allMatch(TopicScan.Partition::hasResponse);
+        && reader.getScan().listPartitions().stream()
+            .allMatch(
+                each ->
+                    each.hasResponse()
+                        && (phase != Phase.FOLLOW || each.getTransactions().hasVerdict()));
   }
 
   /** Returns the number of keys before the last batch, or 0 without an index. */
@@ -156,6 +187,13 @@ final class TableSession implements AutoCloseable {
     }
     if (phase == Phase.VERIFY) {
       return verifyLoad(currentTopic);
+    }
+    if ((phase == Phase.REPLAY || findSchemaFailure() != null)
+        && fetchLag() instanceof TopicBatch batch) {
+      return batch;
+    }
+    if (phase == Phase.FOLLOW) {
+      reader.getScan().sendProbes(currentTopic);
     }
     List<TableMessage> messages = reader.readBatch(currentTopic, filter.getEncodings());
     if (findLoss() instanceof String cause) {
@@ -236,6 +274,29 @@ final class TableSession implements AutoCloseable {
     return reader.getScan().listPartitions().stream().anyMatch(TopicScan.Partition::hasGap);
   }
 
+  /** Returns a commit of the topic's ends, which a scan that is not advancing does not show. */
+  private @Nullable TopicBatch fetchLag() {
+    if (current.stage() == Stage.LOADING || findFetchFailure() != null || !tryStartLagUpdate()) {
+      return null;
+    }
+    List<Long> endOffsets =
+        resources.connection().queryTopic(each -> each.fetchEndOffsets(topic.partitionCount()));
+    if (endOffsets.equals(stored.endOffsets())) {
+      return null;
+    }
+    stored =
+        stored.withOffsets(stored.offsets(), endOffsets).withCommitCount(stored.commitCount() + 1);
+    return resources.createEmptyBatch(stored);
+  }
+
+  private boolean tryStartLagUpdate() {
+    boolean isDue = System.nanoTime() - lagDueNanos >= 0;
+    if (isDue) {
+      lagDueNanos = System.nanoTime() + LAG_INTERVAL.toNanos();
+    }
+    return isDue;
+  }
+
   private void replayMessages(List<TableMessage> messages) {
     filter.replayMessages(messages);
     reader.finishBatch(List.of());
@@ -264,7 +325,11 @@ final class TableSession implements AutoCloseable {
     TableTopic previous = current;
     if (phase == Phase.FOLLOW) {
       updateState(
-          offsets, partitions.stream().map(TopicScan.Partition::getEndOffset).toList(), true);
+          offsets,
+          partitions.stream()
+              .map(each -> each.selectEndOffset(stored.getEndOffset(each.getIndex())))
+              .toList(),
+          true);
     } else if (!hasReachedEnds(partitions)) {
       updateState(offsets, current.endOffsets(), false);
     } else if (compaction != null && hasGap()) {
@@ -282,17 +347,19 @@ final class TableSession implements AutoCloseable {
             && current.offsets().equals(previous.offsets())
             && current.stage() == stored.stage()
             && current.keyLayout().equals(stored.keyLayout())
-            && current.failures().equals(stored.failures());
+            && current.failures().equals(stored.failures())
+            && (current.endOffsets().equals(stored.endOffsets()) || !tryStartLagUpdate());
     return isUnchanged || (isStaging() && change.rowCount() == 0)
         ? null
         : createBatch(change, false);
   }
 
   private boolean hasReachedEnds(List<TopicScan.Partition> partitions) {
-    List<Long> ends = current.endOffsets();
     return partitions.stream()
         .allMatch(
-            each -> each.getIndex() >= ends.size() || each.hasPassed(ends.get(each.getIndex())));
+            each ->
+                each.getIndex() >= current.endOffsets().size()
+                    || each.hasPassed(current.getEndOffset(each.getIndex())));
   }
 
   private @Nullable TopicBatch verifyLoad(SourceClient.Topic currentTopic) {
@@ -348,9 +415,12 @@ final class TableSession implements AutoCloseable {
         isStaging()
             ? new TableCommit.Part(resources.tableIndex(), partCount++, endsLoad, true)
             : null;
+    // No message of a staged load has applied before its last part, so all count as unread.
     stored =
         part != null && !endsLoad
-            ? stored.createSuccessor(stored.keyLayout(), reloadCause)
+            ? stored
+                .withOffsets(startOffsets, current.endOffsets())
+                .createSuccessor(stored.keyLayout(), reloadCause)
             : current.withCommitCount(stored.commitCount() + 1);
     return new TopicBatch(ThreadLocalRandom.current().nextLong(), change, stored, part);
   }
@@ -358,10 +428,6 @@ final class TableSession implements AutoCloseable {
   /** Returns a commit without rows, after which another session must start. */
   private TopicBatch endSession(TableKeyLayout keyLayout, @Nullable String cause) {
     hasEnded = true;
-    return new TopicBatch(
-        ThreadLocalRandom.current().nextLong(),
-        TableChange.createEmpty(resources.plan(), resources.tableIndex()),
-        stored.createSuccessor(keyLayout, cause),
-        null);
+    return resources.createEmptyBatch(stored.createSuccessor(keyLayout, cause));
   }
 }

@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.table.TableChange;
 import dev.ridethrough.gateway.entry.TableTopic;
 import dev.ridethrough.gateway.ledger.StagedLoads;
 import dev.ridethrough.gateway.table.TopicBatch;
@@ -10,7 +9,6 @@ import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +101,12 @@ final class TableTopicReader implements AutoCloseable {
   }
 
   private @Nullable String findRefusal() {
-    return commitFailure != null || session == null ? commitFailure : session.findSchemaFailure();
+    if (commitFailure != null || session == null) {
+      return commitFailure;
+    }
+    return session.findSchemaFailure() instanceof String failure
+        ? failure
+        : session.findOpenTransaction();
   }
 
   private void waitForTopic() {
@@ -182,11 +185,8 @@ final class TableTopicReader implements AutoCloseable {
       maxRowCount = rowCount;
     } else {
       pendingBatch =
-          new TopicBatch(
-              ThreadLocalRandom.current().nextLong(),
-              TableChange.createEmpty(resources.plan(), resources.tableIndex()),
-              committed.createSuccessor(committed.keyLayout().withIndex(true), null),
-              null);
+          resources.createEmptyBatch(
+              committed.createSuccessor(committed.keyLayout().withIndex(true), null));
     }
     closeSession();
   }

@@ -10,12 +10,16 @@ import dev.ridethrough.runtime.kafka.SourceClient;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,7 @@ final class TopicScan implements AutoCloseable {
   static final class Partition {
     private final SourceCursor cursor;
     private final long stopOffset;
+    private final OpenTransactionCheck transactions = new OpenTransactionCheck();
     private @Nullable CommittedRecords records;
     private @Nullable MessageCursor messages;
     private long recordBytes;
@@ -97,9 +102,16 @@ final class TopicScan implements AutoCloseable {
       return hasResponse;
     }
 
-    /** Returns the partition's end in the last response, including open transactions. */
-    long getEndOffset() {
-      return endOffset;
+    /**
+     * Returns the partition's end, including open transactions. {@code knownOffset} counts unless
+     * the partition is being fetched.
+     */
+    long selectEndOffset(long knownOffset) {
+      return hasResponse && peekMessage() == null ? endOffset : Math.max(endOffset, knownOffset);
+    }
+
+    OpenTransactionCheck getTransactions() {
+      return transactions;
     }
 
     /** Returns whether compaction has removed a message of the offsets that have been fetched. */
@@ -122,6 +134,7 @@ final class TopicScan implements AutoCloseable {
       boolean isAtEnd = end.offset() >= data.lastStableOffset();
       boolean hasMoved = end.offset() > cursor.getPosition().offset();
       cursor.advancePosition(end, isAtEnd, isAtEnd || !hasMoved ? sendNanos : null);
+      transactions.addRead(data, end.offset(), System.nanoTime());
     }
 
     private void dropMessages() {
@@ -140,6 +153,10 @@ final class TopicScan implements AutoCloseable {
   private final MemoryPool.Reservation memory;
   private final Map<Integer, SourceCursor> cursors = new HashMap<>();
   private final SortedMap<Integer, Partition> partitions = new TreeMap<>();
+
+  /** The positions of each probe in flight, by partition index. */
+  private final IdentityHashMap<SourceFetcher.Fetch, Map<Integer, SourcePosition>> probes =
+      new IdentityHashMap<>();
 
   /** {@code isCompacted} is the job's {@code compacted}. The scan closes {@code memory}. */
   TopicScan(TopicConnection connection, boolean isCompacted, MemoryPool.Reservation memory) {
@@ -189,6 +206,26 @@ final class TopicScan implements AutoCloseable {
         .orElse(null);
   }
 
+  /** Sends the probes of {@link OpenTransactionCheck} that are due. */
+  void sendProbes(SourceClient.Topic topic) {
+    Map<Node, SequencedMap<Integer, SourcePosition>> positionsByBroker = new HashMap<>();
+    for (Partition partition : partitions.values()) {
+      if (partition.transactions.findProbeOffset(System.nanoTime()) instanceof Long offset
+          && kafka.findLeader(partition.getIndex()) instanceof Node leader
+          && kafka.canSend(leader)) {
+        partition.transactions.startProbe();
+        positionsByBroker
+            .computeIfAbsent(leader, _ -> new LinkedHashMap<>())
+            .put(partition.getIndex(), new SourcePosition(offset, null));
+      }
+    }
+    positionsByBroker.forEach(
+        (broker, positions) ->
+            probes.put(
+                fetcher.sendUncommittedFetch(broker, topic, positions, memory.getLimitBytes()),
+                positions));
+  }
+
   /** Sends the fetches that are due. If {@code mayWait}, it waits up to 50 ms for a response. */
   void fetchMessages(SourceClient.Topic topic, boolean mayWait) {
     long nowNanos = System.nanoTime();
@@ -204,6 +241,14 @@ final class TopicScan implements AutoCloseable {
         memory.getLimitBytes() / Math.max(1, topic.partitionCount() / PARTITIONS_PER_FETCH);
     fetcher.sendFetches(dueCursors, topic, Integer.MAX_VALUE, false, null, limitBytes);
     for (var response : kafka.pollResponses(mayWait ? FETCH_INTERVAL : Duration.ZERO)) {
+      if (probes.remove(response.context()) instanceof Map<Integer, SourcePosition> positions) {
+        for (PartitionData data : response.partitions()) {
+          Objects.requireNonNull(partitions.get(data.partitionIndex()))
+              .transactions
+              .addProbe(
+                  data, Objects.requireNonNull(positions.get(data.partitionIndex())).offset());
+        }
+      }
       for (SourceFetcher.Read read : fetcher.handleResponse(response, cursors)) {
         Objects.requireNonNull(partitions.get(read.data().partitionIndex()))
             .addRead(read, response.context().sendNanos());

@@ -83,7 +83,8 @@ public final class SourceClient<T> implements AutoCloseable {
       Duration timeout,
       boolean mayHaveBacklog,
       int maxPartitionCount,
-      boolean isBehindClock) {}
+      boolean isBehindClock,
+      IsolationLevel isolationLevel) {}
 
   /** The topic in the latest metadata. */
   public record Topic(TopicIdentity identity, int partitionCount, int leaderCount) {}
@@ -272,7 +273,7 @@ public final class SourceClient<T> implements AutoCloseable {
     int maxWaitMillis = options.mayHaveBacklog ? (int) options.timeout.toMillis() / 2 : 0;
     return FetchRequest.Builder.forConsumer(
             ApiKeys.FETCH.latestVersion(false), maxWaitMillis, 0, partitions)
-        .isolationLevel(IsolationLevel.READ_COMMITTED)
+        .isolationLevel(options.isolationLevel)
         .setMaxBytes(options.maxBytes);
   }
 

@@ -110,10 +110,25 @@ abstract class TableTopicFixture {
   }
 
   void sendRow(Integer partitionIndex, long meterId, long feederId) throws Exception {
-    sendValue(
-        partitionIndex,
-        meterId,
-        "{\"meter_id\": %d, \"feeder_id\": %d}".formatted(meterId, feederId));
+    sendValue(partitionIndex, meterId, formatRow(meterId, feederId));
+  }
+
+  static String formatRow(long meterId, long feederId) {
+    return "{\"meter_id\": %d, \"feeder_id\": %d}".formatted(meterId, feederId);
+  }
+
+  /** Returns a producer whose open transaction has one message, in partition 0. */
+  KafkaProducer<byte[], byte[]> openTransaction(String transactionalId, long meterId, String value)
+      throws Exception {
+    Map<String, Object> properties =
+        Map.of("transactional.id", transactionalId, "transaction.timeout.ms", 600_000);
+    var open =
+        new KafkaProducer<byte[], byte[]>(
+            kafka.createSettings().createProducerProperties(properties));
+    open.initTransactions();
+    open.beginTransaction();
+    open.send(createMessage(0, meterId, value)).get();
+    return open;
   }
 
   /** Returns the message's offset. */

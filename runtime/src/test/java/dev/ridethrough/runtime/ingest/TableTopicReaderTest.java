@@ -394,13 +394,7 @@ class TableTopicReaderTest extends TableTopicFixture {
   /** Returns a producer whose open transaction has one message. */
   private KafkaProducer<byte[], byte[]> openTransaction(long meterId, String value)
       throws Exception {
-    var open =
-        new KafkaProducer<byte[], byte[]>(
-            kafka.createSettings().createProducerProperties(Map.of("transactional.id", name)));
-    open.initTransactions();
-    open.beginTransaction();
-    open.send(createMessage(0, meterId, value)).get();
-    return open;
+    return openTransaction(name, meterId, value);
   }
 
   /** Returns once the broker reports {@code retention}. */

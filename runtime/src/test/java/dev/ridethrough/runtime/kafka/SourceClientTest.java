@@ -18,6 +18,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterAll;
@@ -103,7 +104,12 @@ class SourceClientTest {
   /** A broker that waited for half of this timeout would fail the test. */
   private static SourceClient.FetchOptions createOptions(boolean hasBacklog, int partitionCount) {
     return new SourceClient.FetchOptions(
-        1 << 20, Duration.ofMinutes(10), hasBacklog, partitionCount, false);
+        1 << 20,
+        Duration.ofMinutes(10),
+        hasBacklog,
+        partitionCount,
+        false,
+        IsolationLevel.READ_COMMITTED);
   }
 
   private static void sendFetch(SourceClient<String> client, int partitionCount) {
