@@ -43,12 +43,17 @@ The disks lack the fact that decides it, so the operator must supply it.
 
 **Fix.**
 
-- A marked copy takes no longer log from an unmarked disk, unless most of its own voters have continued. Until then it knows no leader, so it deletes nothing.
+- A marked copy is known to be old beside any unmarked disk with a longer log. If it is no member there, it waits, unless most of its own voters have continued. Until then it knows no leader, so it deletes nothing.
 - Unmarked disks are judged by their first write after each start as well as by their term. So unmarked successive copies wait, and the message names the marker.
 - No broker leads beside a majority of voters with another history (`RivalDetector`). If both groups have committed since their start, both wait.
 
 The first version failed 5 of 40 seeds in which all six brokers start within milliseconds. A sample that the missed broker had taken before the restored voters' first commit still matched, and they stored its members.
 A first match must now reach beyond the restored log. One of 87 further runs admitted the slowest copy with the missed broker's term, since the other two had continued. It now waits for any newer disk that is not their member.
+
+A model that tested this fix then replaced a lost disk with its marked copy from before a change of the voters. That broker waited for good, and after a growth or a raised fault tolerance it stopped the cluster as a rival.
+At first every marked copy had waited unless most of its own voters had continued. Now a member's copy takes the path of an old disk, and a rival must exceed the bad disks that the cluster tolerates.
+
+`OrderedFaultTest` with seed 5 then showed a cost of the finer rule. Four of five voters waited for the fifth, because one old disk among them was now known to be old. A single disk that has all its terms counts as before there.
 
 **Cost.** A backup has one more step. Without it, copies from the same moment work as before, and are not protected against brokers that have replaced all voters.
 Two groups that do not hear each other cannot know of each other.

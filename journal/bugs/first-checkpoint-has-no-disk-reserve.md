@@ -7,7 +7,7 @@
 **Fix.** While a job that relies on checkpoints has a partition that is not ready, and for 2 minutes after that, gateways keep two thirds of its input's size free (`RecoveryReserve`). Workers write checkpoints in that time.
 That is room for two checkpoints of any job that fits the disks at all. See [the design](../log-capacity.md).
 
-**Test.** `ResourcePressureTest.keepsDiskSpaceForFirstCheckpoints`. It had a disk of 1,024 KiB, on which its job, with checkpoints of 240 KB, stalls without any outage. It now has 1,400 and 4,096 KiB, and also checks the results.
+**Test.** `ResourcePressureTest.keepsDiskSpaceForFirstCheckpoints`. It had a disk of 1,024 KiB, on which its job, with checkpoints of 240 KB, stalls without any outage. It now has 1,400 and 4,096 KiB, and also checks the results. `runsOnADiskOfFourCheckpoints` keeps the first size, and is expected to fail.
 Without the fix, the checkpoints exceeded disks of 1,280 and 4,096 KiB by 240 KB.
 
 | disk, KiB | lag after 700 s without an outage | after an outage, with a reserve of half the input |

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random jobs run on heaps or disks that their steady state nearly fills, and then get a backlog.
@@ -90,6 +91,14 @@ final class ResourcePressureTest {
     assertThat(fixture.scheduler.runUntil(() -> producer.getLagMillis() < 0, DEADLINE_MILLIS))
         .isTrue();
     fixture.assertWindowsBecomeExact(DEADLINE_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a release needs room for two checkpoints beside the two that are stored",
+      withExceptions = AssertionError.class)
+  void runsOnADiskOfFourCheckpoints() {
+    keepsDiskSpaceForFirstCheckpoints(1_024);
   }
 
   private static @Nullable String findFailure(Pressure pressure, long seed) {

@@ -1,6 +1,7 @@
 package dev.ridethrough.broker.raft;
 
 import dev.ridethrough.broker.raft.PeerReport.DiskState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,9 +23,25 @@ record DiskInspection(Map<String, PeerReport> reports) {
   }
 
   /**
-   * Returns the unmarked disks with a longer log than the marked copy at {@code address}. If those
-   * include most of its voters, the copy is one old disk of a cluster that has continued, and the
-   * members of that cluster are omitted.
+   * Like {@link #getDiskState}, but the only old disk keeps its own state if it has all its terms.
+   * A {@link RecoveryQuorum} tolerates one such disk, and a known one would make it wait.
+   */
+  DiskState getQuorumDiskState(String address) {
+    PeerReport report = getReport(address);
+    boolean hasAllTerms =
+        listWitnesses(address).stream()
+            .flatMap(witness -> getReport(witness).peerTerms().stream())
+            .noneMatch(seen -> seen.address().equals(address) && seen.term() > report.diskTerm());
+    boolean areOthersIntact =
+        reports.keySet().stream()
+            .allMatch(other -> other.equals(address) || listWitnesses(other).isEmpty());
+    return hasAllTerms && areOthersIntact ? report.diskState() : getDiskState(address);
+  }
+
+  /**
+   * Returns the unmarked disks with a longer log than the marked copy at {@code address}. There are
+   * none if the longest has that broker as a member, since the copy then counts as an old disk. If
+   * they include most of the copy's voters, the members of those are omitted.
    */
   List<String> listMissedDisks(String address) {
     PeerReport copy = getReport(address);
@@ -32,6 +49,13 @@ record DiskInspection(Map<String, PeerReport> reports) {
         listLongerLogs(copy)
             .filter(other -> copy.isBackupCopy() && !getReport(other).isBackupCopy())
             .toList();
+    if (newerAddresses.stream()
+        .map(this::getReport)
+        .max(Comparator.comparing(PeerReport::position))
+        .filter(longest -> longest.effectiveMembers().hasMember(address))
+        .isPresent()) {
+      return List.of();
+    }
     List<String> voters = copy.effectiveMembers().voters();
     List<Members> continuedMembers =
         voters.stream()
@@ -47,7 +71,8 @@ record DiskInspection(Map<String, PeerReport> reports) {
 
   static String describeMissedDisks(List<String> addresses) {
     return ("this directory is a copy from a backup, but those of %s are newer and have no"
-            + " ordered/%s; stop those brokers, and restore or delete their data directories")
+            + " ordered/%s; for a restore, stop those brokers, and restore or delete their data"
+            + " directories. To replace only this disk, delete this directory instead")
         .formatted(addresses, JournalFiles.BACKUP_MARKER_FILE_NAME);
   }
 
@@ -79,7 +104,7 @@ record DiskInspection(Map<String, PeerReport> reports) {
 
   /**
    * Returns the brokers with a longer log that remember a later write to the disk at {@code
-   * address}.
+   * address}. For a marked copy, those are all unmarked ones.
    */
   private List<String> listWitnesses(String address) {
     PeerReport report = getReport(address);
@@ -88,11 +113,12 @@ record DiskInspection(Map<String, PeerReport> reports) {
       return List.of();
     }
     return listLongerLogs(report)
-        .filter(witness -> !(report.isBackupCopy() && getReport(witness).isBackupCopy()))
         .filter(
             witness ->
-                getReport(witness).peerTerms().stream()
-                    .anyMatch(seen -> seen.address().equals(address) && seen.isAheadOf(report)))
+                report.isBackupCopy()
+                    ? !getReport(witness).isBackupCopy()
+                    : getReport(witness).peerTerms().stream()
+                        .anyMatch(seen -> seen.address().equals(address) && seen.isAheadOf(report)))
         .toList();
   }
 

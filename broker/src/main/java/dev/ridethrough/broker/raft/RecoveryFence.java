@@ -218,10 +218,10 @@ final class RecoveryFence {
     }
     DiskInspection disks = inspectDisks();
     Map<String, PeerReport.DiskState> diskStates =
-        new HashMap<>(Map.of(address, disks.getDiskState(address)));
+        new HashMap<>(Map.of(address, disks.getQuorumDiskState(address)));
     voters.stream()
         .filter(this::isLive)
-        .forEach(voter -> diskStates.put(voter, disks.getDiskState(voter)));
+        .forEach(voter -> diskStates.put(voter, disks.getQuorumDiskState(voter)));
     return RecoveryQuorum.isSufficient(voters, diskStates);
   }
 

@@ -34,9 +34,10 @@ final class RivalDetector {
 
   /**
    * Returns whether this broker must not lead. Of two diverged groups, one that has committed since
-   * its start continues if the other has not.
+   * its start continues if the other has not. Otherwise no rival is as small as the number of bad
+   * disks that this broker's {@code voterCount} voters tolerate.
    */
-  boolean hasRival(boolean hasNewCommit) {
+  boolean hasRival(boolean hasNewCommit, int voterCount) {
     if (receipts.isEmpty()) {
       return false;
     }
@@ -46,9 +47,12 @@ final class RivalDetector {
         receipts.values().stream()
             .map(Receipt::report)
             .filter(report -> report.isRestoreBlocked() || report.hasNewCommit() || !hasNewCommit)
-            .map(report -> report.effectiveMembers().voters())
+            .filter(report -> countVoters(report) > report.effectiveMembers().voters().size() / 2)
             .filter(
-                voters -> voters.stream().filter(receipts::containsKey).count() > voters.size() / 2)
+                report ->
+                    (report.hasNewCommit() && !hasNewCommit)
+                        || countVoters(report) > (voterCount - 1) / 2)
+            .map(report -> report.effectiveMembers().voters())
             .findFirst()
             .orElse(List.of());
     if (!rivalVoters.isEmpty() && !rivalVoters.equals(loggedVoters)) {
@@ -59,5 +63,9 @@ final class RivalDetector {
     }
     loggedVoters = rivalVoters;
     return !rivalVoters.isEmpty();
+  }
+
+  private long countVoters(PeerReport report) {
+    return report.effectiveMembers().voters().stream().filter(receipts::containsKey).count();
   }
 }

@@ -76,13 +76,7 @@ class AppendTimeTest extends OrderedScenario {
   @ParameterizedTest
   @ValueSource(longs = {-3_600_000, 3_600_000})
   void waitsForAThirdClockIfTwoHaveNeverAgreed(long skewMillis) {
-    startCluster(1, 3);
-    for (OrderedCluster.Machine machine : cluster.machines) {
-      machine.process.killProcess();
-      machine.memory.deleteFile("clock-1");
-    }
-    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
-    getMachine(0).process.getClock().setSkewMillis(skewMillis);
+    restartTwoVotersWithoutAgreedTime(skewMillis);
     // The writer shares that machine.
     writer.getClock().setSkewMillis(skewMillis);
     assertThat(tryAppend()).isFalse();
@@ -141,6 +135,45 @@ class AppendTimeTest extends OrderedScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void waitsIfTheRestoredTimesDisagree(int wrongIndex) throws IOException {
+    restartTwoVotersWithDifferentRestoredTimes(wrongIndex);
+    // The writer shares the first machine.
+    writer.getClock().setSkewMillis(wrongIndex == 0 ? -3_600_000 : 0);
+    assertThat(tryAppend()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void takesTheWritersClockAsTheThirdIfTwoHaveNeverAgreed(long skewMillis) {
+    restartTwoVotersWithoutAgreedTime(skewMillis);
+    checkFirstAppendTime();
+  }
+
+  @Test
+  void takesTheWritersClockAsTheThirdIfTheRestoredTimesDisagree() throws IOException {
+    restartTwoVotersWithDifferentRestoredTimes(0);
+    checkFirstAppendTime();
+  }
+
+  /** The append waits until the writer's clock counts. */
+  private void checkFirstAppendTime() {
+    long startMillis = cluster.scheduler.getEpochMillis();
+    appendRecord();
+    cluster.scheduler.runFor(100);
+    assertThat(writer.getAgent().lastTimestampMillis)
+        .isBetween(startMillis, cluster.scheduler.getEpochMillis());
+  }
+
+  private void restartTwoVotersWithoutAgreedTime(long skewMillis) {
+    startCluster(1, 3);
+    for (OrderedCluster.Machine machine : cluster.machines) {
+      machine.process.killProcess();
+      machine.memory.deleteFile("clock-1");
+    }
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
+    getMachine(0).process.getClock().setSkewMillis(skewMillis);
+  }
+
+  private void restartTwoVotersWithDifferentRestoredTimes(int wrongIndex) throws IOException {
     startCluster(1, 3);
     cluster.machines.forEach(machine -> machine.process.killProcess());
     ByteBuffer record = ByteBuffer.allocate(Long.BYTES);
@@ -149,9 +182,6 @@ class AppendTimeTest extends OrderedScenario {
     getMachine(wrongIndex).memory.writeBytes("clock-1", 0, record.flip());
     cluster.machines.subList(0, 2).forEach(cluster::startBroker);
     getMachine(wrongIndex).process.getClock().setSkewMillis(-3_600_000);
-    // The writer shares the first machine.
-    writer.getClock().setSkewMillis(wrongIndex == 0 ? -3_600_000 : 0);
-    assertThat(tryAppend()).isFalse();
   }
 
   /** The writer is in the rack of the first voter, so only the second learns anything from it. */

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore misses brokers, which start on their discarded disks. */
@@ -243,6 +244,77 @@ class PartialRestoreTest extends OrderedScenario {
     assertRestoreWaitsUntil(() -> copies.forEach(this::restoreMarkedCopy));
   }
 
+  enum Change {
+    REPLACED_VOTER,
+    RAISED_FAULT_TOLERANCE,
+    GROWTH_FROM_ONE_BROKER
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void markedCopiesFromBeforeAChangeOfVotersReplaceLostDisks(Change change) {
+    backUpCluster(1, change == Change.GROWTH_FROM_ONE_BROKER ? 1 : 3, 5);
+    switch (change) {
+      case REPLACED_VOTER -> {
+        replaceVoter(getMachine(2));
+        cluster.machines.remove(2).process.killProcess();
+      }
+      case RAISED_FAULT_TOLERANCE -> {
+        cluster.faultTolerance = 2;
+        addBrokers(5);
+      }
+      case GROWTH_FROM_ONE_BROKER -> {
+        cluster.prepareGrowth(3);
+        addBrokers(3);
+      }
+    }
+    createTopic("later");
+
+    for (int index = 0; index < cluster.faultTolerance; index++) {
+      restoreMarkedCopy(getMachine(index), backups.get(index));
+    }
+
+    for (int count = 0; count < 5; count++) {
+      cluster.scheduler.runFor(1_000);
+      appendRecord();
+    }
+    cluster.waitUntilHealthy();
+    assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).contains("later");
+  }
+
+  @Test
+  void trustedDisksResumeBesideAMarkedCopyAndAnEmptyDisk() {
+    backUpCluster(1, 3);
+    createTopic("later");
+    stopBrokers();
+    cluster.machines.forEach(machine -> machine.trustsDisk = true);
+    cluster.startBroker(getMachine(2));
+    restoreMarkedCopy(getMachine(0), backups.getFirst());
+    restartOnDisk(getMachine(1), new SimulatedDisk(cluster.scheduler));
+
+    cluster.waitUntilHealthy();
+    startWriter();
+    assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).contains("later");
+  }
+
+  /** They equal two such copies beside a missed directory. */
+  @Test
+  void unmarkedSuccessiveCopiesWaitUntilTheyAreMarked() {
+    Map<Machine, SimulatedDisk> copies = copyDisksInTurnAndContinue();
+    copies.forEach(this::restartOnDisk);
+    assertRestoreWaitsUntil(() -> copies.forEach(this::restoreMarkedCopy));
+  }
+
+  private void addBrokers(int brokerCount) {
+    cluster.setBootstrapCount(brokerCount);
+    while (cluster.machines.size() < brokerCount) {
+      cluster.addBroker();
+    }
+    cluster.waitUntilHealthy();
+    cluster.waitUntil("all voters", () -> cluster.listFollowers().size() == brokerCount - 1);
+    cluster.scheduler.runFor(2_000);
+  }
+
   /** Leaves all brokers stopped. */
   private Map<Machine, SimulatedDisk> copyDisksInTurnAndContinue() {
     startCluster(1, 3);
@@ -299,7 +371,11 @@ class PartialRestoreTest extends OrderedScenario {
   }
 
   private void backUpCluster(long seed, int voterCount) {
-    startCluster(new OrderedCluster(seed, voterCount, voterCount, voterCount / 2));
+    backUpCluster(seed, voterCount, voterCount);
+  }
+
+  private void backUpCluster(long seed, int voterCount, int rackCount) {
+    startCluster(new OrderedCluster(seed, voterCount, rackCount, Math.max(1, voterCount / 2)));
     stopBrokers();
     backups = cluster.machines.stream().map(machine -> machine.disk.copyDisk()).toList();
     cluster.machines.forEach(cluster::startBroker);
