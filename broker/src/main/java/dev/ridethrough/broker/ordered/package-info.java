@@ -53,7 +53,8 @@
  *
  * <p>Each voter stores the terms and starts that the others have synced. If a longer log shows that
  * too many disks are old, as after a restore that has missed one, the voters wait for the operator.
- * A copy that the operator has marked as a backup is old beside any unmarked disk with a longer log, and waits if it is no member there. No broker leads beside a majority of voters with another
+ * A copy that the operator has marked as a backup is old beside any unmarked disk with a longer
+ * log, and waits if it is no member there. No broker leads beside a majority of voters with another
  * history.
  *
  * <h2>Cluster identity</h2>

@@ -163,7 +163,8 @@ public final class RaftReplica {
       member.forfeitVotes(admission.term());
     }
     if (member != null) {
-      member.checkTimers(nowMillis, rivals.hasRival(hasNewCommit(), getEffectiveMembers().voters().size()));
+      member.checkTimers(
+          nowMillis, rivals.hasRival(hasNewCommit(), getEffectiveMembers().voters().size()));
     }
     if (nowMillis >= discoveryMillis || !hasKnownLeader || identity.isOutdated(getMembers())) {
       findConfirmedLeaderAddress().ifPresent(this::updateIdentity);

@@ -22,7 +22,8 @@ class DiskInspectionTest {
 
     assertThat(oldVoters).containsExactly("a", "b");
     assertThat(disks.describeLoss(oldVoters))
-        .contains("data directories of [b, c]", "create the file ordered/backup-marker in each copy");
+        .contains(
+            "data directories of [b, c]", "create the file ordered/backup-marker in each copy");
   }
 
   @Test
@@ -52,8 +53,24 @@ class DiskInspectionTest {
   /** The journal has one frame for each entry. */
   private static PeerReport createReport(long lastIndex, boolean isMarked, List<PeerTerm> terms) {
     return new PeerReport(
-        1, 1, 0, 1, lastIndex, isMarked, false, false, RaftRole.FOLLOWER,
-        new LogPosition(1, lastIndex), true, MEMBERS, MEMBERS, DiskState.UNVERIFIED, new byte[0],
-        Optional.of(MEMBERS), Optional.empty(), terms, List.of());
+        1,
+        1,
+        0,
+        1,
+        lastIndex,
+        isMarked,
+        false,
+        false,
+        RaftRole.FOLLOWER,
+        new LogPosition(1, lastIndex),
+        true,
+        MEMBERS,
+        MEMBERS,
+        DiskState.UNVERIFIED,
+        new byte[0],
+        Optional.of(MEMBERS),
+        Optional.empty(),
+        terms,
+        List.of());
   }
 }
