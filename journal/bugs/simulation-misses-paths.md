@@ -23,7 +23,11 @@ The seeds stay in `SimulationTest` as ordinary seeds.
 | approximate partials in shards | Not reached. One seed in 200 had enough partitions, and a sharded ranking is never rounded. | `ShardedApproximationTest`, with a window over a window. |
 | a restart of all machines, with a limit on the delay | Only the 5 minutes were checked. | `FullRestartTest` |
 
-None of these found a violation. Seeds that drew a sharded ranking on purpose were tried first, and dropped: nine of them had no approximate partial.
+With the limit of 8 unfinished steps lowered to 0, 914 seeds with a `CUMULATE` restored 302 backups that contained an unfinished step, and every value was right.
+One of them failed for another reason: a gateway threw an `IndexOutOfBoundsException` when it read a query that its own plan still lacked. It now uses the request's plan then (`NewerQueryHandleTest`, which failed before).
+The HTTP API resolves a query on the same gateway first, so probably only the simulation's clients could cause it.
+
+The new checks themselves found no violation. Seeds that drew a sharded ranking on purpose were tried first, and dropped: nine of them had no approximate partial.
 
 **Seen on the way.** After the first window, the scale hints lack the keys of new inner windows, so those values stay exact. The backup still counts as rounded, because its dead keys get large steps.
 The result is then `approximate` with bounds of no width, until replay ends.

@@ -470,7 +470,11 @@ final class JobResults {
                     listFirstOffsets(version).stream().map(records::get).toList();
                 long endMillis = version.windowEndMillis();
                 long startMillis =
-                    createHandle(query.queryIndex()).findWindow(endMillis).getStart(endMillis);
+                    (query.queryIndex() < plan.queries().size()
+                            ? createHandle(query.queryIndex())
+                            : query)
+                        .findWindow(endMillis)
+                        .getStart(endMillis);
                 results.add(new ServedResult(query, version, fragments, startMillis));
               }
               callback.handleSuccess(wrapper.apply(results));
