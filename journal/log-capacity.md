@@ -27,5 +27,5 @@ At the first they wrote checkpoints that released nothing. Table writes passed n
 
 ## Cost
 
-Ingest stops earlier on a filling disk, by two checkpoints of every job, and at 60% of the disks while the workers of a job with long windows are down. A job's tables can take at most half of the free space. A job with lateness reaches `max_log_size` sooner.
+Ingest stops earlier on a filling disk, by two checkpoints of every job, and at 60% of the disks while the workers of a job with long windows and no checkpoint yet are down. A job's tables can take at most half of the free space. A job with lateness reaches `max_log_size` sooner.
 Workers poll the disks with the log's size, every 10 s or more, and now also before a job's first checkpoint.

@@ -94,6 +94,24 @@ final class ResourcePressureTest {
   }
 
   @Test
+  void reservesLittleInAnOutageIfEarlierCheckpointsWereSmall() {
+    PressureFixture fixture =
+        new PressureFixture(
+            1, 1, List.of("partitions: 2"), List.of(formatWindow("CUMULATE", 10, 86_400)));
+    Producer producer = fixture.new Producer("large", 1_000, 1_000);
+    fixture.scheduler.runFor(400_000);
+    fixture.killWorkers();
+    long diskBytes = 5 << 20;
+    limitDisk(fixture, diskBytes);
+    fixture.scheduler.runUntil(() -> producer.getLagMillis() > 20_000, 900_000);
+
+    assertThat(fixture.measureStoredBytes()).isGreaterThan(diskBytes * 95 / 100);
+    fixture.restartWorkers();
+    assertThat(fixture.scheduler.runUntil(() -> producer.getLagMillis() < 0, DEADLINE_MILLIS))
+        .isTrue();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a release needs room for two checkpoints beside the two that are stored",
       withExceptions = AssertionError.class)

@@ -4,6 +4,8 @@ import dev.ridethrough.core.checkpoint.Checkpoint;
 import dev.ridethrough.core.checkpoint.CheckpointChain;
 import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import dev.ridethrough.core.plan.LatenessPlan;
+import dev.ridethrough.core.plan.QueryPlan;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -23,13 +25,12 @@ public final class LogCapacity {
   public static final long CHECKPOINT_SPAN_MILLIS = 600_000;
 
   /**
-   * After an outage, only the workers know the size of the next checkpoints. A job that fits the
-   * disks has room for four checkpoints and for as much input as one, so two fifths of the disks
-   * hold two. Gateways keep this share of the input's size free, which leaves those two fifths.
+   * A job that fits the disks has room for four checkpoints and for as much input as one, so two
+   * fifths of the disks hold two. This share of the input's size leaves those two fifths free.
    */
-  public static final double RECOVERY_RESERVE_SHARE = 2.0 / 3;
+  private static final double MAX_RECOVERY_RESERVE_SHARE = 2.0 / 3;
 
-  /** How long after a recovery that reserve is kept, and makes checkpoints due. */
+  /** How long after a recovery its reserve is kept, and makes checkpoints due. */
   public static final long RECOVERY_RESERVE_MILLIS = 120_000;
 
   /** A checkpoint releases input only once its successor has been verified too. */
@@ -39,10 +40,60 @@ public final class LogCapacity {
 
   /** Returns whether the job's input may be released only by checkpoints for a long time. */
   public static boolean reliesOnCheckpoints(JobState job) {
-    LatenessPlan lateness = job.getPlan().source().lateness();
-    long latenessMillis = lateness == null ? 0 : lateness.allowedMillis();
-    return job.getPlan().getLongestWindowMillis() + latenessMillis > CHECKPOINT_SPAN_MILLIS
+    return hasLongSpan(job, job.getPlan().getLongestWindowMillis())
         || !job.getCheckpoints().listOperators().isEmpty();
+  }
+
+  private static boolean hasLongSpan(JobState job, long windowMillis) {
+    LatenessPlan lateness = job.getPlan().source().lateness();
+    return windowMillis + (lateness == null ? 0 : lateness.allowedMillis())
+        > CHECKPOINT_SPAN_MILLIS;
+  }
+
+  /**
+   * Returns the room for the checkpoints that release {@code inputBytes} after an outage. The state
+   * is taken to grow with the input at the ratio of the latest checkpoints, if those cover the job.
+   */
+  public static long estimateRecoveryBytes(JobState job, long inputBytes) {
+    List<OperatorCheckpoints> operators = job.getCheckpoints().listOperators();
+    boolean isCovered =
+        job.getPlan().listCurrentQueryIndexes().stream()
+            .allMatch(index -> isCovered(job, index, operators));
+    double share =
+        isCovered
+            ? CHECKPOINTS_PER_RELEASE
+                * operators.stream().mapToDouble(LogCapacity::computeSizeRatio).sum()
+            : MAX_RECOVERY_RESERVE_SHARE;
+    return (long) (Math.min(share, MAX_RECOVERY_RESERVE_SHARE) * inputBytes);
+  }
+
+  private static boolean isCovered(
+      JobState job, int queryIndex, List<OperatorCheckpoints> operators) {
+    QueryPlan query = job.getPlan().queries().get(queryIndex);
+    return !hasLongSpan(job, query.window().sizeMillis())
+        || query.listReductions().stream()
+            .allMatch(
+                reduction ->
+                    operators.stream()
+                        .map(OperatorCheckpoints::key)
+                        .filter(key -> key.queryIndexes().contains(queryIndex))
+                        .anyMatch(key -> key.aggregationIndex() == reduction.aggregationIndex()));
+  }
+
+  /** Takes each partition's longer interval, since the latest checkpoint may only repeat one. */
+  private static double computeSizeRatio(OperatorCheckpoints operator) {
+    long stateBytes = 0;
+    long inputBytes = 0;
+    for (CheckpointChain chain : operator.chainsByPartition().values()) {
+      if (chain.latest() instanceof Checkpoint latest) {
+        stateBytes += latest.cost().writtenBytes();
+        inputBytes +=
+            Math.max(
+                latest.cost().inputBytes(),
+                chain.previous() instanceof Checkpoint previous ? previous.cost().inputBytes() : 0);
+      }
+    }
+    return inputBytes == 0 ? 1 : (double) stateBytes / inputBytes;
   }
 
   /** Returns whether the job relies on checkpoints, and a partition cannot write any yet. */

@@ -62,6 +62,7 @@ final class LogUsage {
   private long usableBytes = Long.MAX_VALUE;
   private long quorumUsableBytes = Long.MAX_VALUE;
   private long releaseBytes;
+  private long recoveryBytes;
   private long closedWindowBytes;
   private int brokerCount = 1;
   private long appendedTableBytes;
@@ -109,7 +110,7 @@ final class LogUsage {
   /** Returns the room on one broker for the appends in flight, and for releasing checkpoints. */
   long estimateCommittedBytes() {
     return IN_FLIGHT_INTERVAL_COUNT * Math.max(appendedBytes, previousAppendedBytes)
-        + computeBrokerShare(releaseBytes);
+        + Math.max(computeBrokerShare(releaseBytes), computeRecoveryShare());
   }
 
   /** Returns the room on one broker for the snapshots that compact the job's tables. */
@@ -139,11 +140,17 @@ final class LogUsage {
     return byteCount * MAX_REPLICA_COUNT / Math.max(MAX_REPLICA_COUNT, brokerCount);
   }
 
+  /** The reserve has its own slack, so it counts only the copies that the brokers make. */
+  private long computeRecoveryShare() {
+    int replicaCount = 2 * environment.log().getFaultTolerance() + 1;
+    return recoveryBytes * replicaCount / Math.max(replicaCount, brokerCount);
+  }
+
   /** The count of brokers costs a listing of all topics, so it is read only when it matters. */
   private void recordUsableBytes(long byteCount) {
     usableBytes = byteCount;
     appendedTableBytes = 0;
-    long spreadBytes = releaseBytes + sumTableBytes();
+    long spreadBytes = Math.max(releaseBytes, recoveryBytes) + sumTableBytes();
     if (spreadBytes > 0 && usableBytes / 2 < LogCapacity.DISK_RESERVE_BYTES + spreadBytes) {
       environment.log().getBrokerCount(Callback.of(count -> brokerCount = count, _ -> {}));
     }
@@ -166,10 +173,8 @@ final class LogUsage {
   void pollSizeAndDisksIfDue() {
     pollSizeIfDue();
     if (diskPoller.tryStartInterval()) {
-      releaseBytes =
-          Math.max(
-              LogCapacity.computeReleaseBytes(cluster.get()),
-              recoveryReserve.computeBytes(cluster.get()));
+      releaseBytes = LogCapacity.computeReleaseBytes(cluster.get());
+      recoveryBytes = recoveryReserve.computeBytes(cluster.get());
       Log log = environment.log();
       log.getUsableBytes(diskPoller.createCallback(this::recordUsableBytes));
       log.getQuorumUsableBytes(

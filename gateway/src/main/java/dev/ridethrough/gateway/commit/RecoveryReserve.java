@@ -47,7 +47,7 @@ public final class RecoveryReserve {
         updateEntry(job, entry);
         reserveBytes +=
             Math.min(
-                (long) (LogCapacity.RECOVERY_RESERVE_SHARE * entry.logBytes),
+                LogCapacity.estimateRecoveryBytes(job, entry.logBytes),
                 RESERVE_PER_ADDED_BYTE * (entry.logBytes - entry.steadyLogBytes));
       }
     }
