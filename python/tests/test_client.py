@@ -10,6 +10,7 @@ import os
 import threading
 import time
 import unittest
+import unittest.mock
 import urllib.request
 import uuid
 
@@ -198,6 +199,29 @@ class ClusterTest(unittest.TestCase):
 
         self.assertEqual(self.read_row_count(times[-1] + pandas.Timedelta(seconds=10)), 2_000)
 
+    def test_holds_windows_for_a_producer_that_has_not_sent_a_frame_yet(self):
+        send_request("DELETE", f"/v1/jobs/{self.job}")
+        self.submit_job("  producer_timeout: 1m\n")
+        readings = create_readings(300)
+        later_readings = readings.assign(ts=readings.ts + pandas.Timedelta(seconds=30))
+
+        with self.client.create_producer(self.job, event_time="ts") as slow_producer:
+            with self.client.create_producer(self.job, event_time="ts") as fast_producer:
+                fast_producer.send_frame(later_readings)
+                # Without a hold, the gateway closes the earlier windows in this time.
+                time.sleep(3)
+                self.assertEqual(slow_producer.send_frame(readings), 300)
+
+        self.assertEqual(self.read_row_count(START + pandas.Timedelta(seconds=60)), 600)
+
+    def test_deletes_a_producer_that_has_sent_nothing(self):
+        def count_producers():
+            return len(json.loads(send_request("GET", f"/v1/jobs/{self.job}"))["producers"])
+
+        with self.client.create_producer(self.job, event_time="ts"):
+            self.assertEqual(count_producers(), 1)
+        self.assertEqual(count_producers(), 0)
+
     def test_sorts_text_times_by_their_instant(self):
         # The clock goes back at 01:00 UTC, and the next month starts a week later.
         instants = pandas.to_datetime(
@@ -294,6 +318,25 @@ class LocalTest(unittest.TestCase):
         ]:
             indexes = sort_indexes(pyarrow.chunked_array([texts]), timestamp_format)
             self.assertEqual(indexes.to_pylist(), [2, 0, 1])
+
+    def test_keeps_connecting_every_few_seconds_during_an_outage(self):
+        failures = [TimeoutError()] * 6 + [RuntimeError()]
+        with unittest.mock.patch("socket.create_connection", side_effect=failures) as connect:
+            with self.assertRaises(RuntimeError):
+                ridethrough.Client("http://127.0.0.1:1").create_producer("job", event_time="ts")
+
+        self.assertEqual([call.args[1] for call in connect.call_args_list], [4] * 7)
+
+    def test_tells_which_rejected_rows_an_earlier_attempt_may_have_counted(self):
+        entry = {"reason": "late", "message": "closed"}
+        rejected = [{**entry, "index": 0, "unconfirmed": True}, {**entry, "index": 1}]
+        sender = unittest.mock.Mock(timestamp_format=None)
+        sender.send_batch.return_value = {"accepted": 0, "rejected": rejected}
+
+        with self.assertRaises(ridethrough.RejectedRowsError) as raised:
+            ridethrough.Producer(sender, "ts").send_frame({"ts": [1, 2]})
+
+        self.assertEqual([row.unconfirmed for row in raised.exception.rejections], [True, False])
 
     def test_refuses_to_send_a_token_unencrypted(self):
         with self.assertRaisesRegex(ValueError, "use https"):

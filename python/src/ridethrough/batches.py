@@ -82,7 +82,13 @@ class BatchSender:
         path = format_path("jobs", self._job, *path_segments) + query
         return self._transport.send_request("POST", path, headers, body)
 
+    def register_producer(self) -> None:
+        """Holds the job's windows until the first batch, for up to `source.producer_timeout`."""
+        headers = {**self._job_headers, "Producer-Id": self._producer_id}
+        self._transport.send_request(
+            "POST", format_path("jobs", self._job, "records"), headers, b""
+        )
+
     def delete_producer(self) -> None:
-        if self._next_sequence > 0:
-            path = format_path("jobs", self._job, "producers", self._producer_id)
-            self._transport.send_request("DELETE", path, self._job_headers)
+        path = format_path("jobs", self._job, "producers", self._producer_id)
+        self._transport.send_request("DELETE", path, self._job_headers)

@@ -40,8 +40,13 @@ class Client:
         )
 
     def create_producer(self, job: str, *, event_time: str, name: str = "python") -> Producer:
-        """`event_time` names the job's column, and `name` starts the ID in the job's status."""
-        return Producer(BatchSender(self._transport, job, name), event_time)
+        """Registers a producer, which holds the job's windows from then on.
+
+        `event_time` names the job's column, and `name` starts the ID in the job's status.
+        """
+        sender = BatchSender(self._transport, job, name)
+        sender.register_producer()
+        return Producer(sender, event_time)
 
     def load_table(self, job: str, table: str, frame: Any) -> int:
         """Upserts the rows as one load, and returns their number. It is safe to repeat."""

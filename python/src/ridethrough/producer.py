@@ -13,15 +13,19 @@ from ridethrough.transport import RidethroughError
 
 @dataclass(frozen=True)
 class Rejection:
-    """`index` is the row's position in its frame, and `reason` is late, future or invalid."""
+    """`index` is the row's position in its frame, and `reason` is late, future or invalid.
+
+    If `unconfirmed` is true, an earlier attempt at the row's request may have counted it.
+    """
 
     index: int
     reason: str
     message: str
+    unconfirmed: bool = False
 
 
 class RejectedRowsError(RidethroughError):
-    """The listed rows of a frame are not counted, and all others are acknowledged."""
+    """The listed rows of a frame are not acknowledged, and all others are."""
 
     def __init__(self, accepted_count: int, rejections: list[Rejection]) -> None:
         super().__init__(
@@ -64,7 +68,11 @@ class Producer:
             accepted_count += reply["accepted"]
             for entry in reply.get("rejected", []):
                 index = row_indexes[first_index + entry["index"]].as_py()
-                rejections.append(Rejection(index, entry["reason"], entry["message"]))
+                rejections.append(
+                    Rejection(
+                        index, entry["reason"], entry["message"], bool(entry.get("unconfirmed"))
+                    )
+                )
             for warning in reply.get("warnings", []):
                 warnings.warn(warning, stacklevel=2)
         self._is_usable = True

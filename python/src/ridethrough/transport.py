@@ -12,6 +12,9 @@ from urllib.parse import quote, urlsplit
 RETRY_DELAY_SECONDS = 0.2
 MAX_RETRY_DELAY_SECONDS = 60
 
+# TCP retransmits ever more rarely, so a longer attempt to connect would miss the end of an outage.
+MAX_CONNECT_TIMEOUT_SECONDS = 4
+
 
 class RidethroughError(Exception):
     """A request has failed. If `status` is None, it had no definite response and may be stored."""
@@ -62,10 +65,8 @@ class Transport:
                 self._min_timeout_seconds,
                 min(self._timeout_seconds, deadline_seconds - start_seconds),
             )
-            connection.timeout = timeout_seconds
             try:
-                if connection.sock is not None:
-                    connection.sock.settimeout(timeout_seconds)
+                self._open_connection(connection, timeout_seconds)
                 connection.request(method, path_prefix + path, body, {**self._headers, **headers})
                 response = connection.getresponse()
                 content = response.read()
@@ -77,7 +78,9 @@ class Transport:
                 cause = f"{connection.host}:{connection.port}: {error!r}"
                 if isinstance(error, TimeoutError):
                     # The timeout covers the upload, which a slow link needs longer for.
-                    self._timeout_seconds = 2 * timeout_seconds
+                    self._timeout_seconds = max(timeout_seconds, 2 * (connection.timeout or 0))
+                    # Only a new connection shows whether another gateway is reachable.
+                    self.close()
                 elif isinstance(error, http.client.BadStatusLine) and connection.default_port == 80:
                     cause += "; if the gateway has credentials, its URL starts with https://"
             else:
@@ -104,6 +107,18 @@ class Transport:
     def close(self) -> None:
         for connection, _ in self._gateways:
             connection.close()
+
+    def _open_connection(
+        self, connection: http.client.HTTPConnection, timeout_seconds: float
+    ) -> None:
+        """Sets `connection.timeout` to the timeout that applies, also if it raises."""
+        if connection.sock is None:
+            max_seconds = max(self._min_timeout_seconds, MAX_CONNECT_TIMEOUT_SECONDS)
+            connection.timeout = min(timeout_seconds, max_seconds)
+            connection.connect()
+        connection.timeout = timeout_seconds
+        if connection.sock is not None:
+            connection.sock.settimeout(timeout_seconds)
 
 
 def _create_gateway(
