@@ -51,7 +51,14 @@ That pass alone could fail forever on a topic that is always being cleaned.
 Kafka removes a tombstone only after all earlier messages of its key. So a key that still has a message has lost no deletion that matters: either that message was loaded, or it follows the load.
 That pass reads to the topic's current end, and fails only if a key has vanished. Replicas are cleaned independently, so a change of leader repeats the load.
 
-A table whose keys exceed half of the reader's memory limit falls back to the count. It, and a topic whose retention deletes a segment during every load, may repeat without end; the status shows each repeat.
+A table whose keys exceed half of the reader's memory limit falls back to the count. It, and a topic whose retention deleted a segment during every load, [repeated without end](bugs/table-load-repeats-without-end.md).
+So a repeated load now reads the tombstones *before* it starts (`TombstoneIndex`). One that this pass does not find had been removed, after its rows, before the load read anything. The load is complete if no key's last loaded message precedes a tombstone that it did find.
+That holds whatever Kafka removes meanwhile, and needs memory only for the tombstones. It says nothing about the offsets after that pass, so a gap in those still needs the second pass.
+
+| other option | verdict |
+| --- | --- |
+| Delete the keys that have vanished. | It needs the keys themselves, not their hashes, and so more memory. |
+| Excuse a vanished key whose message precedes the topic's new start. | Wrong: its tombstone may have been compacted away unread. |
 
 ## Open transactions
 

@@ -33,6 +33,8 @@ final class TableSession implements AutoCloseable {
   private enum Phase {
     /** Reads the committed messages again, to restore the {@link TableMessageFilter}. */
     REPLAY,
+    /** Reads the tombstones before a repeated load, for the {@link CompactionCheck}. */
+    INDEX,
     /** Reads up to the ends that the topic had at the start of the load. */
     LOAD,
     /** Reads a topic with gaps again, for the {@link CompactionCheck}. */
@@ -56,7 +58,7 @@ final class TableSession implements AutoCloseable {
   /** Not null if the session loads from the topic's start, so that it may pass gaps. */
   private final @Nullable CompactionCheck compaction;
 
-  private final List<CommittedSourceOffset> startOffsets;
+  private List<CommittedSourceOffset> startOffsets;
 
   /** The ledger's state after the last batch. */
   private TableTopic stored;
@@ -98,7 +100,7 @@ final class TableSession implements AutoCloseable {
                 resources.connection().kafka(),
                 partitionCount,
                 cause != null,
-                resources.reservations().get())
+                resources.reservations())
             : null;
     startOffsets = current.offsets();
     boolean needsReplay =
@@ -106,7 +108,8 @@ final class TableSession implements AutoCloseable {
             && (current.keyLayout().needsIndex()
                 || !current.failures().isComplete()
                 || (partitionCount > 1 && current.keyLayout().partitionCount() != partitionCount));
-    phase = needsReplay ? Phase.REPLAY : selectReadPhase();
+    Phase readPhase = cause == null ? selectReadPhase() : Phase.INDEX;
+    phase = needsReplay ? Phase.REPLAY : readPhase;
     TopicScan scan =
         needsReplay
             ? createReplayScan()
@@ -185,8 +188,13 @@ final class TableSession implements AutoCloseable {
       firstChange = null;
       return createBatch(change, false);
     }
-    if (phase == Phase.VERIFY) {
-      return verifyLoad(currentTopic);
+    if (phase == Phase.INDEX || phase == Phase.VERIFY) {
+      reader.getScan().fetchMessages(currentTopic, true);
+      if (reader.getScan().findLoss() instanceof String cause) {
+        return endSession(stored.keyLayout(), cause);
+      }
+      CompactionCheck check = Objects.requireNonNull(compaction);
+      return phase == Phase.INDEX ? indexTombstones(check) : verifyLoad(check);
     }
     if ((phase == Phase.REPLAY || findSchemaFailure() != null)
         && fetchLag() instanceof TopicBatch batch) {
@@ -332,7 +340,7 @@ final class TableSession implements AutoCloseable {
           true);
     } else if (!hasReachedEnds(partitions)) {
       updateState(offsets, current.endOffsets(), false);
-    } else if (compaction != null && hasGap()) {
+    } else if (compaction != null && compaction.needsSecondPass(partitions)) {
       updateState(offsets, current.endOffsets(), false);
       startPhase(
           Phase.VERIFY,
@@ -362,17 +370,21 @@ final class TableSession implements AutoCloseable {
                     || each.hasPassed(current.getEndOffset(each.getIndex())));
   }
 
-  private @Nullable TopicBatch verifyLoad(SourceClient.Topic currentTopic) {
-    TopicScan scan = reader.getScan();
-    scan.fetchMessages(currentTopic, true);
-    String cause = scan.findLoss();
-    if (cause == null) {
-      CompactionCheck check = Objects.requireNonNull(compaction);
-      if (!check.confirmMessages(scan)) {
-        return null;
-      }
-      cause = check.findFailure();
+  /** Returns no batch. A retention may have moved the topic's start by the end of this pass. */
+  private @Nullable TopicBatch indexTombstones(CompactionCheck check) {
+    if (check.indexTombstones(reader.getScan())) {
+      current = resources.fetchStart(topic, stored.keyLayout().needsIndex());
+      startOffsets = current.offsets();
+      startPhase(Phase.LOAD, startOffsets, List.of());
     }
+    return null;
+  }
+
+  private @Nullable TopicBatch verifyLoad(CompactionCheck check) {
+    if (!check.confirmMessages(reader.getScan())) {
+      return null;
+    }
+    String cause = check.findFailure();
     return cause == null
         ? finishLoad(
             current.offsets(), TableChange.createEmpty(resources.plan(), resources.tableIndex()))

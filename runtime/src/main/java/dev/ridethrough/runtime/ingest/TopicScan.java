@@ -43,7 +43,7 @@ final class TopicScan implements AutoCloseable {
     private @Nullable MessageCursor messages;
     private long recordBytes;
     private long endOffset;
-    private boolean hasGap;
+    private long gapEndOffset;
     private boolean hasResponse;
 
     private Partition(SourceCursor cursor, long stopOffset) {
@@ -116,7 +116,12 @@ final class TopicScan implements AutoCloseable {
 
     /** Returns whether compaction has removed a message of the offsets that have been fetched. */
     boolean hasGap() {
-      return hasGap;
+      return hasGapFrom(0);
+    }
+
+    /** The same for the offsets from {@code offset} on. */
+    boolean hasGapFrom(long offset) {
+      return gapEndOffset > offset;
     }
 
     @Nullable String findFailure() {
@@ -125,7 +130,9 @@ final class TopicScan implements AutoCloseable {
 
     private void addRead(SourceFetcher.Read read, long sendNanos) {
       PartitionData data = read.data();
-      hasGap |= CommittedRecords.hasGap(data, cursor.getPosition().offset());
+      gapEndOffset =
+          Math.max(
+              gapEndOffset, CommittedRecords.findGapEndOffset(data, cursor.getPosition().offset()));
       records = read.records().batches().isEmpty() ? null : read.records();
       recordBytes = records == null ? 0 : FetchResponse.recordsSize(data);
       endOffset = data.highWatermark();

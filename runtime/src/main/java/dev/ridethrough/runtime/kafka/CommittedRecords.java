@@ -90,20 +90,22 @@ public record CommittedRecords(SourcePosition start, SourcePosition end, List<Ba
   }
 
   /**
-   * Returns whether the batches lack an offset from {@code startOffset} on, or one of the first
-   * batch.
+   * Returns an offset above each that the batches lack, from {@code startOffset} on or in the first
+   * batch. Returns 0 if they lack none.
    */
-  public static boolean hasGap(PartitionData data, long startOffset) {
+  public static long findGapEndOffset(PartitionData data, long startOffset) {
+    long gapEndOffset = 0;
     long expectedOffset = startOffset;
     for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
       Integer messageCount = batch.countOrNull();
-      if (batch.baseOffset() > expectedOffset
-          || (messageCount != null && messageCount < batch.nextOffset() - batch.baseOffset())) {
-        return true;
+      if (messageCount != null && messageCount < batch.nextOffset() - batch.baseOffset()) {
+        gapEndOffset = batch.nextOffset();
+      } else if (batch.baseOffset() > expectedOffset) {
+        gapEndOffset = batch.baseOffset();
       }
       expectedOffset = batch.nextOffset();
     }
-    return false;
+    return gapEndOffset;
   }
 
   /** Moves the start past the messages that had been read before one of {@code truncations}. */

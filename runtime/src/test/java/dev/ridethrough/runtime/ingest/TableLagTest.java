@@ -7,9 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,10 +107,7 @@ class TableLagTest extends TableTopicFixture {
     table.restartReader();
     sendValue(0, 1, null);
     sendRow(0, 2, 1);
-    admin
-        .deleteRecords(Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(2)))
-        .all()
-        .get();
+    deleteMessagesBefore(2);
 
     try (var open = openTransaction("open", 3)) {
       table.readUntil(() -> table.getStagedRows().containsKey(2L));

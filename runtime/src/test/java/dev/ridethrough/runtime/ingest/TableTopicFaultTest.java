@@ -95,7 +95,7 @@ class TableTopicFaultTest extends TableTopicFixture {
   void excludesNoMissedDeletionAfterALeaderChange() throws Exception {
     try (var client = createReplicatedTopicAndClient()) {
       var check =
-          new CompactionCheck(client, 1, false, new MemoryPool(1).createReservation("keys"));
+          new CompactionCheck(client, 1, false, () -> new MemoryPool(1).createReservation("keys"));
       int startEpoch = client.getLeaderEpoch(0);
       assertThat(check.findFailure()).isNull();
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -86,7 +87,13 @@ abstract class TableTopicFixture {
 
   /** Writes meter 2 until the topic has no message up to {@code tombstoneOffset}. */
   void compactUpTo(long tombstoneOffset) throws Exception {
+    compactBetween(0, tombstoneOffset);
+  }
+
+  /** The same for the messages from {@code startOffset} on. */
+  void compactBetween(long startOffset, long tombstoneOffset) throws Exception {
     Map<String, Object> properties = new HashMap<>(kafka.createSettings().createAdminProperties());
+    properties.put("auto.offset.reset", "earliest");
     try (var consumer =
         new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
       consumer.assign(List.of(new TopicPartition(name, 0)));
@@ -94,9 +101,17 @@ abstract class TableTopicFixture {
         timestamp = System.currentTimeMillis();
         sendRow(0, 2, 1);
         Thread.sleep(50);
-        consumer.seekToBeginning(consumer.assignment());
+        consumer.seek(new TopicPartition(name, 0), startOffset);
       } while (pollNextOffset(consumer) <= tombstoneOffset);
     }
+  }
+
+  /** Has the effect of a retention on partition 0. */
+  void deleteMessagesBefore(long offset) throws Exception {
+    admin
+        .deleteRecords(Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(offset)))
+        .all()
+        .get();
   }
 
   /** A poll returns no message if its segment has only a transaction marker. */

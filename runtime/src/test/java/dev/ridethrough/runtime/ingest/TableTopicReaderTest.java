@@ -16,13 +16,12 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableTopicReaderTest extends TableTopicFixture {
   @Test
@@ -172,10 +171,7 @@ class TableTopicReaderTest extends TableTopicFixture {
 
     sendValue(0, 1, null);
     sendRow(0, 2, 1);
-    admin
-        .deleteRecords(Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(2)))
-        .all()
-        .get();
+    deleteMessagesBefore(2);
 
     table.readUntilRows(Map.of(2L, 1L));
   }
@@ -257,6 +253,67 @@ class TableTopicReaderTest extends TableTopicFixture {
 
     assertThat(table.topic.reloadCause()).isNull();
     assertThat(table.getRows()).isEqualTo(Map.of(2L, 1L, 3L, 2L));
+  }
+
+  /** The pass before the load ends at an open transaction, and so misses the tombstone. */
+  @Test
+  void repeatsAReloadDuringWhichARowAndALaterTombstoneAreRemoved() throws Exception {
+    createTopicWithRetention();
+    table.readUntilRows(Map.of());
+    table.restartReader();
+    sendRow(0, 3, 1);
+    sendRow(0, 1, 1);
+    deleteMessagesBefore(1);
+    try (var open = openTransaction(2, null)) {
+      table.readUntil(() -> table.getStagedRows().containsKey(1L));
+      open.commitTransaction();
+    }
+
+    deleteAndCompactFirstMeter();
+    table.readUntil(() -> table.topic.reloadCause() == null);
+
+    assertThat(table.versions).containsExactly(Map.of(), Map.of(2L, 1L));
+  }
+
+  /** An open transaction holds each load after its first row. */
+  @Test
+  @ExpectedToFail("a load that has missed a deletion is repeated as a whole")
+  void finishesALoadAlthoughEachAttemptMissesADeletion() throws Exception {
+    createTopic(1, EAGER_COMPACTION);
+    table.updateSettings("compacted: true");
+
+    for (long meterId : List.of(10L, 11L)) {
+      sendRow(0, meterId, 1);
+      try (var open = openTransaction(2, null)) {
+        table.readUntil(() -> table.getStagedRows().containsKey(meterId));
+        open.commitTransaction();
+      }
+      compactUpTo(sendValue(0, meterId, null));
+      table.readUntil(() -> table.topic.isLoaded() || table.topic.reloadCause() != null);
+    }
+
+    assertThat(table.topic.reloadCause()).isNull();
+  }
+
+  /** The retention deletes the oldest row after each load has read it. */
+  @Test
+  void finishesALoadOfACompactedTopicWhoseOldestMessagesKeepExpiring() throws Exception {
+    createTopicWithRetention();
+    int rowCount = 5;
+    for (long meterId = 10; meterId < 10 + rowCount; meterId++) {
+      sendRow(0, meterId, 1);
+    }
+    compactBetween(rowCount, sendValue(0, 1, null));
+
+    int loadCount = 0;
+    while (!table.topic.isLoaded() && loadCount < rowCount) {
+      table.readUntil(() -> table.topic.reloadCause() == null && table.getRows().containsKey(2L));
+      deleteMessagesBefore(++loadCount);
+      table.readUntil(() -> table.topic.isLoaded() || table.topic.reloadCause() != null);
+    }
+
+    assertThat(loadCount).isEqualTo(2);
+    assertThat(table.getRows()).containsOnlyKeys(2L, 11L, 12L, 13L, 14L);
   }
 
   /** An open transaction puts the older version in a later batch. */
@@ -415,6 +472,13 @@ class TableTopicReaderTest extends TableTopicFixture {
   private static String formatVersion(String feederJson, String date) {
     return "{\"meter_id\": 1, \"feeder_id\": %s, \"since\": \"%sT00:00:00Z\"}"
         .formatted(feederJson, date);
+  }
+
+  private void createTopicWithRetention() throws Exception {
+    Map<String, String> configs = new HashMap<>(EAGER_COMPACTION);
+    configs.put("cleanup.policy", "compact,delete");
+    createTopic(1, configs);
+    table.updateSettings("compacted: true");
   }
 
   private void createTopic(int partitionCount, Map<String, String> configs) throws Exception {
