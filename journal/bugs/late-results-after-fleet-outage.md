@@ -33,6 +33,12 @@ What remains is the replay itself. A running total needs every step of the outag
 **Costs.** A close that is over 3 s late merges after its seal, and has no second replica until a hedge. A gateway does not evict the workers of a large fleet that is silent as a whole, so they stay listed as members until one of them runs.
 Before, it evicted about ten every 4.6 s. Closed connections of a fleet that was running still evict at once.
 
+**A regression.** Without evictions, the job stayed `running` through the whole pause, as a run with 600 workers showed. It is now `waiting` on each gateway that hears none of its workers
+(`FailureDetectionTest.gatewayKnowsWhileAllWorkersOfLargeFleetArePaused`).
+
+**On real processes,** 200 worker threads in ten processes were paused for 63 s, once for each build, on a machine with a load of 135 to 165 on 32 cores.
+The gateways evicted 7 workers before, and none after. The backlog was exact 16.4 s and 11.7 s after the return. No value was wrong.
+
 ## Tried and dropped
 
 - **No skip to the newest pane while ingest catches up.** A skip discards the open panes, and the new pane is not live yet. With 60 workers after an outage of 140 s, four windows came 5 to 9 s sooner, and the backlog ended 3 s sooner.
@@ -44,6 +50,11 @@ Before, it evicted about ten every 4.6 s. Closed connections of a fleet that was
 
 - **Two partitions that sealed nothing for 28 s after a full restart.** In 100 seeds of `FullRestartTest`, with production brokers, slow disks and any order of restarts, no window waited once the disks were fast again.
   The simulation has no connections or handshakes, which remain a possible cause.
+- **A second power loss with 600 workers, after these fixes.** The second window's result came 17 s after its close. Fifteen workers logged that they lacked records of that one pane, without a quorum of replicas, 5 to 15 s after the close.
+  All read log partitions 8 to 27 of 120, and brokers logged cancelled TLS handshakes in the same seconds. A repair gives up after at most 1 + 2 + 3 + 4 s without a record, and replay then reads the pane again.
+  Why those stores did not answer is unknown. This is also the best lead for the stall of 28 s.
+- **A second full restart with 600 workers** had no such line. The catch-up of cold workers took a median of 6 to 17 s by machine, and up to 29 s on the slowest, for at most about 2 s of reading. The running totals needed 60 to 90 s of replay beside it.
+  The five slowest machines started 8 of about 230 hedges, so hedges did not cause that.
 - **The loss of the root's rack in `benchmarks/run shared-hosts`.** With 40 simulated workers and the same steal times, an exact result took 4 to 14 s, depending on the time for an input record.
   It waited for the standbys' catch-up: in the fastest run, the last ones needed 4 to 5 s for 1.2 s of reading. No timeout was involved, and suppressing all needless hedges gained nothing (5.9, 10.4 and 16 s against 4.4, 10.6 and 13.7).
   A rack that has just become slow keeps its standbys for about 20 s, which fits the benchmark. It was not traced on real processes.

@@ -176,6 +176,24 @@ class FailureDetectionTest {
     assertThat(fleet.countChangedNodes(startMillis)).isZero();
   }
 
+  /** The job's status has no eviction from which it could learn of the outage. */
+  @Test
+  void gatewayKnowsWhileAllWorkersOfLargeFleetArePaused() {
+    MemberFleet fleet = createLargeFleetWithGateways();
+    ClusterMember gateway =
+        fleet
+            .cluster
+            .startProcess("gateway", NodeIdentity.Role.GATEWAY, "gateway-rack", ClusterMember::new)
+            .getAgent();
+    assertThat(fleet.scheduler.runUntil(gateway::isWorkerOutage, 5_000)).isFalse();
+
+    fleet.members.forEach(member -> member.pauseProcess(30_000));
+
+    fleet.waitUntil(gateway::isWorkerOutage, 2_500);
+    assertThat(fleet.scheduler.runUntil(() -> !gateway.isWorkerOutage(), 27_000)).isFalse();
+    fleet.waitUntil(() -> !gateway.isWorkerOutage(), 2_000);
+  }
+
   @Test
   void evictsRackOfLargeFleetThatDoesNotResumeFromPause() {
     MemberFleet fleet = createLargeFleetWithGateways();

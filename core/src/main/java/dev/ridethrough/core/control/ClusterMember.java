@@ -91,6 +91,14 @@ public final class ClusterMember implements Agent {
     detector.setInputStalled(isStalled);
   }
 
+  /**
+   * Returns whether this gateway hears no worker of a large fleet. It evicts none of them then, so
+   * they keep their partitions.
+   */
+  public boolean isWorkerOutage() {
+    return detector.isWorkerOutage();
+  }
+
   /** Moves all work to other workers, and then leaves the cluster permanently. */
   public void startDrain() {
     draining = true;

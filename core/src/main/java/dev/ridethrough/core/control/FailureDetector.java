@@ -270,7 +270,7 @@ final class FailureDetector implements Agent, Transport.Handler {
    * Its evictions would give their partitions to workers that are probably paused as well. Those
    * would then replay twice as much as the others, and the returning workers lose their state.
    */
-  private boolean isWorkerOutage() {
+  boolean isWorkerOutage() {
     return environment.identity().role() == NodeIdentity.Role.GATEWAY
         && isLargeFleet()
         && entries.stream().map(Entry::watch).anyMatch(FailureDetector::watchesWorker)

@@ -78,7 +78,7 @@ public record JobView(
 
   /**
    * DEGRADED means that the job has {@code problems}, and WAITING that some partition has no
-   * worker; SUSPENDED, that one lacks memory or has had an exception.
+   * running worker; SUSPENDED, that one lacks memory or has had an exception.
    */
   public enum State {
     RUNNING,
@@ -238,7 +238,7 @@ public record JobView(
   }
 
   public static State getState(GatewayNode gateway, JobState job, JobStatusReport report) {
-    if (countUnassignedPartitions(job) > 0) {
+    if (countUnassignedPartitions(job) > 0 || gateway.getMember().isWorkerOutage()) {
       return State.WAITING;
     }
     if (report.suspensionReason() != null) {
