@@ -50,11 +50,11 @@ The gateways evicted 7 workers before, and none after. The backlog was exact 16.
 
 - **Two partitions that sealed nothing for 28 s after a full restart.** In 100 seeds of `FullRestartTest`, with production brokers, slow disks and any order of restarts, no window waited once the disks were fast again.
   The simulation has no connections or handshakes, which remain a possible cause.
-- **A second power loss with 600 workers, after these fixes.** The second window's result came 17 s after its close. Fifteen workers logged that they lacked records of that one pane, without a quorum of replicas, 5 to 15 s after the close.
+- **A second power loss with 600 workers, after these fixes.** The second window's result came 17 s after its close. Thirteen workers logged that they lacked records of that one pane, without a quorum of replicas, 5 to 15 s after the close.
   All read log partitions 8 to 27 of 120, and brokers logged cancelled TLS handshakes in the same seconds. A repair gives up after at most 1 + 2 + 3 + 4 s without a record, and replay then reads the pane again.
   Why those stores did not answer is unknown. This is also the best lead for the stall of 28 s.
 - **A second full restart with 600 workers** had no such line. The catch-up of cold workers took a median of 6 to 17 s by machine, and up to 29 s on the slowest, for at most about 2 s of reading. The running totals needed 60 to 90 s of replay beside it.
-  The five slowest machines started 8 of about 230 hedges, so hedges did not cause that.
+  The five slowest machines started 11 of 240 hedges, so hedges did not cause that.
 - **The loss of the root's rack in `benchmarks/run shared-hosts`.** With 40 simulated workers and the same steal times, an exact result took 4 to 14 s, depending on the time for an input record.
   It waited for the standbys' catch-up: in the fastest run, the last ones needed 4 to 5 s for 1.2 s of reading. No timeout was involved, and suppressing all needless hedges gained nothing (5.9, 10.4 and 16 s against 4.4, 10.6 and 13.7).
   A rack that has just become slow keeps its standbys for about 20 s, which fits the benchmark. It was not traced on real processes.

@@ -14,6 +14,6 @@ The reserve gets no open panes: they are most of the bytes, and reading one pane
 ## Related gaps that remain
 
 - **A second loss in a surge, without an error budget** (`SurgeBackupTest`). The new standbys need 28 MB of keys within 12 s, and the cap of a surge admits at most 20 MB in 10 s, which the same class asserts.
-  Exempting the keys would trade one promise for the other. A second standby did not help in that test, probably because the cap had not admitted both dictionaries before the surge.
+  Exempting the keys was tried: the result is then on time, but they take 28.9 MB in those 10 s. That trades one promise for the other. A second standby did not help in that test, probably because the cap had not admitted both dictionaries before the surge.
   A standby that could continue a dead primary's dictionary would need no keys. That is not built.
 - **Over 8 unfinished steps of a `CUMULATE`** (`WindowOperatorTest`). [Fixed later](unfinished-steps-have-no-backup.md). Late rows of a `HOP`, which were listed with it, [have a backup](hopping-late-rows-have-no-backup.md).
