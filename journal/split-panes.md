@@ -29,3 +29,4 @@ A quarter of the simulation's jobs have panes of 250 or 700 ms.
 
 Only the watermark closes a pane. Unsorted input holds it at the window's start, or moves it to the last pane at once. A ledger command that closes the next pane by the log's size would cover that,
 but the watermark must then leave it some panes.
+`ForceClose` to the next pane's end could be that command, since it closes no window. It would not help input that spans several windows, whose later blocks no close releases, nor a watermark in the last pane. So it was not built.

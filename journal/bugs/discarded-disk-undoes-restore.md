@@ -56,4 +56,5 @@ At first every marked copy had waited unless most of its own voters had continue
 `OrderedFaultTest` with seed 5 then showed a cost of the finer rule. Four of five voters waited for the fifth, because one old disk among them was now known to be old. A single disk that has all its terms counts as before there.
 
 **Cost.** A backup has one more step. Without it, copies from the same moment work as before, and are not protected against brokers that have replaced all voters.
+If all brokers crash after only the longest copy has deleted its marker, the others wait, and the restore must be repeated.
 Two groups that do not hear each other cannot know of each other.

@@ -26,4 +26,9 @@ On a log that is trimmed as a prefix, the test also contradicts `LostInputTest`,
 With Kafka gone, the block stores could keep ranges, and workers already replay only the panes of unfinished windows. Trimming around the window is thus the fix that needs no guess.
 It still needs ranges in `ManifestTable`, whose 500,000 entries would otherwise end ingest, in `BrokerMetadata.Topic`, and in `WindowProgress`. It was not built.
 
+A fourth review read the code for two more options, and built neither:
+
+- A command with which the operator gives up the window needs no guess. But a finished window moves `exact_until` and `final_until`, so the control and results topics would need a third state beside exact and unfinished.
+- Deleting only the later blocks from the stores changes no result. But the ledger's manifests would still fill, so it only postpones the stall.
+
 The job's state is `degraded`, and `missing_input` names the window.

@@ -4,7 +4,9 @@
 
 **Cause.** Only silence counted as a loss.
 
-**Fix.** A voter reports for how long its journal has failed. After 2 minutes it counts as lost, if a successor exists. Without one it keeps its vote, which counts again as soon as its disk works.
+**Fix.** A voter reports for how long its journal has failed. It is then suspected like a silent broker, and after 2 minutes absent, if a successor exists. Without one it keeps its vote, which counts again as soon as its disk works.
 A broker without a vote writes no journal, so it would have looked healthy and been chosen again. It now repeats a write until one succeeds, and is not ready before.
+
+**What failed.** The first version moved only the vote. A model that tested it killed a second broker, and ingest got 503, since the input's replicas had stayed on the failed disk.
 
 **Test.** `VoterChangeTest.spareBrokerReplacesAVoterWhoseDiskHasFailed`, for a leader and a follower among three and five voters.

@@ -15,8 +15,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,7 +168,7 @@ final class LeaderMaintenance {
     registerBrokers(reports, commands);
     updateAbsentBrokers(reports, commands);
     updateVoters(planner, commands);
-    updateSuspectedBrokers(commands);
+    updateSuspectedBrokers(reports, commands);
     raiseFaultTolerance(reports, planner, commands);
     return commands;
   }
@@ -188,22 +190,27 @@ final class LeaderMaintenance {
   }
 
   /** Without a spare broker, no partition could move. */
-  private void updateSuspectedBrokers(List<Command> commands) {
+  private void updateSuspectedBrokers(Map<String, BrokerReport> reports, List<Command> commands) {
     BrokerMetadata metadata = context.state().getMetadata();
     PeerTable peers = context.raft().getPeers();
     List<String> previous = context.state().listSuspectedAddresses();
     boolean hasSpareBroker =
         metadata.brokers().size() > metadata.faultTolerance().getReplicaCount();
+    Predicate<String> isSilent =
+        address ->
+            !address.equals(context.address())
+                && !peers.hasReportedWithin(address, SUSPICION_TIMEOUT_MILLIS)
+                && (previous.contains(address)
+                    || peers.findReport(address).isPresent()
+                    || peers.getActiveMillis() >= FIRST_REPORT_TIMEOUT_MILLIS);
+    Predicate<String> hasFailedDisk =
+        address ->
+            reports.get(address) instanceof BrokerReport report
+                && !report.process().isJournalHealthy();
     List<String> suspected =
         metadata.brokers().stream()
             .map(Broker::address)
-            .filter(address -> hasSpareBroker && !address.equals(context.address()))
-            .filter(address -> !peers.hasReportedWithin(address, SUSPICION_TIMEOUT_MILLIS))
-            .filter(
-                address ->
-                    previous.contains(address)
-                        || peers.findReport(address).isPresent()
-                        || peers.getActiveMillis() >= FIRST_REPORT_TIMEOUT_MILLIS)
+            .filter(address -> hasSpareBroker && isSilent.or(hasFailedDisk).test(address))
             .toList();
     if (!suspected.equals(previous)) {
       commands.add(new Command.SetSuspectedBrokers(suspected));
@@ -244,11 +251,6 @@ final class LeaderMaintenance {
         address ->
             Objects.requireNonNull(reports.get(address)).process().store().confirmedFaultTolerance()
                 == 0);
-    Set<String> failed = new HashSet<>(reports.keySet());
-    failed.removeIf(
-        address ->
-            Objects.requireNonNull(reports.get(address)).process().journalFailureMillis()
-                < ABSENCE_TIMEOUT_MILLIS);
     return new VoterPlanner(
         members,
         context.state().getMetadata().faultTolerance().getReplicaCount(),
@@ -256,7 +258,6 @@ final class LeaderMaintenance {
         context.state().listAbsentAddresses(),
         reports.keySet(),
         writable,
-        failed,
         current,
         complete,
         redundant);
@@ -363,11 +364,42 @@ final class LeaderMaintenance {
         .flatMap(report -> report.process().silences().stream())
         .filter(silence -> silence.durationMillis() >= ABSENCE_TIMEOUT_MILLIS)
         .forEach(silence -> expired.add(silence.address()));
-    List<String> absent = silenceMillis.keySet().stream().filter(expired::contains).toList();
+    List<String> absent =
+        Stream.concat(
+                silenceMillis.keySet().stream().filter(expired::contains),
+                listFailedBrokers(reports, previous).stream())
+            .toList();
     if (!absent.equals(previous)) {
-      LOGGER.warn("The brokers that have been silent for 2 minutes are now {}", absent);
+      LOGGER.warn(
+          "The brokers that have been silent or unable to write for 2 minutes are now {}", absent);
       commands.add(new Command.SetAbsentBrokers(absent));
     }
+  }
+
+  /**
+   * Returns the live brokers whose journal has long failed. Without enough others to replace it,
+   * such a broker keeps its vote and its partitions, which count again as soon as its disk works.
+   */
+  private List<String> listFailedBrokers(Map<String, BrokerReport> reports, List<String> absent) {
+    BrokerMetadata metadata = context.state().getMetadata();
+    long writableCount =
+        metadata.brokers().stream()
+            .filter(broker -> broker.state() == BrokerState.ACTIVE)
+            .map(broker -> reports.get(broker.address()))
+            .filter(report -> report != null && report.process().isJournalHealthy())
+            .count();
+    boolean hasSuccessor = writableCount >= metadata.faultTolerance().getReplicaCount();
+    List<String> failed = new ArrayList<>();
+    reports.forEach(
+        (address, report) -> {
+          if (!report.process().isJournalHealthy()
+              && (absent.contains(address)
+                  || (hasSuccessor
+                      && report.process().journalFailureMillis() >= ABSENCE_TIMEOUT_MILLIS))) {
+            failed.add(address);
+          }
+        });
+    return failed;
   }
 
   /** A former voter still counts as one until the present voters have copied all its blobs. */

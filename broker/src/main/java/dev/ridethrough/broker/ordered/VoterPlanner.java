@@ -21,7 +21,6 @@ import java.util.Set;
  *
  * @param liveAddresses the brokers from which the leader receives reports, and the leader
  * @param writableAddresses those that can write their journal
- * @param failedAddresses the live ones that have long been unable to
  * @param currentAddresses the live ones whose log has reached the present configuration
  * @param completeAddresses those that also hold every blob
  * @param redundantAddresses the live ones that hold no only copy of any input
@@ -33,7 +32,6 @@ record VoterPlanner(
     Collection<String> absentAddresses,
     Set<String> liveAddresses,
     Set<String> writableAddresses,
-    Set<String> failedAddresses,
     Set<String> currentAddresses,
     Set<String> completeAddresses,
     Set<String> redundantAddresses) {
@@ -136,15 +134,8 @@ record VoterPlanner(
   private boolean isLost(String address) {
     return absentAddresses.contains(address)
         || getState(address) == BrokerState.REMOVED
-        || (failedAddresses.contains(address) && hasSuccessor())
         || (!liveAddresses.contains(address)
             && (getState(address) == BrokerState.DRAINING || hasMoved(address)));
-  }
-
-  /** Without one, a voter keeps its vote, which counts again as soon as its disk works. */
-  private boolean hasSuccessor() {
-    return members.voters().size() > targetVoterCount
-        || brokers.stream().anyMatch(this::isCandidate);
   }
 
   /** A broker that registers at a new address leaves its vote at one that belongs to no broker. */

@@ -83,8 +83,8 @@
  *   <li>Of running brokers with the same ID, one is registered. The others log an error, store no
  *       input and are not ready.
  *   <li>A broker that restarts at a new address gets its vote back before it is ready.
- *   <li>A voter whose disk has failed for 2 minutes loses its vote to a spare broker, if there is
- *       one.
+ *   <li>A voter whose disk has failed for 2 minutes loses its vote and its partitions to a spare
+ *       broker, if there is one.
  *   <li>A broker that is removed, or silent for 2 minutes, loses its vote; one of five only to a
  *       successor. A silent one is used again when it returns. Without a vote, a broker deletes its
  *       Raft log and blobs once the voters hold them all.

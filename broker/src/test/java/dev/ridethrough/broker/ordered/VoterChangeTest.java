@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.OrderedCluster.Machine;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.simulator.SimulatedDisk;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -272,6 +274,10 @@ class VoterChangeTest extends OrderedScenario {
             .findFirst()
             .orElseThrow();
     Machine failed = isLeader ? cluster.getLeader() : cluster.listFollowers().getFirst();
+    cluster.<Integer>awaitCall(
+        callback ->
+            getClient()
+                .createTopics(List.of(Topics.createInputSpec(new UUID(0, 1), 12)), callback));
     failed.disk.setErrorProbability(1);
     cluster.scheduler.runFor(150_000);
     assertThat(spare.getStatus().isVoter()).isTrue();
@@ -281,6 +287,11 @@ class VoterChangeTest extends OrderedScenario {
     Machine stopped = cluster.getLeader();
     stopped.process.killProcess();
     appendRecord();
+    cluster.scheduler.runFor(3_000);
+    assertThat(getClient().getMetadata().topics())
+        .flatMap(BrokerMetadata.Topic::partitions)
+        .isNotEmpty()
+        .noneMatch(stores -> stores.currentStores().contains(failed.id));
     cluster.startBroker(stopped);
     failed.disk.setErrorProbability(0);
     cluster.waitUntilHealthy();
