@@ -96,7 +96,7 @@ public final class BuildBudget {
       Object value = texts.getValue(row);
       if (value instanceof String text && !chargedRows.get(row)) {
         chargedRows.set(row);
-        budget.chargeBytes((STRING_FACTOR + PAYLOAD_FACTOR) * countUtf8Bytes(text));
+        budget.chargeBytes(estimateOutputBytes(text));
       }
       return value;
     };
@@ -111,6 +111,13 @@ public final class BuildBudget {
       }
       remainingBytes += growthBytes;
     }
+  }
+
+  /** An ASCII string takes one byte for each character. */
+  private static long estimateOutputBytes(String text) {
+    long utf8Bytes = countUtf8Bytes(text);
+    return (utf8Bytes == text.length() ? 1 : STRING_FACTOR) * text.length()
+        + PAYLOAD_FACTOR * utf8Bytes;
   }
 
   private static long countUtf8Bytes(String text) {

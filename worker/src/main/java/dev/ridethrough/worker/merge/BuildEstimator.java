@@ -102,7 +102,8 @@ final class BuildEstimator {
       List<@Nullable PartialMerger> allMergers,
       ToLongFunction<Lookup> lookupBytes) {
     if (TreeEstimator.isNeeded(query)) {
-      return estimateOutputBytes(query, new TreeEstimator(query, allMergers, true, lookupBytes));
+      TreeEstimator tree = new TreeEstimator(query, allMergers, true, lookupBytes);
+      return estimateOutputBytes(query, tree) + tree.getDecodedTextBytes();
     }
     List<PartialMerger> mergers = listPresentMergers(allMergers);
     if (mergers.isEmpty()) {

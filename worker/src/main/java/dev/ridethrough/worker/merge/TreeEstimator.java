@@ -40,6 +40,7 @@ final class TreeEstimator {
   private final int furtherJoinRowCount;
   private final long outputRowCount;
   private long workBytes;
+  private long decodedTextBytes;
   private long textBytesPerRow;
 
   /** {@code mergers} has one element for each exchange, which is null if it has no rows. */
@@ -94,6 +95,11 @@ final class TreeEstimator {
     return workBytes;
   }
 
+  /** Returns the part of the working memory for strings that the mergers hold already. */
+  long getDecodedTextBytes() {
+    return decodedTextBytes;
+  }
+
   long getMaxOutputRowCount() {
     return outputRowCount;
   }
@@ -120,7 +126,7 @@ final class TreeEstimator {
 
   /** Returns a limit on the node's row count. */
   private long visitNode(PlanNode node) {
-    if (node instanceof PlanNode.Exchange) {
+    if (node instanceof PlanNode.Exchange exchange) {
       PartialMerger merger = mergers.next();
       if (merger == null || merger.countTableRows() == 0) {
         return 0;
@@ -128,6 +134,7 @@ final class TreeEstimator {
       long textBytes = Arrays.stream(merger.countTextBytesByKey()).sum();
       textBytesPerRow += Math.ceilDiv(textBytes, merger.countTableRows());
       workBytes += 2 * textBytes;
+      decodedTextBytes += exchange.reduction() instanceof Reduction.LocalTable ? 2 * textBytes : 0;
       return merger.countTableRows();
     }
     long[] inputCounts = node.listInputs().stream().mapToLong(this::visitNode).toArray();

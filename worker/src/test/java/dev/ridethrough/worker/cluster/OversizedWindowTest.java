@@ -70,6 +70,19 @@ class OversizedWindowTest extends WorkerFixture {
   }
 
   @Test
+  void buildsRankingOfTextsThatThePartitionsHaveSelected() {
+    addWorkers(3, 24 << 20);
+    String ranking =
+        formatQuery(", id", "COUNT(*) AS n", "'1' MINUTE")
+            + " QUALIFY RANK() OVER (PARTITION BY window_end ORDER BY COUNT(*)) <= 10";
+    JobState job = submitJob(formatJob("job", 12, "", ranking).replace("id: BIGINT", "id: VARCHAR"));
+    ingestTextKeys(job, 1_600, "%1000d"::formatted);
+
+    WindowResult result = getResult(job, 0);
+    assertThat(result.status()).as("reason=%s", result.reason()).isEqualTo(ResultStatus.EXACT);
+  }
+
+  @Test
   void usesNullSafeEqualityAsHashKeyOfJoin() {
     addWorkers(2, 1 << 30);
     String join =
