@@ -5,6 +5,7 @@ import dev.ridethrough.core.node.FailureLatch;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.status.StatusRelay;
+import dev.ridethrough.worker.memory.MemoryShortageException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -161,7 +162,10 @@ final class JobHost {
   }
 
   void suspendIfFailed() {
-    if (latch.findFailure() != null) {
+    if (latch.findFailure() instanceof MemoryShortageException shortage) {
+      latch = new FailureLatch();
+      suspendJob(shortage.getRequiredBytes());
+    } else if (latch.findFailure() != null) {
       suspendJob(0);
     }
   }

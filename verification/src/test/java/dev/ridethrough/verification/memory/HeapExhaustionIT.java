@@ -17,6 +17,11 @@ import org.junit.jupiter.api.Test;
 /** One block's joined texts become 100 MB of keys in each partition, within one step. */
 class HeapExhaustionIT {
   private static final int ROW_COUNT = 15_000;
+
+  /** The JVM's cache of boxed integers takes 140 MB of the heap, of which no estimate knows. */
+  private static final String BALLAST_OPTIONS =
+      "-Xmx300m -Xms300m -XX:NewSize=160m -XX:AutoBoxCacheMax=7000000";
+
   private static final String JOB_FILE =
       """
       name: large
@@ -41,21 +46,24 @@ class HeapExhaustionIT {
       """;
 
   @Test
-  void suspendsOnlyTheJobThatExhaustsAllHeapsUntilTheyAreLarger() {
+  void suspendsTheJobBeforeTheHeapIsExhausted() {
     try (SmallHeapCluster cluster = new SmallHeapCluster("-Xmx96m")) {
+      submitLargeJob(cluster);
+
+      cluster.waitForValue(
+          "a suspension", () -> cluster.getCluster().findLogLines("needs at least").stream().findAny());
+
+      cluster.assertSmallJobProgresses();
+      assertThat(countExhaustions(cluster.getCluster())).isZero();
+    }
+  }
+
+  @Test
+  void suspendsOnlyTheJobThatExhaustsAllHeapsUntilTheyAreLarger() {
+    try (SmallHeapCluster cluster = new SmallHeapCluster(BALLAST_OPTIONS)) {
       LocalCluster nodes = cluster.getCluster();
       ApiClient gateway = cluster.getGateway();
-      gateway.submitJob(JOB_FILE).requireStatus(201);
-      gateway
-          .sendPost(
-              "/v1/jobs/large/tables/sites/rows", "text/csv", "site,notes\n1," + "x".repeat(20_000))
-          .requireStatus(200);
-      cluster.postRecords(
-          "large",
-          IntStream.range(0, ROW_COUNT)
-              .mapToObj(id -> id + ",1," + START_MILLIS + "\n")
-              .collect(Collectors.joining("", "id,site,ts\n", "")));
-      cluster.closeWindows("large", START_MILLIS + WINDOW_MILLIS);
+      submitLargeJob(cluster);
 
       waitForExhaustions(cluster, 3);
       cluster.assertSmallJobProgresses();
@@ -79,6 +87,21 @@ class HeapExhaustionIT {
                   .asLong())
           .isEqualTo(ROW_COUNT);
     }
+  }
+
+  private static void submitLargeJob(SmallHeapCluster cluster) {
+    ApiClient gateway = cluster.getGateway();
+    gateway.submitJob(JOB_FILE).requireStatus(201);
+    gateway
+        .sendPost(
+            "/v1/jobs/large/tables/sites/rows", "text/csv", "site,notes\n1," + "x".repeat(20_000))
+        .requireStatus(200);
+    cluster.postRecords(
+        "large",
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(id -> id + ",1," + START_MILLIS + "\n")
+            .collect(Collectors.joining("", "id,site,ts\n", "")));
+    cluster.closeWindows("large", START_MILLIS + WINDOW_MILLIS);
   }
 
   private static void waitForExhaustions(SmallHeapCluster cluster, int minCount) {

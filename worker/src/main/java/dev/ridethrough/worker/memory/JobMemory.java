@@ -9,6 +9,10 @@ public final class JobMemory {
   public record BuildKey(int queryIndex, long endMillis) {}
 
   private static final double LARGE_PARTITION_SHARE = 0.125;
+
+  /** A step may exceed the pool by this share, since the worker can drop other state after it. */
+  private static final double STEP_EXCESS_SHARE = 0.0625;
+
   private static final long MAX_REVISION_BYTES = 32 << 20;
 
   private final MemoryPool pool;
@@ -48,6 +52,21 @@ public final class JobMemory {
     stepBytes = estimateStepBytes(usage.maxPartitionBytes);
     stateBytes = usage.stateBytes + stepBytes;
     reservation.forceResize(stateBytes + usage.bufferBytes);
+  }
+
+  /**
+   * Adds growth inside a step, until the next measurement. Throws {@link MemoryShortageException}
+   * if the pool could not hold a further copy of the {@code grownBytes} that have grown.
+   */
+  public void recordGrowth(long addedBytes, long grownBytes) {
+    reservation.forceResize(getReservedBytes() + addedBytes);
+    long copyBytes = grownBytes + grownBytes / 4;
+    long toleranceBytes = (long) (STEP_EXCESS_SHARE * getCapacityBytes());
+    if (grownBytes + copyBytes > getCapacityBytes()
+        || !hasRoom(copyBytes - stepBytes - toleranceBytes)) {
+      throw new MemoryShortageException(
+          getReservedBytes() + Math.max(0, estimateStepBytes(grownBytes) - stepBytes));
+    }
   }
 
   /** Returns the room reserved for a partition's step, which any other step may use as well. */

@@ -283,7 +283,7 @@ public final class PartitionState {
   public long getRetainedBytes() {
     return OVERHEAD_BYTES
         + streamPanes().mapToLong(Pane::getRetainedBytes).sum()
-        + aggregations.stream().mapToLong(AggregationState::getRetainedBytes).sum()
+        + measureAggregations()
         + operators.stream().mapToLong(WindowOperator::getRetainedBytes).sum()
         + revisions.getRetainedBytes();
   }
@@ -346,7 +346,23 @@ public final class PartitionState {
    * {@code storedMillis}. {@code segments} takes an aggregation's index.
    */
   void addRows(Block block, long storedMillis, IntFunction<Segment> segments) {
-    joiner.joinRows(block, partition, joined -> addJoinedRows(joined, storedMillis, segments));
+    joiner.joinRows(
+        block,
+        partition,
+        joined -> {
+          // Only the texts of a join make a block's keys much larger than the block.
+          JobMemory limit =
+              joined.getRowCount(partition) < block.getRowCount(partition) ? memory : null;
+          long previousBytes = limit == null ? 0 : measureAggregations();
+          addJoinedRows(joined, storedMillis, segments);
+          if (limit != null && measureAggregations() > previousBytes) {
+            limit.recordGrowth(measureAggregations() - previousBytes, measureAggregations());
+          }
+        });
+  }
+
+  private long measureAggregations() {
+    return aggregations.stream().mapToLong(AggregationState::getRetainedBytes).sum();
   }
 
   private void addJoinedRows(Block joined, long storedMillis, IntFunction<Segment> segments) {
