@@ -51,7 +51,8 @@ class HeapExhaustionIT {
       submitLargeJob(cluster);
 
       cluster.waitForValue(
-          "a suspension", () -> cluster.getCluster().findLogLines("needs at least").stream().findAny());
+          "a suspension",
+          () -> cluster.getCluster().findLogLines("needs at least").stream().findAny());
 
       cluster.assertSmallJobProgresses();
       assertThat(countExhaustions(cluster.getCluster())).isZero();

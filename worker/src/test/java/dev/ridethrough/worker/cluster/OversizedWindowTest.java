@@ -75,7 +75,8 @@ class OversizedWindowTest extends WorkerFixture {
     String ranking =
         formatQuery(", id", "COUNT(*) AS n", "'1' MINUTE")
             + " QUALIFY RANK() OVER (PARTITION BY window_end ORDER BY COUNT(*)) <= 10";
-    JobState job = submitJob(formatJob("job", 12, "", ranking).replace("id: BIGINT", "id: VARCHAR"));
+    JobState job =
+        submitJob(formatJob("job", 12, "", ranking).replace("id: BIGINT", "id: VARCHAR"));
     ingestTextKeys(job, 1_600, "%1000d"::formatted);
 
     WindowResult result = getResult(job, 0);
