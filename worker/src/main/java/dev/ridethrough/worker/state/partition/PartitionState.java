@@ -283,7 +283,7 @@ public final class PartitionState {
   public long getRetainedBytes() {
     return OVERHEAD_BYTES
         + streamPanes().mapToLong(Pane::getRetainedBytes).sum()
-        + measureAggregations()
+        + KeyGrowth.measureAggregations(aggregations)
         + operators.stream().mapToLong(WindowOperator::getRetainedBytes).sum()
         + revisions.getRetainedBytes();
   }
@@ -319,7 +319,6 @@ public final class PartitionState {
   /** Merges the slices of the cumulative steps that it has emitted, or returns false if none. */
   public boolean mergeEmittedSteps() {
     return operators.stream()
-        .filter(operator -> operator.getPlan().window().isCumulative())
         .anyMatch(each -> each.getTree().mergeSlices(TimeRanges.of(1, each.getFirstPendingEnd())));
   }
 
@@ -350,19 +349,13 @@ public final class PartitionState {
         block,
         partition,
         joined -> {
-          // Only the texts of a join make a block's keys much larger than the block.
-          JobMemory limit =
-              joined.getRowCount(partition) < block.getRowCount(partition) ? memory : null;
-          long previousBytes = limit == null ? 0 : measureAggregations();
-          addJoinedRows(joined, storedMillis, segments);
-          if (limit != null && measureAggregations() > previousBytes) {
-            limit.recordGrowth(measureAggregations() - previousBytes, measureAggregations());
+          if (memory != null && joined.getRowCount(partition) < block.getRowCount(partition)) {
+            KeyGrowth.runSlice(
+                aggregations, memory, () -> addJoinedRows(joined, storedMillis, segments));
+          } else {
+            addJoinedRows(joined, storedMillis, segments);
           }
         });
-  }
-
-  private long measureAggregations() {
-    return aggregations.stream().mapToLong(AggregationState::getRetainedBytes).sum();
   }
 
   private void addJoinedRows(Block joined, long storedMillis, IntFunction<Segment> segments) {
