@@ -210,15 +210,17 @@ final class JobRunner {
   }
 
   /**
-   * Makes a window that does not fit beside the job's state oversized, or returns false. Unless
-   * {@code isLastAttempt}, a job with a backlog is rather retried with less state.
+   * Makes a window that does not fit beside the job's state oversized, or returns false. The job is
+   * first retried with less state, unless that has already failed for an earlier window.
    */
   boolean refuseDeniedBuild(boolean isLastAttempt) {
-    return (isLastAttempt || !context.replay().isActive())
-        && context
-            .memory()
-            .refuseDeniedBuild(
-                isLastAttempt ? Long.MIN_VALUE : applied.getJob().getClosedTimeMillis());
+    JobState job = applied.getJob();
+    if (isLastAttempt) {
+      return context.memory().refuseDeniedBuild(Long.MIN_VALUE);
+    }
+    return job.getOversizedWindows().findReason() != null
+        && !context.replay().isActive()
+        && context.memory().refuseDeniedBuild(job.getClosedTimeMillis());
   }
 
   /** Returns whether the windows up to {@code timeMillis} are finished, and the next pane read. */

@@ -74,7 +74,7 @@ final class MemoryReclaimer {
     for (JobHost job : jobs) {
       while (job.hasBackgroundBuild() && pool.getReservedBytes() > pool.getCapacityBytes()) {
         if (!job.dropExpendableState()) {
-          suspendJob(new Demand(job, BuildMemory.sumReservedBytes(pool)));
+          suspendJob(new Demand(job, 0));
         }
       }
     }
@@ -84,7 +84,9 @@ final class MemoryReclaimer {
   }
 
   private void suspendJob(Demand demand) {
-    long requiredBytes = demand.getRequiredBytes() + heapGuard.getReservedBytes();
+    // Without its builds the job would seem to fit, and its retry would repeat this attempt.
+    long buildBytes = demand.job.hasBackgroundBuild() ? BuildMemory.sumReservedBytes(pool) : 0;
+    long requiredBytes = demand.getRequiredBytes() + buildBytes + heapGuard.getReservedBytes();
     heapGuard.releaseReservation();
     demand.job.suspendJob(requiredBytes);
   }

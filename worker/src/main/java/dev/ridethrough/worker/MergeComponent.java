@@ -10,6 +10,9 @@ final class MergeComponent implements JobComponent {
   /** Beyond this many bytes of unfinished partials, only the oldest window's input is read. */
   private static final long MAX_RETAINED_PARTIAL_BYTES = 64 << 20;
 
+  /** Senders repeat a dropped backlog only after seconds, which less of the pool is not worth. */
+  private static final double MIN_DROPPED_BACKLOG_SHARE = 0.01;
+
   private final AppliedJob applied;
   private final JobMemory memory;
   private final MergeService mergeService;
@@ -41,7 +44,9 @@ final class MergeComponent implements JobComponent {
     return switch (kind) {
       case EARLY_WINDOWS -> mergeService.dropEarlyWindows();
       case SCALE_HINTS -> mergeService.dropHints();
-      case MERGER_BACKLOG -> mergeService.dropBacklog();
+      case MERGER_BACKLOG ->
+          mergeService.getPendingBytes() >= MIN_DROPPED_BACKLOG_SHARE * memory.getCapacityBytes()
+              && mergeService.dropBacklog();
       default -> false;
     };
   }

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.server;
 
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.worker.memory.HeapMonitor;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -21,9 +22,16 @@ final class JvmHeapMonitor implements HeapMonitor {
           .orElse(null);
 
   private final int workerCount;
+  private final List<MemoryPool> otherPools;
 
-  JvmHeapMonitor(int workerCount) {
-    this.workerCount = workerCount;
+  JvmHeapMonitor(List<MemoryPool> otherPools) {
+    this.otherPools = otherPools;
+    workerCount = otherPools.size() + 1;
+  }
+
+  @Override
+  public List<MemoryPool> listOtherPools() {
+    return otherPools;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.server;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.node.ArrayFootprint;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.http.server.NodeRouting;
@@ -57,10 +58,11 @@ public final class WorkerServer {
     checkThreadCount(config, threadCount);
     Thread.setDefaultUncaughtExceptionHandler(WorkerServer::handleUncaughtFailure);
     ArrayFootprint.setRegionBytes(readRegionBytes());
-    List<Worker> workers =
+    List<NodeRuntime> runtimes =
         IntStream.range(0, threadCount)
-            .mapToObj(index -> createWorker(config.selectThread(index), threadCount))
+            .mapToObj(index -> createRuntime(config.selectThread(index), threadCount))
             .toList();
+    List<Worker> workers = runtimes.stream().map(each -> createWorker(each, runtimes)).toList();
     PrometheusRegistry.defaultRegistry.register(
         new WorkerCollector(() -> workers.stream().map(Worker::readMetrics).toList()));
     new NodeRouting(
@@ -97,15 +99,24 @@ public final class WorkerServer {
     }
   }
 
-  private static Worker createWorker(NodeConfig config, int threadCount) {
+  private static NodeRuntime createRuntime(NodeConfig config, int threadCount) {
     NodeRuntime runtime =
         new NodeRuntime(
             config, NodeIdentity.Role.WORKER, 0, Runtime.getRuntime().maxMemory() / threadCount);
     runtime.getEnvironment().memory().setCapacityBytes(computePoolBytes() / threadCount);
+    return runtime;
+  }
+
+  private static Worker createWorker(NodeRuntime runtime, List<NodeRuntime> allRuntimes) {
+    List<MemoryPool> otherPools =
+        allRuntimes.stream()
+            .filter(other -> !other.equals(runtime))
+            .map(other -> other.getEnvironment().memory())
+            .toList();
     return new Worker(
         runtime,
         new AgentCaller(runtime),
-        new WorkerNode(runtime.getEnvironment(), new JvmHeapMonitor(threadCount)));
+        new WorkerNode(runtime.getEnvironment(), new JvmHeapMonitor(otherPools)));
   }
 
   /**

@@ -54,7 +54,7 @@ public final class HeapGuard {
     long excessBytes = usedBytes - computeLimitBytes(LIVE_LIMIT_SHARE);
     long accountedBytes = pool.getReservedBytes() - getReservedBytes();
     long missingBytes = Math.max(0, pool.getCapacityBytes() - accountedBytes + excessBytes);
-    if (isNearlyFull && excessBytes > 0) {
+    if (isNearlyFull && excessBytes > 0 && mustGiveWay(accountedBytes)) {
       LOGGER.warn(
           "The heap holds liveBytes={} for reservedBytes={}; the largest job must free memory",
           usedBytes,
@@ -87,6 +87,16 @@ public final class HeapGuard {
   /** Must be called when a job is suspended, because its unaccounted objects are freed too. */
   public void releaseReservation() {
     reservation.close();
+  }
+
+  /** Of a process's workers, those with a running build give way, or else the largest one. */
+  private boolean mustGiveWay(long accountedBytes) {
+    return BuildMemory.isAnyBuildRunning(pool)
+        || heap.listOtherPools().stream()
+            .noneMatch(
+                other ->
+                    BuildMemory.isAnyBuildRunning(other)
+                        || other.getReservedBytes() > accountedBytes);
   }
 
   private long computeLimitBytes(double share) {

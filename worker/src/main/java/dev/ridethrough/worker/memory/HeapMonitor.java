@@ -1,5 +1,8 @@
 package dev.ridethrough.worker.memory;
 
+import dev.ridethrough.core.node.MemoryPool;
+import java.util.List;
+
 /** The process's heap, as its collector reports it. */
 public interface HeapMonitor {
   /** For a worker that shares its JVM with other nodes, as in the simulation. */
@@ -38,6 +41,11 @@ public interface HeapMonitor {
    */
   default double getPromotedShare() {
     return 0;
+  }
+
+  /** Returns the memory pools of the other workers of this process. */
+  default List<MemoryPool> listOtherPools() {
+    return List.of();
   }
 
   void runFullCollection();

@@ -3,9 +3,11 @@ package dev.ridethrough.worker.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.worker.WorkerNode;
 import dev.ridethrough.worker.memory.HeapMonitor;
+import dev.ridethrough.worker.memory.JobMemory;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,12 @@ class HeapGuardTest extends WorkerFixture {
     long collectionCount;
     int fullCollectionCount;
     double promotedShare;
+    final MemoryPool otherPool = new MemoryPool(HEAP_BYTES);
+
+    @Override
+    public List<MemoryPool> listOtherPools() {
+      return List.of(otherPool);
+    }
 
     @Override
     public long getCollectionCount() {
@@ -102,6 +110,15 @@ class HeapGuardTest extends WorkerFixture {
     scheduler.runFor(1_500);
 
     assertThat(fetchStatus(buildingJob).suspensionReason()).contains("larger -Xmx");
+    assertThat(fetchStatus(largeJob).suspensionReason()).isNull();
+  }
+
+  @Test
+  void suspendsNoJobWhileAnotherWorkerOfTheProcessBuildsAResult() {
+    new JobMemory(heap.otherPool, "other").createBuildMemory(0).startBackgroundBuild(1, 0);
+
+    finishCollection(95 << 20, 0);
+
     assertThat(fetchStatus(largeJob).suspensionReason()).isNull();
   }
 
