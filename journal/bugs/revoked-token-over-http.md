@@ -29,4 +29,7 @@ A model that tested the operator's tools stopped one gateway during a revocation
 A gateway noted only the hashes that vanished between two of its own polls. `TokenTable` now keeps the last 10,000 revoked hashes, in version 5 of the control snapshot, and each gateway notes all of them and retries failed writes.
 Noting the valid tokens instead would also cover revocations that 00fc8218 has folded into a snapshot, but only a clock would tell those from tokens created later. The cost is 64 characters in each snapshot for each revocation.
 
+**Still open.** After a restore, a gateway without the note accepts the token until one that has it starts. One that was down ever since cannot know.
+One that cannot write could refuse all named tokens. But if none can write, no revocation takes effect, so that would stop all producers exactly where it protects nothing.
+
 **Tests.** `SecureClusterIT`, `RevocationSynchronizerTest`, `JobIdentityTest`.

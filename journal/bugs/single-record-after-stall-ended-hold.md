@@ -47,6 +47,8 @@ A pending time now counts early only if the lateness admits the backlog, or the 
 | 1.4 s | 1.9 s | 3.3 s |
 | 4.4 s | 4.9 s | 9.3 s |
 
+On real processes at a load average near 100, one run each, the latest closes took 1.2, 2.0 and 4.8 s before, and 1.8, 3.8 and 10.0 s after. The older record was late at 1.4 and 4.4 s before, and counted after.
+
 If one record ends a stall and no other follows, the stall's windows close `producer_timeout` after that record. From 13 s on they are `unavailable`.
 
 **Tests.** `ProducerProgressTest`, `StalledPartitionTest`.

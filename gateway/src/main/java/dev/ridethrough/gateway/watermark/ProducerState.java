@@ -149,6 +149,14 @@ public final class ProducerState {
     }
   }
 
+  /** Without an answered record, the delayed request may have records of any open window. */
+  void renewHold(long closingMillis) {
+    restartTimeout(time.getActiveMillis());
+    if (origin == WatermarkOrigin.PROVISIONAL && run.getTracker().getLeadingMillis() == 0) {
+      watermarkMillis = Math.max(watermarkMillis, closingMillis);
+    }
+  }
+
   /** After a failure, an earlier request may need until {@code activeMillis} to be sent again. */
   void postponeRunStart(long activeMillis) {
     if (run.isStartUndecided()) {

@@ -160,7 +160,7 @@ public final class WatermarkPolicy {
           observeCommit(source.commit(), outcome, clockMillis);
       case LedgerCommand.RenewProducer(ProducerKey key) -> {
         if (producers.registerProducer(key, closingMillis) instanceof ProducerState producer) {
-          producer.restartTimeout(time.getActiveMillis());
+          producer.renewHold(closingMillis);
         }
       }
       case LedgerCommand.AnnounceSequence(ProducerKey key, long sequence) -> {

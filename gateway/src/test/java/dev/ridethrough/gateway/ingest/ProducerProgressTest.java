@@ -111,6 +111,21 @@ class ProducerProgressTest {
   }
 
   @Test
+  void holdsOpenWindowsAtEachRefusalOfProducerWithoutRecords() {
+    for (long second = 0; second < 100; second += 50) {
+      fixture.postHistory(null, second + 1, second + 2);
+      fixture.scheduler.runFor(200);
+      fixture.callGateway(
+          0, (gateway, _) -> gateway.service().renewProducer(JOB_ID, new ProducerKey("a")));
+      fixture.postHistory(null, second + 21, second + 22);
+      fixture.scheduler.runFor(5_000);
+
+      assertThat(fixture.postHistory(null, second + 11)).isEmpty();
+      assertThat(fixture.runAndGetSealed(7_000)).isEqualTo(HISTORY_MILLIS + (second + 20) * 1_000);
+    }
+  }
+
+  @Test
   void keepsHoldOfSuccessorAfterDelayedRequestsOfEarlierInstance() {
     fixture.postRows(new ProducerHeaders("a", null, HISTORY_MILLIS + 20_000, 2L));
     fixture.postRows(new ProducerHeaders("a", null, HISTORY_MILLIS + 40_000, 1L));
@@ -288,15 +303,17 @@ class ProducerProgressTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {500, 1_400, 4_400, 9_000})
-  void closesWindowsAtNextRecordOfSparseProducer(long intervalMillis) {
-    fixture = new IngestFixture(1, IngestFixture.planJob("mode: live", 1));
+  @CsvSource({"500, ''", "1400, ''", "4400, ''", "9000, ''", "500, mode: live", "9000, mode: live"})
+  void closesWindowsAtNextRecordOfSparseProducer(long intervalMillis, String sourceSetting) {
+    fixture = new IngestFixture(1, IngestFixture.planJob(sourceSetting, 1));
     long previousMillis = sendCurrentRecord();
     for (int index = 0; index < 10; index++) {
       fixture.scheduler.runFor(intervalMillis);
       long timeMillis = sendCurrentRecord();
 
-      assertThat(fixture.runAndGetSealed(100)).isGreaterThan(previousMillis - 1_500);
+      // The job's first jump to the clock takes a second.
+      assertThat(fixture.runAndGetSealed(index == 0 && sourceSetting.isEmpty() ? 1_400 : 100))
+          .isGreaterThan(previousMillis - 1_500);
       previousMillis = timeMillis;
     }
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevocationSynchronizerTest {
   private static final TokenTable.Token NORTH = createToken("north", "0a");
@@ -68,6 +69,16 @@ class RevocationSynchronizerTest {
     assertThat(revocations.findWriteFailure()).contains("--revocations-dir");
     assertThat(revocations.addHash(NORTH.secretHash())).contains("--revocations-dir");
     assertThat(revocations.containsHash(NORTH.secretHash())).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the gateway that has made the revocation has it outside the log",
+      withExceptions = AssertionError.class)
+  void keepsRevocationOfAnEarlierTokenIfDirectoryIsNotWritable() throws IOException {
+    directory = Files.createFile(directory.resolve("file")).resolve("revoked");
+
+    assertThat(restoreBackupAfter(REVOKED).getValidTokens().tokens()).containsExactly(SOUTH);
   }
 
   private RevocationSynchronizer restoreBackupAfter(TokenTable laterTokens) {

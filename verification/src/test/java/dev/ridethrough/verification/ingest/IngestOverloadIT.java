@@ -4,6 +4,7 @@ import static dev.ridethrough.verification.ingest.CountingJob.CSV_HEADER;
 import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
 import static dev.ridethrough.verification.ingest.CountingJob.createHeaders;
 import static dev.ridethrough.verification.ingest.CountingJob.formatCsv;
+import static dev.ridethrough.verification.ingest.CountingJob.formatHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.Waits;
@@ -99,6 +100,35 @@ class IngestOverloadIT {
       socket.setSoTimeout(60_000);
       assertThat(socket.getInputStream().read()).as("end of the connection").isNegative();
       postUntilAccepted(job, body.getBytes(StandardCharsets.US_ASCII), "p");
+    }
+  }
+
+  @Test
+  void acceptsTheRetryOfARefusedAnonymousBatchAfterALaterOne() throws IOException {
+    URI url = cluster.getGateway(0).getBaseUrl();
+    String body = formatHistory(10_000, 10_001) + "\n".repeat(MAX_BODY_BYTES / 2);
+    try (CountingJob job =
+            CountingJob.submitJob(cluster.getGateway(0), "anonymous", "producer_timeout: 5m");
+        CountingJob other = CountingJob.submitJob(cluster.getGateway(0), "uploading")) {
+      job.postCsv(formatHistory(0, 1)).requireStatus(200);
+      try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+        String head =
+            "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n"
+                .formatted(other.getPath("/records"), url.getAuthority(), MAX_BODY_BYTES);
+        socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+        assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+        job.postCsv(body).requireStatus(429);
+      }
+      job.postCsv(formatHistory(20_000, 20_001)).requireStatus(200);
+
+      Waits.waitUntil(
+          "the acceptance of the retry",
+          Duration.ofSeconds(30),
+          () -> job.postCsv(body).status() != 429);
+
+      job.closeWindows(HISTORY_MILLIS + 12_000);
+      assertThat(job.listRejected()).isEmpty();
+      assertThat(job.waitForRowCount(HISTORY_MILLIS + 10_000)).isEqualTo(2);
     }
   }
 

@@ -149,6 +149,9 @@ class KafkaSinkContentIT {
                   .toCompletableFuture()
                   .join()
                   .contains(oldTopic));
+      try (var newReader = new TopicReader(servers, oldTopic)) {
+        waitForRows(newReader, "second:7");
+      }
     }
   }
 
