@@ -14,7 +14,7 @@
 
 **Fix.** The refusal renews one producer that stands for all such requests. A renewal now also gives a producer without records a hold on the open windows if its earlier one had ended.
 
-**Limit.** A refusal by the job's own limits adds no hold, since only a close frees that room. A later batch can overtake such a retry, as it can one after a failure.
+**Still open.** A refusal by the job's own limits adds no hold, since only a close frees that room. A later batch can overtake such a retry, which is a known issue. An untried idea is to renew the hold there while it delays no close; `CapacityGuard` must then not take that producer for the holder.
 
 **Cost.** Such a backfill closes no window, and does not turn live, until `producer_timeout` after the last refusal. Its status names the holder.
 

@@ -126,6 +126,23 @@ class ProducerProgressTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a hold for a request that a full job refuses could block the close that frees it",
+      withExceptions = AssertionError.class)
+  void acceptsRetryOfAnonymousBatchThatFullJobHasRefused() {
+    IngestService service = fixture.getGateway(0).getAgent().service();
+    fixture.postHistory(null, 1, 2);
+    service.setResultRefusal(JOB_ID, "at limit");
+    var _ = fixture.sendBatch(0, fixture.createBatch(null, HISTORY_MILLIS + 11_000));
+    fixture.scheduler.runFor(200);
+    service.setResultRefusal(JOB_ID, null);
+    fixture.postHistory(null, 21, 22);
+    fixture.scheduler.runFor(800);
+
+    assertThat(fixture.postHistory(null, 11)).isEmpty();
+  }
+
+  @Test
   void keepsHoldOfSuccessorAfterDelayedRequestsOfEarlierInstance() {
     fixture.postRows(new ProducerHeaders("a", null, HISTORY_MILLIS + 20_000, 2L));
     fixture.postRows(new ProducerHeaders("a", null, HISTORY_MILLIS + 40_000, 1L));
