@@ -12,7 +12,7 @@
 
 **Cost:** one more round trip to the log for such a batch.
 
-**Invalid records** had the same fault: an update can make one valid before the retry. They are now listed after the commit too. On a loaded machine, in one run each, a batch of 10 rows with an invalid one then took 20 ms instead of 17 to 19, and one of 20,000 took 42 ms instead of 28 (`RejectionCountTest.listsNoInvalidRecordOfAFailedAttemptThatAnUpdateHasMadeValid`).
+**Invalid records** had the same fault: an update can make one valid before the retry. They are now listed after the commit too. At a load average near 100, a batch of 10 rows with an invalid one then took 17 to 25 ms, against 17 to 19, and one of 20,000 took 22 and 42 ms, against 28 (`RejectionCountTest.listsNoInvalidRecordOfAFailedAttemptThatAnUpdateHasMadeValid`).
 
 **Overlapping attempts** each listed the same rejections, because the list and the ledger have no common commit. A reader now omits a record of the list that equals one of the 32,768 before it
 and has a sequence (`DuplicateRejectionIndex`, `FirstAnswerTest.listsRejectionOfConcurrentAttemptsOnce`). A gateway that is first asked for a later page reads the list up to it once.

@@ -14,6 +14,8 @@
 
 **Fix.** The refusal renews one producer that stands for all such requests. A renewal now also gives a producer without records a hold on the open windows if its earlier one had ended.
 
+In two reruns, 11 batches got 429, and all their retries counted.
+
 **Still open.** A refusal by the job's own limits adds no hold, since only a close frees that room. A later batch can overtake such a retry, which is a known issue. An untried idea is to renew the hold there while it delays no close; `CapacityGuard` must then not take that producer for the holder.
 
 **Cost.** Such a backfill closes no window, and does not turn live, until `producer_timeout` after the last refusal. Its status names the holder.
