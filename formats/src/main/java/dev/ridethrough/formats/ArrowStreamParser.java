@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.apache.arrow.flatbuf.DictionaryBatch;
 import org.apache.arrow.flatbuf.Endianness;
@@ -45,14 +46,11 @@ final class ArrowStreamParser {
     builder = new BatchBuilder(schema, 0);
   }
 
-  static RowBatch parseStream(ByteBuffer body, InputSchema schema, LongConsumer allocationHandler) {
-    return parseRows(body, schema, allocationHandler, 0, Integer.MAX_VALUE);
-  }
-
   static RowBatch parseRows(
       ByteBuffer body,
       InputSchema schema,
       LongConsumer allocationHandler,
+      IntConsumer rowCountHandler,
       long firstRow,
       int maxRowCount) {
     if (body.slice(0, Math.min(body.limit(), FILE_MAGIC.limit())).equals(FILE_MAGIC)) {
@@ -61,6 +59,7 @@ final class ArrowStreamParser {
     }
     ArrowStreamParser parser =
         new ArrowStreamParser(schema, allocationHandler, firstRow, maxRowCount);
+    parser.builder.setRowCountHandler(rowCountHandler);
     try {
       parser.readMessages(body.slice());
     } catch (IndexOutOfBoundsException

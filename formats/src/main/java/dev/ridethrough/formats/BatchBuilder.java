@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class BatchBuilder {
   private static final int MAX_ROW_COUNT = 8_000_000;
   private static final int MAX_VALUE_COUNT = 40_000_000;
+  private static final int REPORT_INTERVAL_ROW_COUNT = 8_192;
+
+  /** A longer body may have few, long records, so its columns grow as they are needed. */
+  private static final int MAX_PRESIZED_BODY_BYTES = 16 << 20;
+
   private static final int MAX_DETAILED_REJECTIONS = 10_000;
   private static final String SUMMARY_MESSAGE =
       "the record is invalid; only the first %d invalid records of a request have a detailed cause"
@@ -37,6 +43,8 @@ final class BatchBuilder {
   private final List<String> messages = new ArrayList<>();
   private int[] omittedColumns = new int[0];
   private int rowCount;
+  private IntConsumer rowCountHandler = _ -> {};
+  private int nextReportRowCount = REPORT_INTERVAL_ROW_COUNT;
   private boolean pausesAtAmbiguity;
 
   /** The last row whose keys are invalid. */
@@ -65,6 +73,16 @@ final class BatchBuilder {
               () -> new TimestampParser(source.textFormat(), equivalenceTest),
               source.formatSetting(""));
     }
+  }
+
+  static int estimateRowCount(byte[] body, InputSchema schema, int fieldBytes) {
+    return Math.min(body.length, MAX_PRESIZED_BODY_BYTES)
+        / (fieldBytes * schema.source().columns().size());
+  }
+
+  /** {@code handler} gets the row count whenever that has grown by a few thousand. It may throw. */
+  void setRowCountHandler(IntConsumer handler) {
+    rowCountHandler = handler;
   }
 
   SourcePlan getSource() {
@@ -129,6 +147,10 @@ final class BatchBuilder {
           "the request has more than %d records; split it".formatted(maxRowCount));
     }
     rowCount += (int) addedCount;
+    if (rowCount >= nextReportRowCount) {
+      nextReportRowCount = rowCount + REPORT_INTERVAL_ROW_COUNT;
+      rowCountHandler.accept(rowCount);
+    }
     for (int column : omittedColumns) {
       while (vectors[column].getRowCount() < rowCount) {
         vectors[column].appendNull();

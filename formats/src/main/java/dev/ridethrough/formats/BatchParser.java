@@ -3,6 +3,7 @@ package dev.ridethrough.formats;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import tools.jackson.core.JacksonException;
 
@@ -38,34 +39,49 @@ public final class BatchParser {
     InputFormat format =
         InputFormat.findFormat(contentType)
             .orElseThrow(() -> new MalformedBatchException("unsupported type " + contentType));
-    return parseBatch(format, ByteBuffer.wrap(body), InputSchema.fromPlan(plan), allocationHandler);
+    return parseBatch(
+        format, ByteBuffer.wrap(body), InputSchema.fromPlan(plan), allocationHandler, _ -> {});
   }
 
   public static RowBatch parseBatch(InputFormat format, byte[] body, InputSchema schema) {
-    return parseBatch(format, ByteBuffer.wrap(body), schema, _ -> {});
+    return parseBatch(format, ByteBuffer.wrap(body), schema, _ -> {}, _ -> {});
   }
 
-  /** {@code body} has position 0. Only an Arrow body may be direct, or shorter than its array. */
+  /**
+   * {@code body} has position 0. Only an Arrow body may be direct, or shorter than its array.
+   * {@code rowCountHandler} gets the row count whenever that has grown by a few thousand, and may
+   * throw.
+   */
   public static RowBatch parseBatch(
-      InputFormat format, ByteBuffer body, InputSchema schema, LongConsumer allocationHandler) {
+      InputFormat format,
+      ByteBuffer body,
+      InputSchema schema,
+      LongConsumer allocationHandler,
+      IntConsumer rowCountHandler) {
     return format == InputFormat.ARROW
-        ? ArrowStreamParser.parseStream(body, schema, allocationHandler)
-        : parseText(format, body.array(), schema).batch();
+        ? ArrowStreamParser.parseRows(
+            body, schema, allocationHandler, rowCountHandler, 0, Integer.MAX_VALUE)
+        : parseText(format, body.array(), schema, rowCountHandler).batch();
   }
 
   /** Parses at most {@code maxRowCount} rows of an Arrow stream, from index {@code firstRow}. */
   public static RowBatch parseArrowRows(
       byte[] body, InputSchema schema, long firstRow, int maxRowCount) {
     return ArrowStreamParser.parseRows(
-        ByteBuffer.wrap(body), schema, _ -> {}, firstRow, maxRowCount);
+        ByteBuffer.wrap(body), schema, _ -> {}, _ -> {}, firstRow, maxRowCount);
   }
 
   /** Parses a text format, and also returns where each record is in {@code body}. */
   public static ParsedText parseText(InputFormat format, byte[] body, InputSchema schema) {
+    return parseText(format, body, schema, _ -> {});
+  }
+
+  private static ParsedText parseText(
+      InputFormat format, byte[] body, InputSchema schema, IntConsumer rowCountHandler) {
     return switch (format) {
-      case CSV -> new CsvParser(body, schema).parseRecords();
-      case NDJSON -> new JsonBatchParser(body, schema).parseLines();
-      case JSON -> new JsonBatchParser(body, schema).parseArray();
+      case CSV -> new CsvParser(body, schema, rowCountHandler).parseRecords();
+      case NDJSON -> new JsonBatchParser(body, schema, rowCountHandler).parseLines();
+      case JSON -> new JsonBatchParser(body, schema, rowCountHandler).parseArray();
       case ARROW -> throw new IllegalArgumentException("format=ARROW is not text");
     };
   }

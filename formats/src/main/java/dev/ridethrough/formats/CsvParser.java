@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +40,12 @@ final class CsvParser {
   /** The first error of the current record. */
   private @Nullable String error;
 
-  CsvParser(byte[] body, InputSchema schema) {
+  CsvParser(byte[] body, InputSchema schema, IntConsumer rowCountHandler) {
     this.body = body;
     source = schema.source();
-    int expectedRowCount = body.length / (ESTIMATED_FIELD_BYTES * source.columns().size());
+    int expectedRowCount = BatchBuilder.estimateRowCount(body, schema, ESTIMATED_FIELD_BYTES);
     builder = new BatchBuilder(schema, expectedRowCount);
+    builder.setRowCountHandler(rowCountHandler);
     recordStarts = new IntArrayList(expectedRowCount);
     recordEnds = new IntArrayList(expectedRowCount);
     fieldSeparator = (byte) source.textFormat().separator();

@@ -1,6 +1,7 @@
 package dev.ridethrough.formats;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntConsumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.json.JsonMapper;
@@ -15,10 +16,11 @@ final class JsonBatchParser {
   private final IntArrayList recordStarts;
   private final IntArrayList recordEnds;
 
-  JsonBatchParser(byte[] body, InputSchema schema) {
+  JsonBatchParser(byte[] body, InputSchema schema, IntConsumer rowCountHandler) {
     this.body = body;
-    int expectedRowCount = body.length / (ESTIMATED_FIELD_BYTES * schema.source().columns().size());
+    int expectedRowCount = BatchBuilder.estimateRowCount(body, schema, ESTIMATED_FIELD_BYTES);
     builder = new BatchBuilder(schema, expectedRowCount);
+    builder.setRowCountHandler(rowCountHandler);
     recordStarts = new IntArrayList(expectedRowCount);
     recordEnds = new IntArrayList(expectedRowCount);
   }

@@ -127,7 +127,7 @@ class ArrowStreamParserTest {
     ByteBuffer buffer = ByteBuffer.allocateDirect(2 * body.length).put(body).put(body);
     RowBatch rows =
         BatchParser.parseBatch(
-            InputFormat.ARROW, buffer.clear().limit(body.length), SCHEMA, _ -> {});
+            InputFormat.ARROW, buffer.clear().limit(body.length), SCHEMA, _ -> {}, _ -> {});
     rows.copyViews();
     buffer.put(new byte[body.length]);
     return rows;

@@ -75,6 +75,13 @@ public final class RowBatch {
     return columns.get(index);
   }
 
+  public long sumTextBytes() {
+    return columns.stream()
+        .filter(ColumnVector::isText)
+        .mapToLong(column -> column.getTextOffset(rowCount))
+        .sum();
+  }
+
   public long getEventTimeMillis(int row) {
     return eventTimes.getLong(row);
   }
@@ -189,6 +196,11 @@ public final class RowBatch {
 
   public boolean isRejected(int row) {
     return messages.length > 0 && rejectedRows.get(row);
+  }
+
+  /** {@code row} must be rejected. */
+  public String getRejectionMessage(int row) {
+    return messages[row];
   }
 
   public int getRejectedCount() {

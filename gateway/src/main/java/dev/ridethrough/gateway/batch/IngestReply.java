@@ -2,7 +2,6 @@ package dev.ridethrough.gateway.batch;
 
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
-import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -37,8 +36,8 @@ public record IngestReply(int acceptedCount, List<Rejection> rejections, boolean
     String lateMessage =
         admission.plan().source().allowsLateness() ? BEYOND_LATENESS_MESSAGE : LATE_MESSAGE;
     List<Rejection> rejections =
-        admission.extent().isWithin(range)
-            ? rows.listRejections()
+        admission.extent().isWithin(range) && rows.getRejectedCount() == 0
+            ? List.of()
             : listRejections(
                 rows, range, admission.isUnconfirmed() ? UNCONFIRMED_MESSAGE : lateMessage);
     return new IngestReply(
@@ -47,12 +46,12 @@ public record IngestReply(int acceptedCount, List<Rejection> rejections, boolean
 
   private static List<Rejection> listRejections(
       RowBatch rows, AcceptedRange range, String lateMessage) {
-    Iterator<Rejection> invalidRows = rows.listRejections().iterator();
     RejectionRuns rejections = new RejectionRuns();
     for (int row = 0; row < rows.getRowCount(); ) {
       int fromRow = row++;
       if (rows.isRejected(fromRow)) {
-        rejections.addRejection(invalidRows.next());
+        rejections.addRows(
+            fromRow, row, Rejection.Reason.INVALID, rows.getRejectionMessage(fromRow));
         continue;
       }
       int side = compareTime(rows.getEventTimeMillis(fromRow), range);

@@ -131,10 +131,7 @@ final class BatchAttempt {
   private void releaseInput(PreparedBatch batch) {
     parsed = null;
     body.close();
-    rowMemory.shrinkReservation(
-        batch.sumRecordBytes()
-            + (long) BodyParser.ROW_BYTES
-                * (batch.blocks().size() + batch.reply().rejections().size()));
+    rowMemory.shrinkReservation(BatchMemoryEstimator.estimateEncodedBytes(batch));
   }
 
   private ParsedBody getParsed() {

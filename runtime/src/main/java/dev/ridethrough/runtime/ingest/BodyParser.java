@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,12 +24,6 @@ final class BodyParser {
 
   /** A column and its old array, while it grows. */
   private static final int GROWTH_FACTOR = 2;
-
-  /** A parsed value and its packed copy. */
-  private static final int VALUE_BYTES = 12;
-
-  /** A row's sort indexes, or its rejection. */
-  static final int ROW_BYTES = 40;
 
   private static final Pattern SOURCE_COLUMNS = Pattern.compile("; ?source-columns=(\\d{1,9})");
   private static final InputSchemaCache SCHEMAS = new InputSchemaCache();
@@ -45,7 +40,7 @@ final class BodyParser {
 
   /** Reserves for the most rows that the body can hold, then for those that it does hold. */
   RowBatch parseRows(JobPlan plan) {
-    long rowBytes = (long) VALUE_BYTES * plan.countBatchColumns() + ROW_BYTES;
+    long rowBytes = BatchMemoryEstimator.computeRowBytes(plan);
     // The caller has refused any other type, unless the body is empty.
     InputFormat format = InputFormat.findFormat(contentType).orElse(InputFormat.NDJSON);
     long maxRowCount = BatchParser.countMaxRows(format, body);
@@ -57,16 +52,12 @@ final class BodyParser {
       rows =
           body.limit() == 0
               ? RowBatch.fromRows(plan, List.of())
-              : AddedColumnReader.readRows(
-                  plan,
-                  each ->
-                      BatchParser.parseBatch(
-                          format, body, SCHEMAS.getSchema(each), expansion::reserveText));
+              : AddedColumnReader.readRows(plan, createParser(format, rowBytes, expansion));
     } catch (MalformedBatchException e) {
       throw new ProblemException(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
-    long derivedBytes = (long) VALUE_BYTES * plan.derivedColumns().size() * rows.getRowCount();
-    expansion.reserveColumns(rows.getRowCount() * rowBytes - derivedBytes, derivedBytes);
+    expansion.reserveParsedRows(
+        rows, BatchMemoryEstimator.estimateBytes(plan, rows, memory.getMaxBytes()));
     if (!plan.derivedColumns().isEmpty()) {
       ExpressionExecutor.runComputation(
           rows.getRowCount(),
@@ -75,6 +66,23 @@ final class BodyParser {
     new BlockEncoder(plan).rejectOversizedRows(rows);
     checkSourceColumns(plan, rows);
     return rows;
+  }
+
+  /** The rows of earlier calls count twice, because the reader compares and combines them. */
+  private Function<JobPlan, RowBatch> createParser(
+      InputFormat format, long rowBytes, ExpansionMemory expansion) {
+    long[] earlierBytes = {0};
+    return plan -> {
+      RowBatch rows =
+          BatchParser.parseBatch(
+              format,
+              body,
+              SCHEMAS.getSchema(plan),
+              expansion::reserveText,
+              rowCount -> expansion.reserveRows(earlierBytes[0] + rowCount * rowBytes));
+      earlierBytes[0] += 2 * (rows.getRowCount() * rowBytes + rows.sumTextBytes());
+      return rows;
+    };
   }
 
   private void checkSourceColumns(JobPlan plan, RowBatch rows) {

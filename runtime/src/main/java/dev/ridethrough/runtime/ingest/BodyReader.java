@@ -65,6 +65,6 @@ final class BodyReader {
           HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
           "the body exceeds %d bytes; split the batch".formatted(MAX_BODY_BYTES));
     }
-    reservation.resizeReservation(capacity + REQUEST_OVERHEAD_BYTES, Duration.ZERO);
+    reservation.requireBytes(capacity + REQUEST_OVERHEAD_BYTES, 0, Duration.ZERO);
   }
 }

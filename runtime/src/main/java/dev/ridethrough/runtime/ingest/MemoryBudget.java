@@ -5,11 +5,22 @@ import dev.ridethrough.runtime.http.ProblemException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
-/** One owner of the memory pool that requests share. A request that does not fit gets 429. */
+/**
+ * One owner of the memory pool that requests share. A request that does not fit gets 429, or 413 if
+ * it would not fit in an idle gateway either.
+ */
 final class MemoryBudget {
-  /** The largest request proceeds alone, and leaves the remainder of the limit to small ones. */
+  /**
+   * A request that needs more of the owner's limit is <em>large</em>. One at a time proceeds, as an
+   * owner of its own, so that small ones keep their share of the remaining memory.
+   */
   private static final double MAX_REQUEST_SHARE = 0.75;
+
+  /** The share of the pool that the caches always leave. Beyond it, a 429 might never end. */
+  private static final double MAX_LARGE_REQUEST_POOL_SHARE = 0.75;
 
   /** Other owners release memory without notifying this budget. */
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
@@ -17,6 +28,7 @@ final class MemoryBudget {
   private final MemoryPool pool;
   private final String owner;
   private final double poolShare;
+  private final AtomicBoolean hasLargeRequest = new AtomicBoolean();
 
   /** {@code owner} also names the use of the memory in the message of a refusal. */
   MemoryBudget(MemoryPool pool, String owner, double poolShare) {
@@ -42,29 +54,44 @@ final class MemoryBudget {
 
   /** One request's share. Not thread-safe. */
   final class Reservation implements AutoCloseable {
-    private final MemoryPool.Reservation memory = pool.createReservation(owner, poolShare);
+    private MemoryPool.Reservation memory = pool.createReservation(owner, poolShare);
+    private boolean isLarge;
 
-    /** Grows the reservation, waiting at most {@code timeout} for memory. */
+    /**
+     * Grows the reservation for an estimate from above, waiting at most {@code timeout}. It may
+     * reserve less, so {@link #requireBytes} must follow once the need is known.
+     */
     void resizeReservation(long byteCount, Duration timeout) {
-      if (!tryResize(byteCount) && !waitForMemory(byteCount, timeout)) {
-        throw new ProblemException(
-            HttpResponseStatus.TOO_MANY_REQUESTS,
-            "the gateway is overloaded: it has no room for %d more bytes of %s"
-                .formatted(byteCount, owner));
-      }
+      awaitMemory(() -> tryGrow(Math.min(byteCount, computeMaxRequestBytes())), byteCount, timeout);
     }
 
-    /** Grows the reservation for a certain need. One beyond the whole pool gets 413. */
-    void requireBytes(long byteCount, Duration timeout) {
-      if (byteCount > pool.getCapacityBytes()) {
+    /**
+     * Grows the reservation for a certain need, waiting at most {@code timeout}.
+     *
+     * @param otherBytes what the request holds in other budgets
+     */
+    void requireBytes(long byteCount, long otherBytes, Duration timeout) {
+      long maxBytes = getMaxBytes();
+      if (byteCount + otherBytes > maxBytes) {
         throw new ProblemException(
             HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
-            "the request's decoded strings and computed expressions need more than the gateway's %d bytes of memory; split it, or give the gateway a larger heap"
-                .formatted(pool.getCapacityBytes()));
+            ("the request needs at least %d bytes of memory for its body, records, windows and"
+                    + " computed expressions, and the gateway has %d for one request; split it, or"
+                    + " give the gateway a larger heap")
+                .formatted(byteCount + otherBytes, maxBytes));
       }
-      if (byteCount > memory.getSizeBytes()) {
-        resizeReservation(byteCount, timeout);
-      }
+      awaitMemory(
+          () ->
+              isLarge || byteCount <= Math.max(memory.getSizeBytes(), computeMaxRequestBytes())
+                  ? tryGrow(byteCount)
+                  : tryBecomeLarge(byteCount),
+          byteCount,
+          timeout);
+    }
+
+    /** Returns the most that a request may hold in all budgets. It depends only on the heap. */
+    long getMaxBytes() {
+      return (long) (pool.getCapacityBytes() * MAX_LARGE_REQUEST_POOL_SHARE);
     }
 
     /** Releases whatever exceeds {@code byteCount}. */
@@ -77,17 +104,53 @@ final class MemoryBudget {
 
     @Override
     public void close() {
+      if (isLarge) {
+        memory.close();
+        memory = pool.createReservation(owner, poolShare);
+        isLarge = false;
+        hasLargeRequest.set(false);
+        notifyWaiters();
+      }
       shrinkReservation(0);
     }
 
-    private boolean tryResize(long byteCount) {
-      return memory.tryResize(Math.min(byteCount, computeMaxRequestBytes()));
+    private boolean tryGrow(long byteCount) {
+      return byteCount <= memory.getSizeBytes() || memory.tryResize(byteCount);
     }
 
-    private boolean waitForMemory(long byteCount, Duration timeout) {
+    private boolean tryBecomeLarge(long byteCount) {
+      if (!hasLargeRequest.compareAndSet(false, true)) {
+        return false;
+      }
+      MemoryPool.Reservation largeMemory = pool.createReservation(owner + " of a large request", 1);
+      isLarge = largeMemory.tryResize(byteCount - memory.getSizeBytes());
+      if (isLarge) {
+        largeMemory.forceResize(byteCount);
+        memory.close();
+        memory = largeMemory;
+      }
+      hasLargeRequest.set(isLarge);
+      return isLarge;
+    }
+
+    private void awaitMemory(BooleanSupplier attempt, long byteCount, Duration timeout) {
+      if (!attempt.getAsBoolean() && !waitForMemory(attempt, timeout)) {
+        throw new ProblemException(
+            HttpResponseStatus.TOO_MANY_REQUESTS,
+            "the gateway is overloaded: it has no room for %d more bytes of %s%s"
+                .formatted(
+                    byteCount,
+                    owner,
+                    byteCount > computeMaxRequestBytes()
+                        ? "; if this lasts, split the request, or give the gateway a larger heap"
+                        : ""));
+      }
+    }
+
+    private boolean waitForMemory(BooleanSupplier attempt, Duration timeout) {
       long deadlineNanos = System.nanoTime() + timeout.toNanos();
       synchronized (MemoryBudget.this) {
-        while (!tryResize(byteCount)) {
+        while (!attempt.getAsBoolean()) {
           long remainingNanos = deadlineNanos - System.nanoTime();
           if (remainingNanos <= 0) {
             return false;

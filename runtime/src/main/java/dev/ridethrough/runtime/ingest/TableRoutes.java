@@ -254,8 +254,12 @@ final class TableRoutes {
     try {
       RowBatch rows =
           BatchParser.parseBatch(
-              format.get(), ByteBuffer.wrap(body), schema, expansion::reserveText);
-      expansion.reserveColumns(rows.getRowCount() * rowBytes, 0);
+              format.get(),
+              ByteBuffer.wrap(body),
+              schema,
+              expansion::reserveText,
+              rowCount -> expansion.reserveRows(rowCount * rowBytes));
+      expansion.reserveParsedRows(rows, rows.getRowCount() * rowBytes);
       return rows;
     } catch (MalformedBatchException cause) {
       throw new ProblemException(

@@ -48,8 +48,13 @@ class BodyReaderTest {
                 BodyReader.readBody(
                     () -> new ByteArrayInputStream(body),
                     OptionalLong.empty(),
-                    budget.createReservation()))
+                    new MemoryBudget(new MemoryPool(1 << 30), "bodies", 1).createReservation()))
         .hasMessageContaining("exceeds 67108864 bytes");
+  }
+
+  @Test
+  void refusesABodyThatThePoolCannotHold() {
+    assertThat(findRefusalCode(1 << 20)).isEqualTo(413);
   }
 
   private int findRefusalCode(long contentLength) {
