@@ -711,7 +711,7 @@ components:
             type: object
             required: [code, cause, remedy]
             properties:
-              code: {type: string, enum: [missing_input, suspect_windows, plan_conflict, oversized_window, log_full, log_slow, brokers_down, source_error, source_paused, sink_error, table_loading, table_error]}
+              code: {type: string, enum: [missing_input, suspect_windows, plan_conflict, oversized_window, log_full, result_index_full, log_slow, brokers_down, source_error, source_paused, sink_error, table_loading, table_error]}
               cause: {type: string}
               remedy: {type: string}
         suspension_reason: {type: [string, "null"], description: "The worker with its memory or exception, the free disk space, or a window that is too large to build; and the remedy."}

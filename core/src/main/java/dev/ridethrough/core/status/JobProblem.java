@@ -19,6 +19,8 @@ public record JobProblem(Code code, String cause, String remedy) {
     OVERSIZED_WINDOW,
     /** The log accepts no input, and none of its input can be released. */
     LOG_FULL,
+    /** Closed windows get no results until earlier ones expire from the gateways' memory. */
+    RESULT_INDEX_FULL,
     /** The brokers store a live job's input more slowly than it arrives. */
     LOG_SLOW,
     /** More brokers of a partition are down than the fault tolerance, so no recovery can end. */

@@ -32,6 +32,7 @@ import dev.ridethrough.gateway.ledger.ClosedInput;
 import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.rejection.RejectedPage;
+import dev.ridethrough.gateway.sealing.SealLimit;
 import dev.ridethrough.gateway.table.TableIngest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -81,6 +82,7 @@ public final class IngestService implements Agent {
   private long catchUpDeadlineMillis = Long.MAX_VALUE;
   private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private boolean ready;
+  private Function<UUID, SealLimit> sealLimitFactory = _ -> SealLimit.NONE;
   private BooleanSupplier isWarm = () -> true;
 
   public IngestService(
@@ -95,6 +97,11 @@ public final class IngestService implements Agent {
     this.controlClient = controlClient;
     ledgerMemory = new LedgerMemory(environment);
     recoveryReserve = new RecoveryReserve(environment.clock());
+  }
+
+  /** Must precede the first duty cycle. */
+  public void setSealLimitFactory(Function<UUID, SealLimit> factory) {
+    sealLimitFactory = factory;
   }
 
   @Override
@@ -436,6 +443,7 @@ public final class IngestService implements Agent {
     poller.wakeJob(job.getId());
     JobIngest ingest = new JobIngest(environment, controlClient, peers, job, recoveryReserve);
     ingest.getPipeline().getCapacity().setIndexLimit(indexLimitFactory.apply(job));
+    ingest.getCloses().getSealer().setLimit(sealLimitFactory.apply(job.getId()));
     return ingest;
   }
 

@@ -246,6 +246,10 @@ final class JobIngest implements LedgerReader.Listener {
     return leases;
   }
 
+  CloseCoordinator getCloses() {
+    return closes;
+  }
+
   BatchPipeline getPipeline() {
     return pipeline;
   }
@@ -271,6 +275,9 @@ final class JobIngest implements LedgerReader.Listener {
   private @Nullable JobProblem findLogProblem(long clockMillis) {
     if (planGuard.findProblem() instanceof JobProblem conflict) {
       return conflict;
+    }
+    if (closes.getSealer().findProblem() instanceof JobProblem fullIndex) {
+      return fullIndex;
     }
     JobProblem fullLog = pipeline.getCapacity().findProblem(ledger.getState(), clockMillis);
     if (fullLog != null) {

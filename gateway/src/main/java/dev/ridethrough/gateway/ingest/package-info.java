@@ -3,8 +3,8 @@
  *
  * <ul>
  *   <li>Request body: 64 MiB; 413.
- *   <li>One request with its computed expressions and decoded Arrow strings: the gateway's memory;
- *       413.
+ *   <li>One request with its rows, blocks, computed expressions and decoded Arrow strings: 75% of
+ *       the gateway's memory pool; 413.
  *   <li>Upload rate: 64 KiB in 10 s; The connection is closed.
  *   <li>Memory for bodies, and for parsed records: a share of the gateway's memory; 429; the first
  *       before the body is read.

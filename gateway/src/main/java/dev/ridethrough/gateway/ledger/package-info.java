@@ -55,7 +55,8 @@
  *   <li>The gateway whose entry closed the window sends its digest to the merge tree's root, and
  *       appends a <em>manifest</em> of the committed blocks to every log partition, and workers
  *       count exactly those. If it is silent for 150 ms, or has not finished in about 350 ms (1 s
- *       in a backfill), another gateway seals.
+ *       in a backfill), another gateway seals. A close with more windows than the result index has
+ *       room for is sealed in steps ({@code SealPacer}).
  * </ol>
  *
  * <p>So every acknowledged row is in its pane's manifest, and input may arrive in any order and any

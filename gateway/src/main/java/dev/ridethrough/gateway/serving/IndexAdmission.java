@@ -4,9 +4,13 @@ import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
 import java.util.Collection;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Divides a gateway's memory among the result indexes of its jobs, by refusing their input. */
+/**
+ * Divides a gateway's memory among the result indexes of its jobs, by refusing their input and by
+ * limiting their {@link SealPacer}s.
+ */
 final class IndexAdmission {
   /** Below it, a short peak of other owners in the memory pool does not pause a live job. */
   private static final double MIN_LIVE_INDEX_POOL_SHARE = 0.5;
@@ -27,9 +31,27 @@ final class IndexAdmission {
   private static final double MIN_HOLDER_INDEX_SHARE = 0.25;
 
   /**
-   * Divided among the jobs whose watermark delay spans windows, it may always hold those windows.
+   * A job may always hold the windows within its watermark delay. If they exceed its limit, it gets
+   * only its part of this share.
    */
   private static final double MAX_DELAY_POOL_SHARE = 0.1;
+
+  // The shares of what other indexes leave, up to which exact results are produced. Each exceeds
+  // the limit at which input is refused, so that accepted input rarely waits.
+  private static final double MAX_LIVE_SEALED_SHARE = 0.6;
+  private static final double MAX_BACKFILL_SEALED_SHARE = 0.5;
+
+  /** With its inexact versions, an index grows to at most this share of what others leave. */
+  private static final double MAX_INDEX_SHARE = 0.9;
+
+  /** Exact results may always take this share, because inexact versions cannot expire. */
+  private static final double MIN_SEALED_SHARE = 0.05;
+
+  /** From this share of what other indexes leave, an index gets no {@code unavailable} version. */
+  private static final double MAX_OVERDUE_SHARE = 0.8;
+
+  /** Pending windows up to this share of the pool are no backlog. */
+  private static final double MIN_BACKLOG_POOL_SHARE = 0.02;
 
   private final MemoryPool pool;
   private final Collection<JobResults> jobs;
@@ -59,7 +81,7 @@ final class IndexAdmission {
             "the job's retained and pending result windows fill the gateway's heap; it continues as"
                 + " they expire, so shorten results.retention, repair a failing sink, or raise the"
                 + " heap",
-            forecast.closedBytes() <= Math.max(minBytes, limitBytes * computeHolderShare())
+            forecast.closedBytes() <= Math.max(minBytes, computeHolderLimitBytes(job, isLive))
                 && (backlogRefusal == null || backlogRefusal.exemptsHolder()));
   }
 
@@ -78,11 +100,8 @@ final class IndexAdmission {
     }
     boolean hasClosedBacklog = forecast.closedBytes() - job.getIndexBytes() > minPendingBytes;
     long otherPendingBytes =
-        jobs.stream()
-                .filter(each -> hasClosedBacklog || each.isLive())
-                .mapToLong(JobResults::getPendingBytes)
-                .sum()
-            - job.getPendingBytes();
+        sumOtherPendingBytes(
+            job, each -> hasClosedBacklog || each.isLive() ? each.getPendingBytes() : 0);
     return forecast.totalBytes()
             <= Math.min(
                 computeLiveLimitBytes(job, otherPendingBytes),
@@ -100,27 +119,89 @@ final class IndexAdmission {
     long delayedJobCount = jobs.stream().filter(each -> each.computeDelayBytes() > 0).count();
     double maxDelayBytes =
         pool.getCapacityBytes() * MAX_DELAY_POOL_SHARE / Math.max(1, delayedJobCount);
-    return job.computeOverlapBytes() + Math.min((double) job.computeDelayBytes(), maxDelayBytes);
+    long delayBytes = job.computeDelayBytes();
+    return job.computeOverlapBytes()
+        + (delayBytes <= job.getIndexLimitBytes(0)
+            ? delayBytes
+            : Math.min((double) delayBytes, maxDelayBytes));
   }
 
-  private double computeHolderShare() {
-    long forecastBytes =
-        jobs.stream().mapToLong(job -> job.getIndexBytes() + job.getPendingBytes()).sum();
-    return forecastBytes <= pool.getCapacityBytes() * MAX_FORECAST_POOL_SHARE
-        ? 1
-        : MIN_HOLDER_INDEX_SHARE;
+  /**
+   * The open windows of other jobs may be far fewer than their forecast, so a backfill omits them.
+   */
+  private double computeHolderLimitBytes(JobResults job, boolean isLive) {
+    long otherPendingBytes =
+        sumOtherPendingBytes(
+            job, isLive ? JobResults::getPendingBytes : JobResults::getClosedPendingBytes);
+    long limitBytes =
+        isLive ? computeLiveLimitBytes(job, 0) : computeBackfillLimitBytes(job, otherPendingBytes);
+    return totalIndexBytes + job.getPendingBytes() + otherPendingBytes
+            <= pool.getCapacityBytes() * MAX_FORECAST_POOL_SHARE
+        ? limitBytes
+        : limitBytes * MIN_HOLDER_INDEX_SHARE;
   }
 
   /** A forecast may be too high, so those of other jobs do not lower a live job's limit. */
   long computeIndexLimitBytes(JobResults job, boolean isLive) {
-    if (!isLive) {
-      long pendingBytes = jobs.stream().mapToLong(JobResults::getPendingBytes).sum();
-      long otherPendingBytes = pendingBytes - job.getPendingBytes();
-      return Math.min(
-          job.getIndexLimitBytes(otherPendingBytes),
-          computeBacklogLimitBytes(job, otherPendingBytes));
+    return isLive
+        ? computeLiveLimitBytes(job, 0)
+        : computeBackfillLimitBytes(job, sumOtherPendingBytes(job, JobResults::getPendingBytes));
+  }
+
+  /** Returns whether {@code pendingBytes} of windows are more than a close normally adds. */
+  boolean isBacklog(long pendingBytes) {
+    return pendingBytes > pool.getCapacityBytes() * MIN_BACKLOG_POOL_SHARE;
+  }
+
+  boolean hasRoomForOverdueWindows(JobResults job) {
+    return job.getIndexBytes() <= computeRemainingBytes(job) * MAX_OVERDUE_SHARE;
+  }
+
+  /**
+   * Returns the index size of the sealed windows that may await their results. It is a part of the
+   * room, because other gateways may be sealing other jobs' backlogs.
+   */
+  long computeSealRoomBytes(JobResults job) {
+    long remainingBytes = computeRemainingBytes(job);
+    long inexactBytes = job.getInexactBytes();
+    double exactLimitBytes =
+        Math.clamp(
+            remainingBytes * MAX_INDEX_SHARE - inexactBytes,
+            remainingBytes * MIN_SEALED_SHARE,
+            remainingBytes * getSealedShare(job));
+    long otherBacklogCount =
+        jobs.stream()
+            .filter(each -> !each.equals(job) && isBacklog(each.getClosedPendingBytes()))
+            .count();
+    return (long) (exactLimitBytes - (job.getIndexBytes() - inexactBytes))
+        / (otherBacklogCount + 2);
+  }
+
+  private static double getSealedShare(JobResults job) {
+    return job.isLive() ? MAX_LIVE_SEALED_SHARE : MAX_BACKFILL_SEALED_SHARE;
+  }
+
+  private long computeRemainingBytes(JobResults job) {
+    return Math.max(0, pool.getCapacityBytes() - sumOtherIndexBytes(job));
+  }
+
+  /** Counts no job beyond the size at which its sealing pauses. */
+  private long sumOtherPendingBytes(JobResults job, ToLongFunction<JobResults> pendingBytes) {
+    long totalBytes = 0;
+    for (JobResults other : jobs) {
+      if (!other.equals(job)) {
+        long maxBytes = (long) (pool.getCapacityBytes() * getSealedShare(other));
+        totalBytes +=
+            Math.clamp(maxBytes - other.getIndexBytes(), 0, pendingBytes.applyAsLong(other));
+      }
     }
-    return computeLiveLimitBytes(job, 0);
+    return totalBytes;
+  }
+
+  private long computeBackfillLimitBytes(JobResults job, long otherPendingBytes) {
+    return Math.min(
+        job.getIndexLimitBytes(otherPendingBytes),
+        computeBacklogLimitBytes(job, otherPendingBytes));
   }
 
   private long computeBacklogLimitBytes(JobResults job, long otherPendingBytes) {

@@ -41,7 +41,7 @@ final class JobResults {
   private static final long STREAM_BARRIER_INTERVAL_MILLIS = 1_000;
 
   /** A version, its offsets and its entries in two trees. */
-  private static final long WINDOW_INDEX_BYTES = 256;
+  static final long WINDOW_INDEX_BYTES = 256;
 
   private static final double INDEX_POOL_SHARE = 0.4;
 
@@ -70,6 +70,7 @@ final class JobResults {
   private JobPlan plan;
   private long polledNextOffset;
   private long forecastBytes;
+  private long closedForecastBytes;
   private boolean isLive;
   private long streamedFromMillis;
   private long streamedUntilMillis = Long.MIN_VALUE;
@@ -150,6 +151,11 @@ final class JobResults {
     return Math.max(0, forecastBytes - getIndexBytes());
   }
 
+  /** Returns the part of {@link #getPendingBytes} that needs no further input. */
+  long getClosedPendingBytes() {
+    return Math.max(0, closedForecastBytes - getIndexBytes());
+  }
+
   /** Returns the index size of the windows that share a slice, less one for each query. */
   long computeOverlapBytes() {
     return WINDOW_INDEX_BYTES
@@ -178,22 +184,19 @@ final class JobResults {
   /** Estimates the index's size once {@code input} has its results, from above. */
   IndexForecast forecastIndex(boolean isLive, UnreleasedInput input) {
     this.isLive = isLive;
+    UnfinishedWindows unfinished = new UnfinishedWindows(this, input);
     long totalCount = 0;
     long closedCount = 0;
     for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
-      WindowSpec window = plan.queries().get(queryIndex).window();
       QueryIndex query = getQuery(queryIndex);
-      TimeRanges ends = findUnfinishedEnds(queryIndex, input);
-      TimeRanges closedEnds = ends.intersectRanges(TimeRanges.of(0, input.closingMillis() + 1));
-      // The panes of a sparse batch are only known by their span.
-      long maxCount = input.blockCount() * window.getSliceCount();
-      long unfinishedCount = Math.min(maxCount, WindowEnds.countWindows(window, ends));
+      long unfinishedCount = unfinished.countWindows(queryIndex);
       long exactCount = query.getWindowCount() - query.getInexactWindowCount();
       totalCount += exactCount + Math.max(query.getInexactWindowCount(), unfinishedCount);
-      closedCount += exactCount + Math.min(maxCount, WindowEnds.countWindows(window, closedEnds));
+      closedCount += exactCount + unfinished.countWindows(queryIndex, 0, input.closingMillis());
     }
     forecastBytes = totalCount * WINDOW_INDEX_BYTES;
-    return new IndexForecast(forecastBytes, closedCount * WINDOW_INDEX_BYTES);
+    closedForecastBytes = closedCount * WINDOW_INDEX_BYTES;
+    return new IndexForecast(forecastBytes, closedForecastBytes);
   }
 
   boolean hasPendingWindows(int queryIndex, UnreleasedInput input, TimeRanges endTimes) {
@@ -202,7 +205,7 @@ final class JobResults {
       WindowSpec window = plan.queries().get(index).window();
       QueryIndex query = getQuery(index);
       TimeRanges ends =
-          findUnfinishedEnds(index, input)
+          UnfinishedWindows.findEnds(this, index, input)
               .intersectRanges(WindowEnds.findContainedEnds(window, closedTimes));
       if (WindowEnds.countWindows(window, ends)
           > WindowEnds.selectWindows(query.selectWindows(0, Long.MAX_VALUE), ends).size()) {
@@ -210,12 +213,6 @@ final class JobResults {
       }
     }
     return false;
-  }
-
-  private TimeRanges findUnfinishedEnds(int queryIndex, UnreleasedInput input) {
-    return WindowEnds.findOverlappingEnds(plan.queries().get(queryIndex).window(), input.panes())
-        .subtractRanges(getQuery(queryIndex).getFinishedEnds())
-        .intersectRanges(plan.getActiveEnds(queryIndex));
   }
 
   JobPlan getPlan() {

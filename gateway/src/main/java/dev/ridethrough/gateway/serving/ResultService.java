@@ -11,6 +11,7 @@ import dev.ridethrough.core.result.codec.ResultRecord;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
+import dev.ridethrough.gateway.sealing.SealLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,7 @@ public final class ResultService implements Agent {
   private final SortedMap<UUID, JobResults> jobs = new TreeMap<>();
   private final IndexAdmission admission;
   private final SortedMap<UUID, UnavailablePublisher> publishers = new TreeMap<>();
+  private final SortedMap<UUID, SealPacer> pacers = new TreeMap<>();
   private final SortedMap<UUID, FinalizationPublisher> finalizers = new TreeMap<>();
 
   public ResultService(NodeEnvironment environment) {
@@ -86,6 +88,8 @@ public final class ResultService implements Agent {
     jobs.put(jobId, job);
     poller.wakeJob(jobId);
     publishers.put(jobId, new UnavailablePublisher(environment.clock(), job));
+    pacers.put(
+        jobId, new SealPacer(environment.clock(), job, admission, () -> poller.wakeJob(jobId)));
     finalizers.put(jobId, new FinalizationPublisher(environment.clock(), job));
   }
 
@@ -97,6 +101,7 @@ public final class ResultService implements Agent {
   /** Fails the job's pending reads, and ends its streams. */
   public void closeJob(UUID jobId) {
     publishers.remove(jobId);
+    pacers.remove(jobId);
     finalizers.remove(jobId);
     JobResults job = jobs.remove(jobId);
     if (job != null) {
@@ -247,7 +252,7 @@ public final class ResultService implements Agent {
   public void publishOverdueWindows(UUID jobId, ClosedWindows closedWindows) {
     UnavailablePublisher publisher = publishers.get(jobId);
     JobResults job = jobs.get(jobId);
-    if (publisher == null || job == null) {
+    if (publisher == null || job == null || !admission.hasRoomForOverdueWindows(job)) {
       return;
     }
     long limitBytes = admission.computeIndexLimitBytes(job, true);
@@ -287,6 +292,16 @@ public final class ResultService implements Agent {
       UUID jobId, boolean isLive, UnreleasedInput input) {
     JobResults job = jobs.get(jobId);
     return job == null ? null : admission.findRefusal(job, isLive, input);
+  }
+
+  /**
+   * Limits the job's sealing to the room in its index. It permits nothing before the job is open.
+   */
+  public SealLimit createSealLimit(UUID jobId) {
+    return (state, sealedMillis) ->
+        pacers.get(jobId) instanceof SealPacer pacer
+            ? pacer.decideSeal(state, sealedMillis)
+            : new SealLimit.Decision(sealedMillis, null);
   }
 
   /** Counts the job's pending windows against other jobs. Must be repeated periodically. */

@@ -7,8 +7,9 @@
  * leave, so the largest is refused first.
  *
  * <ul>
- *   <li>Request bodies, and parsed records: reserves their size, up to 3/4 of the share. Share: 25%
- *       and 45%. Beyond it: 429.
+ *   <li>Request bodies, and parsed records with their blocks: reserves their size. Share: 25% and
+ *       45%. Beyond it: 429. One request at a time may exceed 3/4 of the share, and take what is
+ *       free. One that needs over 75% of the pool gets 413.
  *   <li>A result stream: reserves 32 KiB, or 96 KiB with TLS. Share: 50%. Beyond it: 429, from
  *       about 10,000 streams for each GiB of heap without TLS.
  *   <li>A stream while it writes: reserves 24 KiB, without waiting. Share: 10%. Beyond it:
@@ -25,8 +26,10 @@
  *       share; for a live job only while all indexes hold over half of the pool. Other jobs'
  *       pending windows count against a live job once its own, apart from the overlap of sliding
  *       windows, exceed 10% of the pool, divided by the number of jobs. The windows within a {@code
- *       watermark_delay} share another 10%. Such backlogs and backfills also pause once all jobs
- *       need 75% of the pool.
+ *       watermark_delay} do not count if they fit the job's share, and otherwise share another 10%.
+ *       Such backlogs and backfills also pause once all jobs need 75% of the pool. Whatever was
+ *       accepted, closed windows are sealed only while the exact results take up to 50% of what
+ *       other indexes leave, or 60% in a live job.
  *   <li>Ledgers: reserves about 32 bytes for each deduplicated batch, and 270 for each retained
  *       pane, gateway and log partition. Share: any. Beyond it: The other uses get less.
  *   <li>Two result caches: reserves 12 to 64 MiB each. Share: 12.5% each. Beyond it: Results are

@@ -226,7 +226,6 @@ class ResultIndexMemoryTest extends HeldJobFixture {
   }
 
   @Test
-  @ExpectedToFail("all jobs together have a tenth of the pool for the windows of their delays")
   void acceptsCurrentRowsWithALongDelayBesideALiveJobWhoseForecastExceedsThePool() {
     exceedPoolWithForecast();
     submitJobFile(SOURCE_TEXT.replace("clicks", "live"), "watermark_delay: 60s");
@@ -260,7 +259,6 @@ class ResultIndexMemoryTest extends HeldJobFixture {
   }
 
   @Test
-  @ExpectedToFail("the forecast counts a sparse pane once for each of its blocks")
   void grantsABackfillItsShareBesideASparseOne() {
     submitHeldJob("producer_timeout: 1h", "24h");
     startMillis -= 86_400_000;
@@ -319,7 +317,6 @@ class ResultIndexMemoryTest extends HeldJobFixture {
   }
 
   @Test
-  @ExpectedToFail("the holding producer is not refused for windows that it has not released")
   void boundsTheIndexWhenOneBatchReleasesMoreWindowsThanItHolds() {
     startHeldJob();
     cluster.getScheduler().runFor(800_000);
