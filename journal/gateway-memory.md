@@ -43,6 +43,47 @@ The smaller send buffer limits one connection to at most 512 KiB for each round 
 Helidon 4.5 buffers each chunk and each size line whole, also when it discards a body. Its `maxPayloadSize` would still allow 64 MiB
 for each connection before any reservation. So a filter decodes the chunks, and leaves only the last, empty one to Helidon.
 
+## One large request
+
+A reservation was clamped to three quarters of the owner's share, so the largest requests were [admitted whatever they needed](bugs/large-request-ends-gateways.md).
+
+| option | outcome |
+| --- | --- |
+| 413 beyond the clamp | Not built. On 512 MiB that is 63 to 127 MB, so a plain body of 64 MiB would be refused. |
+| The excess in a second owner | Not built. It lowers the first owner's limit below what the request holds there, so every small request would wait. |
+| Reserve the bound from the body's line count | Not built. `ingest` probes a route with 4 MiB of blank lines, which would take the whole pool. |
+| **The parser reports its rows; one large request at a time is an owner of its own** | Small requests keep their share of the remainder. 413 depends only on the heap, so equal gateways agree. |
+
+The limit is 75% of the pool, because the two caches may keep the rest. Each shape below was cut by a tenth until a gateway of 512 MiB took it (one run, load average about 130). No node exited.
+
+| CSV records | largest accepted | its time | time of the first 413, for 63 MiB or 7.9M records |
+| --- | --- | --- | --- |
+| two columns, one window | 5.76M | 0.7 s | 0.6 s |
+| each in its own window; the same, late | 620,000 | 4.3 s; 2.4 s | 1.0 s; 0.5 s |
+| invalid; late, valid and invalid in turn | 3.78M | 4.3 s; 4.9 s | 0.7 s; 0.6 s |
+| 22 columns | 762,000 | 0.9 s | 0.6 s |
+| texts of 30 bytes | 1.70M | 0.7 s | 0.4 s |
+| texts of 1,000 bytes | all 63 MiB | 0.5 s | none |
+
+The cost: 2M records in as many windows, or 6M invalid ones, happened to fit an idle gateway, and now get 413.
+
+## More windows than the index holds
+
+One record can have any number of hopping windows, so [9 KB ended a gateway](bugs/hopping-windows-end-gateways.md).
+
+| option | outcome |
+| --- | --- |
+| Reserve a batch's windows at admission | Not built, though it was the plan. The producer that holds open windows must be served, so the same records in 365 requests would pass. `ingest` and Kafka sources cannot split a refused batch, so they would never get their data in. |
+| A smaller index | Not built. It only moves the limit. |
+| Close in steps | Not built. The close decides which records are late, and `POST /watermark` waits for it. |
+| **Seal in steps** | Workers compute only sealed windows, and already take manifests of any range. No record is refused, and no format changes. |
+
+A step is at most half of the room, and less beside other backlogs, because another gateway may be sealing another job. A step of over 2% of the pool follows a read barrier, since the index of a
+starting gateway is empty. `unavailable` versions now stop at 80% of what other indexes leave: they cannot expire, and with the exact results they could have taken 1.6 times the pool.
+
+Since forecasts no longer protect the heap, they could be made less strict: a backfill's holder ignores other jobs' open windows, and a `watermark_delay` that fits the job's share is no backlog.
+Revisions are not paced, so late records can still create too many windows.
+
 ## Outside the pool
 
 The Kafka log's buffers and the transport's queues have their own limits. Send queues stop at a quarter of the heap, within the 30% that the pool leaves, and a connection stops reading at 1 to 4 MiB.

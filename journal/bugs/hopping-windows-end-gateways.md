@@ -1,0 +1,12 @@
+# One small request created more windows than a gateway could index
+
+Found by a model that tested limits.
+
+**Symptom.** 365 records and eight hopping queries gave 4.2M windows. A gateway of 512 MiB exited after 1.7M results, and again after each restart.
+
+**Cause.** Only input was refused, by the windows of earlier requests, and never for the producer that holds open windows. Nothing paused the results.
+
+**Fix.** `SealPacer` lets a gateway seal closed windows only as far as its index has room. The others keep their input, and the job has the problem `result_index_full` until results expire.
+[The design](../gateway-memory.md#more-windows-than-the-index-holds) has the options. It also ends two kinds of 429 that one job's forecast caused for another.
+
+**Test.** `PacedSealingTest`, and three cases of `ResultIndexMemoryTest` that were expected to fail.

@@ -1,0 +1,12 @@
+# One request within the limits ended a gateway
+
+Found by a model that tested limits.
+
+**Symptom.** A CSV body with 3M records in as many windows, 3.9M late ones, or 8M invalid ones ended a gateway of 512 MiB with `OutOfMemoryError`. Its retry ended the next.
+
+**Cause.** `MemoryBudget` clamped a reservation to a part of the share, and admitted the request whatever it needed. The estimate also omitted the blocks, and each invalid row became an object.
+
+**Fix.** The parser reports its row count as it grows, and the blocks are counted before they are encoded. That need is reserved in full, also for bodies and for the rows of tables.
+A request beyond 75% of the pool gets 413 with both sizes. [The design](../gateway-memory.md#one-large-request) has the options and the cost.
+
+**Test.** `BodyParserTest`; five of its seven cases failed before the fix.
