@@ -4,6 +4,7 @@ import dev.ridethrough.runtime.result.ApiJson;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.OutputStream;
+import tools.jackson.databind.DatabindException;
 
 /** Sends JSON bodies and problem documents. */
 public final class JsonResponses {
@@ -23,6 +24,12 @@ public final class JsonResponses {
       throws IOException {
     try (OutputStream output = response.openBody(status, "application/json", () -> false)) {
       ApiJson.MAPPER.writeValue(output, body);
+    } catch (DatabindException e) {
+      // Jackson wraps the failure of a connection if it occurs within a property.
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw e;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.http.routes;
 
+import dev.ridethrough.core.expression.Values;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.runtime.http.ProblemException;
@@ -56,7 +57,8 @@ final class KeyParameters {
     try {
       return switch (column.type().kind()) {
         case VARCHAR -> text;
-        case INT, BIGINT, DECIMAL, DOUBLE -> text.isEmpty() ? null : new BigDecimal(text);
+        case INT, BIGINT, DECIMAL -> text.isEmpty() ? null : new BigDecimal(text);
+        case DOUBLE -> text.isEmpty() ? null : roundToDouble(new BigDecimal(text));
         case BOOLEAN -> text.isEmpty() ? null : parseBoolean(text);
         case TIMESTAMP ->
             text.isEmpty() ? null : Instant.ofEpochMilli(TimeParameters.parseTime(name, text));
@@ -66,6 +68,12 @@ final class KeyParameters {
           HttpResponseStatus.BAD_REQUEST,
           "%s=%s is not a value of type %s".formatted(name, text, column.type().kind()));
     }
+  }
+
+  /** A number beyond the range of DOUBLE stays as it is, and matches no key. */
+  private static BigDecimal roundToDouble(BigDecimal number) {
+    double rounded = number.doubleValue();
+    return Double.isFinite(rounded) ? Values.fromDouble(rounded) : number;
   }
 
   private static Boolean parseBoolean(String text) {
