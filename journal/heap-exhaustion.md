@@ -50,3 +50,19 @@ Outside a job's step, the error halts the node, except in a connection's handler
 
 `RandomLargeJobsIT` draws jobs with up to 30 values, texts of up to 16 kB, tables, twelve shapes of query, late rows and takeovers, and runs them one after another beside a small job.
 Its seeds 5 and 6 end workers at 00fc8218, and at 350c3220 seeds 5, 6 and 12 of the first 14 did.
+
+While the fixes were made, about 170 seeds ran on heaps of 96 and 64 MB, and no node exited. All that exhausted the heap, but seed 6, did so through [one block's joined texts](bugs/joined-keys-exhaust-heap.md).
+Three of 33 seeds still do so on 64 MB, probably because the JVM's own objects leave no margin for the last copy.
+
+## Cost
+
+A backfill of 200,000 rows in each window, grouped by a text, on three workers of 1 GB. Each figure is the median of five windows, in three alternating runs, at a load of about 120 on 32 cores. The noise exceeds any difference.
+
+| groups | measure | 350c3220 | with the fixes |
+| --- | --- | --- | --- |
+| 20 | watermark to exact result | 164 to 283 ms | 198 to 244 ms |
+| 20 | the workers' busy time | 245 to 424 ms | 297 to 366 ms |
+| 200,000 | watermark to exact result | 477 to 822 ms | 602 to 679 ms |
+| 200,000 | the workers' busy time | 316 to 485 ms | 359 to 439 ms |
+
+The main job was not timed.

@@ -14,6 +14,8 @@ The workers asked for 85 to 94 MiB and suspended the job, and the first retry wa
 
 With both, the job still is suspended at 2,400 kB and below 2,350 kB, although its first 12 steps, each with its own watermark, fit 2,000 kB. The manual asks to leave a sixth of the pool free.
 
+The test then failed in CI with results 5 s late. The probable cause was a dropped backlog of merges, which senders repeat only after that time; it passes since a backlog below 1% of the pool is kept.
+
 The early retry needs a closed window, and now also counts one that a partition has sealed before the control topic says so. That is the probable cause of the long wait, which no test shows.
 
 **Test.** `WideCloseTest`.

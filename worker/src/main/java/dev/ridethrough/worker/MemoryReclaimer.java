@@ -56,6 +56,8 @@ final class MemoryReclaimer {
       }
       if (largest.deniedBytes > 0 && largest.job.refuseDeniedBuild()) {
         demands.set(demands.indexOf(largest), new Demand(largest.job, 0));
+      } else if (fitsAfterBuilds()) {
+        return;
       } else {
         suspendJob(largest);
       }
@@ -81,6 +83,17 @@ final class MemoryReclaimer {
     if (jobs.stream().noneMatch(JobHost::hasBackgroundBuild)) {
       heapGuard.releaseReservation();
     }
+  }
+
+  /**
+   * A suspension would cancel a build that is about to release its memory, and so could every
+   * retry. Until then all requests for room are denied, and the heap guard still applies.
+   */
+  private boolean fitsAfterBuilds() {
+    long buildBytes = BuildMemory.sumReservedBytes(pool);
+    return buildBytes > 0
+        && heapGuard.getReservedBytes() == 0
+        && pool.getReservedBytes() - buildBytes <= pool.getCapacityBytes();
   }
 
   private void suspendJob(Demand demand) {

@@ -6,6 +6,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.worker.WorkerNode;
+import dev.ridethrough.worker.memory.BuildMemory;
 import dev.ridethrough.worker.memory.HeapMonitor;
 import dev.ridethrough.worker.memory.JobMemory;
 import java.util.List;
@@ -97,13 +98,8 @@ class HeapGuardTest extends WorkerFixture {
 
   @Test
   void suspendsJobWithRunningBuildInsteadOfLargestJob() {
-    JobState buildingJob =
-        submitJob(formatJob("building", 2, "", formatQuery(", id", "COUNT(*) AS n", "'1' MINUTE")));
     ingestRows(largeJob, 200_000, id -> List.of(id * 1_000_033, 1L, 0L));
-    ingestRows(buildingJob, 21_000, id -> List.of(id, 1L, 0L));
-    closeWindows(buildingJob, 60_000);
-    assertThat(scheduler.runUntil(() -> workers.getFirst().getBackgroundTaskCount() > 0, 5_000))
-        .isTrue();
+    JobState buildingJob = startBackgroundBuild();
 
     heap.liveBytes = 95 << 20;
     heap.collectionCount++;
@@ -152,6 +148,30 @@ class HeapGuardTest extends WorkerFixture {
 
     ingestCurrentRows(liveJob, endMillis + 8_000);
     assertThat(heap.fullCollectionCount).isOne();
+  }
+
+  @Test
+  void waitsForTheBuildWhoseReservationExceedsThePool() {
+    JobState buildingJob = startBackgroundBuild();
+    MemoryPool pool = workers.getFirst().getMemoryPool();
+
+    pool.setCapacityBytes(pool.getReservedBytes() - BuildMemory.sumReservedBytes(pool) / 2);
+    scheduler.runFor(1_500);
+
+    for (JobState job : List.of(buildingJob, largeJob, smallJob)) {
+      assertThat(fetchStatus(job).suspensionReason()).isNull();
+    }
+    assertThat(getResult(buildingJob, 0).groups()).hasSize(21_000);
+  }
+
+  private JobState startBackgroundBuild() {
+    JobState job =
+        submitJob(formatJob("building", 2, "", formatQuery(", id", "COUNT(*) AS n", "'1' MINUTE")));
+    ingestRows(job, 21_000, id -> List.of(id, 1L, 0L));
+    closeWindows(job, 60_000);
+    assertThat(scheduler.runUntil(() -> workers.getFirst().getBackgroundTaskCount() > 0, 5_000))
+        .isTrue();
+    return job;
   }
 
   private void finishCollection(long liveBytes, long garbageBytes) {
