@@ -24,3 +24,6 @@ The sink then created the topic again, or stopped for all topics if its ACL was 
 
 `FinishedSinkTopics` finds the topics whose queries are removed, final and committed. They also delay no expiry. A running session fails once at the deletion, and the next omits the topic.
 `KafkaSinkContentIT.continuesWithoutTheDeletedTopicOfARemovedQuery` saw the topic return before the fix. `CancelledSinkTest` has the revoked ACL.
+
+A model that tested this fix saw the other topics pause for 20 to 80 s, because the running session blocked while it stored the deleted topic's position.
+While a session has a finished topic, it now checks the topics' IDs first, which costs a round trip in each transaction. That script's steps then took 3 to 5 s (`CancelledSinkTest`).

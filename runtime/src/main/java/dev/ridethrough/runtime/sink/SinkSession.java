@@ -17,6 +17,7 @@ import dev.ridethrough.runtime.result.RecordLoader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -264,6 +265,8 @@ final class SinkSession {
         positionsByTopic.put(
             entry.getKey(), entry.getValue().prepareTransaction(batch.writes(), plan, reached));
       }
+      topic.setExpectsDeletion(
+          !Collections.disjoint(listFinishedTopics(), writersByTopic.keySet()));
       topic.writeResults(batch.writes(), positionsByTopic, renderer);
       // A reservation alone does not show that the topic accepts messages.
       if (!batch.writes().isEmpty() || nextBatch.writes().isEmpty()) {

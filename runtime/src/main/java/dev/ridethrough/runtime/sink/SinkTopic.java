@@ -87,6 +87,7 @@ final class SinkTopic implements AutoCloseable {
   private long nextRenewalNanos = System.nanoTime();
   private @Nullable Long transactionStartNanos;
   private boolean hasFencedWriters;
+  private boolean expectsDeletion;
   private Map<String, TopicPositions> storedPositionsByTopic = Map.of();
   private final Map<String, SinkPosition> reservedPositionsByTopic = new HashMap<>();
   private final Map<String, Uuid> idsByTopic = new HashMap<>();
@@ -181,6 +182,14 @@ final class SinkTopic implements AutoCloseable {
       }
       fencedJobIds.add(retiredJobId);
     }
+  }
+
+  /**
+   * Costs a round trip in each transaction. Without it, the positions of a deleted topic block the
+   * producer for {@code max.block.ms}.
+   */
+  void setExpectsDeletion(boolean expectsDeletion) {
+    this.expectsDeletion = expectsDeletion;
   }
 
   boolean hasFencedWriters() {
@@ -302,9 +311,12 @@ final class SinkTopic implements AutoCloseable {
     // has arrived, during the round trip of the positions. An idle sink checks at each renewal.
     producer.flush();
     Map<String, Future<TopicDescription>> descriptions =
-        writes.isEmpty() && (reservesMore || storedPositionsByTopic.isEmpty())
+        !expectsDeletion && writes.isEmpty() && (reservesMore || storedPositionsByTopic.isEmpty())
             ? Map.of()
             : describeTopicIds();
+    if (expectsDeletion) {
+      checkTopicIds(descriptions);
+    }
     positionGroups.addToTransaction(producer, positionsByTopic);
     checkTopicIds(descriptions);
     producer.commitTransaction();

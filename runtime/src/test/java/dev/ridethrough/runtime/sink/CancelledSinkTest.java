@@ -143,6 +143,26 @@ class CancelledSinkTest {
     }
   }
 
+  @Test
+  @Timeout(120)
+  void reportsAnExpectedDeletionBeforeItStoresThePositionsOfThatTopic() throws Exception {
+    kafka.createTopic("finished", 0);
+    try (SinkTopic topic = createSinkTopic(List.of("finished"))) {
+      topic.fenceOtherWriters(Set.of());
+      topic.setExpectsDeletion(true);
+      admin.deleteTopics(List.of("finished")).all().get();
+      while (admin.listTopics().names().get().contains("finished")) {
+        Thread.sleep(10);
+      }
+
+      assertThatThrownBy(
+              () ->
+                  topic.writeResults(
+                      List.of(), Map.of("finished", TopicPositions.START), (_, _, _) -> {}))
+          .hasMessageContaining("topic=finished was deleted");
+    }
+  }
+
   /** Kafka itself aborts the transaction only after the test's timeout. */
   @Test
   @Timeout(90)
