@@ -84,6 +84,16 @@ starting gateway is empty. `unavailable` versions now stop at 80% of what other 
 Since forecasts no longer protect the heap, they could be made less strict: a backfill's holder ignores other jobs' open windows, and a `watermark_delay` that fits the job's share is no backlog.
 Revisions are not paced, so late records can still create too many windows.
 
+In one run of the reported case, the job paused at 734,000 windows after a minute, and stayed there after its gateway was killed and restarted. Beside it, another job took 1M records from `ingest`, and became exact.
+A shorter retention resumed it; the run ended at about 1.46M of the 4.2M windows. With every step forced down to one window for each query, 100 seeds of the simulation had 3,672 limited steps and no violation.
+
+Neither change has a cost above the noise. These are medians in ms, of three alternating runs of whole builds, with one broker, at a load average of 76 to 96:
+
+| build | 100 records | 100,000 | 2M | from a close to its result |
+| --- | --- | --- | --- | --- |
+| 350c3220 | 25, 21, 19 | 35, 35, 30 | 321, 337, 389 | 50, 63, 67 |
+| with both | 16, 16, 25 | 29, 26, 37 | 327, 280, 367 | 56, 50, 58 |
+
 ## Outside the pool
 
 The Kafka log's buffers and the transport's queues have their own limits. Send queues stop at a quarter of the heap, within the 30% that the pool leaves, and a connection stops reading at 1 to 4 MiB.
