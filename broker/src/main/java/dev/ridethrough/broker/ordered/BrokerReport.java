@@ -8,6 +8,7 @@ import java.util.Optional;
 /**
  * What a broker attaches to its Raft reports.
  *
+ * @param bootMillis see {@link ClockReading}
  * @param completeIndex the last commit index at which it held every referenced blob
  * @param syncedChunks the unreleased chunks whose files it has synced
  * @param liveAddresses the brokers from which it receives reports
@@ -16,6 +17,7 @@ record BrokerReport(
     String brokerId,
     String rack,
     long epochMillis,
+    long bootMillis,
     long usableBytes,
     long completeIndex,
     Redundancy redundancy,

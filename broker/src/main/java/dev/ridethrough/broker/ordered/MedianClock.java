@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +37,7 @@ final class MedianClock {
   /** That difference for the last time on which enough clocks agreed. */
   private @Nullable Long confirmedOffsetMillis;
 
-  private final Map<String, String> racksByAddress = new HashMap<>();
+  private final Map<String, ClockReading> readingsByAddress = new HashMap<>();
   private final ClientClocks clientClocks = new ClientClocks();
   private boolean isUnconfirmed;
 
@@ -51,7 +50,7 @@ final class MedianClock {
   void recordPeerTime(String address, BrokerReport report, List<String> voters) {
     long monotonicMillis = clock.getMonotonicMillis();
     offsetsMillis.put(address, report.epochMillis() - monotonicMillis);
-    racksByAddress.put(address, report.rack());
+    readingsByAddress.put(address, new ClockReading(report.rack(), report.bootMillis(), report.epochMillis() - monotonicMillis));
     if (confirmedOffsetMillis == null && voters.contains(address)) {
       report
           .process()
@@ -79,41 +78,50 @@ final class MedianClock {
     }
   }
 
-  void recordClientTime(String address, String clientRack, long epochMillis) {
-    if (isUnconfirmed) {
-      clientClocks.recordTime(address, clientRack, epochMillis, clock.getMonotonicMillis());
+  void recordClientTime(String address, Message.StatusRequest request) {
+    if (isUnconfirmed && request.rack().isPresent()) {
+      long monotonicMillis = clock.getMonotonicMillis();
+      clientClocks.recordReading(
+          address,
+          new ClockReading(
+              request.rack().get(), request.bootMillis(), request.epochMillis() - monotonicMillis),
+          monotonicMillis);
     }
   }
 
   /**
-   * Takes the voter's clock on which more racks agree than may be wrong, if there is only one such
-   * time. A client in the voter's own rack may share its machine, so it adds nothing.
+   * Takes the voter's clock on which more independent clocks agree than may be wrong, if there is
+   * only one such time. A client in the voter's own rack or on its machine adds nothing.
    */
   private void confirmByClients(int faultCount) {
-    List<Map.Entry<String, Long>> voterClocks = new ArrayList<>();
-    voterClocks.add(Map.entry(rack, clock.getEpochMillis() - clock.getMonotonicMillis()));
-    offsetsMillis.forEach(
-        (address, offsetMillis) ->
-            voterClocks.add(Map.entry(racksByAddress.getOrDefault(address, rack), offsetMillis)));
-    LongSummaryStatistics confirmed =
-        voterClocks.stream()
-            .mapToLong(Map.Entry::getValue)
-            .filter(offsetMillis -> countAgreeingRacks(voterClocks, offsetMillis) > faultCount)
-            .summaryStatistics();
-    if (confirmed.getCount() > 0
-        && confirmed.getMax() - confirmed.getMin() <= MAX_DIFFERENCE_MILLIS) {
+    long bootMillis = clock.getEpochMillis() - clock.getMonotonicMillis();
+    List<ClockReading> voterClocks = new ArrayList<>();
+    voterClocks.add(new ClockReading(rack, bootMillis, bootMillis));
+    readingsByAddress.keySet().retainAll(offsetsMillis.keySet());
+    voterClocks.addAll(readingsByAddress.values());
+    LongSummaryStatistics confirmed = findSupportedOffsets(voterClocks, faultCount, true);
+    // A client that has only just reported suffices to contradict, but not to confirm.
+    LongSummaryStatistics possible = findSupportedOffsets(voterClocks, faultCount, false);
+    if (confirmed.getCount() > 0 && possible.getMax() - possible.getMin() <= MAX_DIFFERENCE_MILLIS) {
       confirmedOffsetMillis = confirmed.getMin();
     }
   }
 
-  private long countAgreeingRacks(List<Map.Entry<String, Long>> voterClocks, long offsetMillis) {
-    return Stream.concat(
-            voterClocks.stream()
-                .filter(voter -> Math.abs(voter.getValue() - offsetMillis) <= MAX_DIFFERENCE_MILLIS)
-                .map(Map.Entry::getKey),
-            clientClocks.listAgreeingRacks(offsetMillis, MAX_DIFFERENCE_MILLIS))
-        .distinct()
-        .count();
+  private LongSummaryStatistics findSupportedOffsets(
+      List<ClockReading> voterClocks, int faultCount, boolean requiresStability) {
+    List<ClockReading> readings = new ArrayList<>(voterClocks);
+    readings.addAll(clientClocks.listReadings(clock.getMonotonicMillis(), requiresStability));
+    return voterClocks.stream()
+        .mapToLong(ClockReading::offsetMillis)
+        .filter(offsetMillis -> countAgreeingClocks(readings, offsetMillis) > faultCount)
+        .summaryStatistics();
+  }
+
+  private static long countAgreeingClocks(List<ClockReading> readings, long offsetMillis) {
+    return ClockReading.countIndependentClocks(
+        readings.stream()
+            .filter(each -> Math.abs(each.offsetMillis() - offsetMillis) <= MAX_DIFFERENCE_MILLIS)
+            .toList());
   }
 
   /** One machine's record is not enough, since its monotonic clock may have been suspended. */

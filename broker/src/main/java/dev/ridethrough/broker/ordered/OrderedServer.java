@@ -318,9 +318,7 @@ public final class OrderedServer implements Agent {
       case Message.Forward forward -> router.handleRequest(forward.submit(), null);
       case Message.Fetch fetch -> fetches.handleFetch(address, fetch);
       case Message.StatusRequest request -> {
-        request
-            .rack()
-            .ifPresent(rack -> appendClock.recordClientTime(address, rack, request.epochMillis()));
+        appendClock.recordClientTime(address, request);
         statuses.handleRequest(address, request.metadataVersion());
       }
       case Message.StorePayload payload -> storePayload(address, payload.id(), payload.content());
@@ -349,6 +347,7 @@ public final class OrderedServer implements Agent {
         config.id(),
         config.rack(),
         clock.getEpochMillis(),
+        clock.getEpochMillis() - clock.getMonotonicMillis(),
         blobs.getUsableBytes(),
         repair.getCompleteIndex(),
         statuses.getRedundancy(),

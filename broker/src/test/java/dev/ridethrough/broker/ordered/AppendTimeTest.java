@@ -2,6 +2,7 @@ package dev.ridethrough.broker.ordered;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.simulator.SimulatedClock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -203,6 +204,20 @@ class AppendTimeTest extends OrderedScenario {
     getMachine(1).process.getClock().setSkewMillis(3_600_000);
     cluster.scheduler.runFor(15_000);
     checkAppendTime();
+  }
+
+  /** A foreground client without {@code --rack} need not be in the rack of its machine's broker. */
+  @Test
+  void waitsIfOnlyAClientOnTheSameMachineConfirmsAClock() {
+    rebootTwoVoters();
+    SimulatedClock machineClock = getMachine(1).process.getClock();
+    machineClock.setSkewMillis(3_600_000);
+    writer.cutPower();
+    startWriter();
+    writer.getClock().copyOrigin(machineClock);
+    writer.getClock().setSkewMillis(3_600_000);
+    cluster.scheduler.runFor(15_000);
+    assertThat(tryAppend()).isFalse();
   }
 
   @Test
