@@ -21,5 +21,5 @@ Taking the lower clock would then reject current records as `future`, which lose
 
 **Clients as a third clock.** Each status request now carries the client's rack and time. If two voters disagree and know no earlier time, the clock counts on which more racks agree than may be wrong (`ClientClocks`).
 A client in the voter's own rack adds nothing, since the tester's gateway shared the wrong machine. A later tester noted that a foreground client has a default rack, so it could still confirm its own machine's clock.
-Processes whose monotonic clocks have the same origin now count as one machine (`ClockReading`). If only the two voters' machines run, each time has one clock, and the log still waits.
+Processes whose monotonic clocks have the same origin, within a minute, now count as one machine (`ClockReading`). If only the two voters' machines run, each time has one clock, and the log still waits.
 `appendsAfterARebootIfEachClockIsConfirmedOnlyInItsOwnRack` is expected to fail.

@@ -8,5 +8,6 @@
 A broker without a vote writes no journal, so it would have looked healthy and been chosen again. It now repeats a write until one succeeds, and is not ready before.
 
 **What failed.** The first version moved only the vote. A model that tested it killed a second broker, and ingest got 503, since the input's replicas had stayed on the failed disk.
+The broker could also look healthy between its new journal's creation and its first write, which moved the replicas back.
 
 **Test.** `VoterChangeTest.spareBrokerReplacesAVoterWhoseDiskHasFailed`, for a leader and a follower among three and five voters.

@@ -10,8 +10,11 @@ import java.util.List;
  * @param offsetMillis that clock less this machine's monotonic clock
  */
 record ClockReading(String rack, long bootMillis, long offsetMillis) {
-  /** Machines that booted within this time count as one, which only withholds a confirmation. */
-  private static final long SAME_BOOT_MILLIS = 1_000;
+  /**
+   * A process shifts its monotonic clock by up to a minute. Machines that booted within this time
+   * count as one, which only withholds a confirmation.
+   */
+  private static final long SAME_BOOT_MILLIS = 62_000;
 
   /** Returns the lower of the numbers of racks and of machines. */
   static long countIndependentClocks(List<ClockReading> readings) {

@@ -329,7 +329,7 @@ public final class RaftReplica {
 
   /** Returns false while writes to the journal fail or hang. */
   public boolean isJournalHealthy() {
-    return member == null ? !identity.hasFailedDisk() : member.isJournalHealthy();
+    return !identity.hasFailedDisk() && (member == null || member.isJournalHealthy());
   }
 
   /** Returns the index of the last entry, which may be uncommitted. */
