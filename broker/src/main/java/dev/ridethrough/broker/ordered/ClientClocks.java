@@ -23,15 +23,19 @@ final class ClientClocks {
     samplesByAddress.put(
         address,
         previous != null
-                && Math.abs(previous.reading.offsetMillis() - reading.offsetMillis()) <= MAX_JITTER_MILLIS
+                && Math.abs(previous.reading.offsetMillis() - reading.offsetMillis())
+                    <= MAX_JITTER_MILLIS
             ? new Sample(reading, previous.firstMillis, monotonicMillis)
             : new Sample(reading, monotonicMillis, monotonicMillis));
   }
 
-  /** Omits a reading that its client has not repeated, since its machine's clock may have changed. */
+  /**
+   * Omits a reading that its client has not repeated, since its machine's clock may have changed.
+   */
   List<ClockReading> listReadings(long monotonicMillis, boolean requiresStability) {
     return samplesByAddress.values().stream()
-        .filter(sample -> !requiresStability || sample.lastMillis - sample.firstMillis >= STABLE_MILLIS)
+        .filter(
+            sample -> !requiresStability || sample.lastMillis - sample.firstMillis >= STABLE_MILLIS)
         .filter(sample -> monotonicMillis - sample.lastMillis < EXPIRY_MILLIS)
         .map(Sample::reading)
         .toList();

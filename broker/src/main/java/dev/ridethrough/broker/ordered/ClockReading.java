@@ -21,7 +21,8 @@ record ClockReading(String rack, long bootMillis, long offsetMillis) {
     long[] bootTimes = readings.stream().mapToLong(ClockReading::bootMillis).sorted().toArray();
     int machineCount = 0;
     for (int index = 0; index < bootTimes.length; index++) {
-      machineCount += index == 0 || bootTimes[index] - bootTimes[index - 1] > SAME_BOOT_MILLIS ? 1 : 0;
+      machineCount +=
+          index == 0 || bootTimes[index] - bootTimes[index - 1] > SAME_BOOT_MILLIS ? 1 : 0;
     }
     return Math.min(machineCount, readings.stream().map(ClockReading::rack).distinct().count());
   }

@@ -50,7 +50,10 @@ final class MedianClock {
   void recordPeerTime(String address, BrokerReport report, List<String> voters) {
     long monotonicMillis = clock.getMonotonicMillis();
     offsetsMillis.put(address, report.epochMillis() - monotonicMillis);
-    readingsByAddress.put(address, new ClockReading(report.rack(), report.bootMillis(), report.epochMillis() - monotonicMillis));
+    readingsByAddress.put(
+        address,
+        new ClockReading(
+            report.rack(), report.bootMillis(), report.epochMillis() - monotonicMillis));
     if (confirmedOffsetMillis == null && voters.contains(address)) {
       report
           .process()
@@ -102,7 +105,8 @@ final class MedianClock {
     LongSummaryStatistics confirmed = findSupportedOffsets(voterClocks, faultCount, true);
     // A client that has only just reported suffices to contradict, but not to confirm.
     LongSummaryStatistics possible = findSupportedOffsets(voterClocks, faultCount, false);
-    if (confirmed.getCount() > 0 && possible.getMax() - possible.getMin() <= MAX_DIFFERENCE_MILLIS) {
+    if (confirmed.getCount() > 0
+        && possible.getMax() - possible.getMin() <= MAX_DIFFERENCE_MILLIS) {
       confirmedOffsetMillis = confirmed.getMin();
     }
   }

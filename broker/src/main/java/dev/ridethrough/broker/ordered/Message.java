@@ -35,7 +35,8 @@ sealed interface Message
   record Reply(Request.Id id, Outcome outcome, boolean isFromLeader, Optional<Status> status)
       implements Response {}
 
-  record StatusRequest(long metadataVersion, Optional<String> rack, long epochMillis, long bootMillis)
+  record StatusRequest(
+      long metadataVersion, Optional<String> rack, long epochMillis, long bootMillis)
       implements Message {}
 
   /**

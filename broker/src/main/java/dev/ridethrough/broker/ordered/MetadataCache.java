@@ -156,7 +156,10 @@ final class MetadataCache {
     link.sendMessage(
         addresses,
         new Message.StatusRequest(
-            metadata.version(), Optional.ofNullable(rack), clock.getEpochMillis(), clock.getEpochMillis() - clock.getMonotonicMillis()));
+            metadata.version(),
+            Optional.ofNullable(rack),
+            clock.getEpochMillis(),
+            clock.getEpochMillis() - clock.getMonotonicMillis()));
   }
 
   private List<String> listOtherBrokers() {

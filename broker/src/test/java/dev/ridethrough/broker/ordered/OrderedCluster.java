@@ -333,6 +333,21 @@ final class OrderedCluster {
     reader.cutPower();
   }
 
+  /** Gives the reader a position of the latest term, which every voter's journal has committed. */
+  private void showLatestTerm(OrderedClient client) {
+    OrderedServer.ServerStatus leader;
+    do {
+      leader = getLeader().getStatus();
+      long commitIndex = leader.commitIndex();
+      waitUntil("a position", () -> client.getHistoryPosition().index() >= commitIndex);
+      Runnable reconnect =
+          simulation.getNetwork().addPartition((_, to) -> to.id().equals("reader0"));
+      // The journal has a commit index only with the next entry.
+      scheduler.runFor(31_000);
+      reconnect.run();
+    } while (getLeader().getStatus().term() != leader.term());
+  }
+
   /** Checks that each voter holds every record by itself. */
   void readFromEachVoter(TopicHistory history) {
     for (Machine voter :
@@ -342,12 +357,7 @@ final class OrderedCluster {
       // Without a leader, a broker serves only a client that has seen its latest term.
       SimulatedProcess<CheckingClient> reader = startClient("reader0", new TopicHistory("unread"));
       OrderedClient client = reader.getAgent().client;
-      waitUntil("a position", () -> client.getHistoryPosition().index() > 0);
-      Runnable reconnect =
-          simulation.getNetwork().addPartition((_, to) -> to.id().equals("reader0"));
-      // The journal has a commit index only with the next entry.
-      scheduler.runFor(31_000);
-      reconnect.run();
+      showLatestTerm(client);
       Set<String> connectedIds = Set.of(voter.id, "reader0");
       Runnable heal =
           simulation
