@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore misses brokers, which start on their discarded disks. */
 class PartialRestoreTest extends OrderedScenario {
@@ -295,6 +296,17 @@ class PartialRestoreTest extends OrderedScenario {
     cluster.waitUntilHealthy();
     startWriter();
     assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).contains("later");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a copy that has deleted its marker equals a missed directory",
+      withExceptions = AssertionError.class)
+  void resumesAfterACrashInWhichOnlyTheLastCopyHasDeletedItsMarker() {
+    Map<Machine, SimulatedDisk> copies = copyDisksInTurnAndContinue();
+    restartOnDisk(getMachine(2), copies.remove(getMachine(2)));
+    copies.forEach(this::restoreMarkedCopy);
+    cluster.waitUntilHealthy();
   }
 
   /** They equal two such copies beside a missed directory. */
