@@ -4,10 +4,14 @@
 
 **Cause.** The engine reorders the operands of `AND`, and in a `SELECT` list it evaluates all of them. The order had been right by chance, until a comparison was inlined into the call that divides.
 
-**Fix.** `Connectives` puts each operand of `AND` and `OR` that calls Java into a `CASE`, after the earlier operands.
-Two kinds of operand stay outside, and so neither protect nor are protected: an equality without a constant under `AND`, which may be the key of a join, and one with a subquery, which must run once.
+**Fix.** `Connectives` puts an operand of `AND` or `OR` into a `CASE` if it divides by a variable, calls a function such as `ln`, or casts text. Its guards are the earlier operands that cannot fail in those ways, and read no other column.
+An equality that may be the key of a join gets no `CASE`, and an operand with a subquery is no guard, since it must run once. For those, the order is the engine's.
 
-**Cost.** All of those operands but the last are computed twice. With psql, at a load average of 120 on 32 cores, old and new ran alternately three times after a warm-up:
+**The first fix was worse than the bug.** It put every operand that calls Java into one `CASE`, after all earlier ones. A model that tested the fix found two regressions:
+a join by `y.t >= x.t AND y.t < x.t + interval '3 hours'` became a cross product, and timed out at 40,000 rows; and each level of parentheses doubled the SQL, so that 20 conditions were refused.
+`SelectTest` has both cases; they were written with the second fix.
+
+**Cost.** A guard is computed twice. These figures are of the first fix, which gave both conditions a `CASE`; now only `ln` gets one. With psql, at a load average of 120 on 32 cores, old and new ran alternately three times after a warm-up:
 
 | condition over `generate_series` | rows | old, ms | new, ms |
 | --- | --- | --- | --- |
@@ -16,5 +20,5 @@ Two kinds of operand stay outside, and so neither protect nor are protected: an 
 | `g % 3 = 1 AND g / 7.0 > 100 AND ln(g) > 2` | 1,000 | 28 to 103 | 31 to 54 |
 | the same | 2M | 291 to 410 | **531 to 613** |
 
-**Test.** `DifferentialTest`, with six statements in `statements.sql`, of which four failed before. 10,000 generated statements with the new seed 20270110 then showed no difference.
+**Test.** `DifferentialTest`, with seven statements in `statements.sql`, of which four failed before. 10,000 generated statements with the new seed 20270110 showed no difference after the first fix.
 With that seed, the test of single calls had no difference either, but compared 356 statements where it demands 358.

@@ -37,6 +37,33 @@ class SelectTest {
     SERVER.source().pendingEnd = null;
   }
 
+  /** As a cross product, it would exceed the statement's timeout. */
+  @Test
+  void joinsByRangeWithComputedBound() throws SQLException {
+    String series = "(SELECT to_timestamp(g * 3600) AS t FROM generate_series(1, 100000) g)";
+
+    assertThat(
+            queryRows(
+                connection,
+                "SELECT count(*) FROM %1$s x JOIN %1$s y ON y.t >= x.t AND y.t < x.t + interval '3 hours'"
+                    .formatted(series)))
+        .containsExactly("299997");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lower(g::text) = '%d'", "g <> 0 AND 1000 / g = 1000 / %d"})
+  void answersDeeplyParenthesizedConditions(String template) throws SQLException {
+    String condition = "false";
+    for (int value = 1; value <= 25; value++) {
+      condition = "(" + condition + " OR " + template.formatted(value) + ")";
+    }
+
+    assertThat(
+            queryRows(
+                connection, "SELECT count(*) FROM generate_series(0, 99) g WHERE " + condition))
+        .containsExactly("25");
+  }
+
   @Test
   void keepsRowOfUnavailableWindowUnderKeyCondition() throws SQLException {
     Statement statement = connection.createStatement();

@@ -147,9 +147,8 @@ final class ExpressionCompiler {
     String keyword = name.toUpperCase(Locale.ROOT);
     return switch (name) {
       case "and", "or" ->
-          compilation.connectives.joinInOrder(
-              keyword,
-              operator.operands().stream().map(each -> compileCondition(each, keyword)).toList());
+          compilation.connectives.compileOperands(
+              keyword, operator.operands(), each -> compileCondition(each, keyword));
       case "not" -> Term.formatTerm(BOOL, "NOT %s", compileCondition(first, keyword));
       case "is null" -> Term.formatTerm(BOOL, "%s IS NULL", compileExpression(first));
       case "is unknown" -> Term.formatTerm(BOOL, "%s IS NULL", compileCondition(first, keyword));
@@ -178,6 +177,7 @@ final class ExpressionCompiler {
   }
 
   private Term compileFunction(String name, List<Term> arguments) {
+    compilation.connectives.recordCall(name, arguments);
     Term term = new GenericFunctions(compilation, casts, comparisons).findCall(name, arguments);
     term = term == null ? new SystemFunctions(compilation).findCall(name, arguments) : term;
     return term == null ? FunctionTable.FUNCTIONS.compileCall(compilation, name, arguments) : term;
@@ -242,7 +242,10 @@ final class ExpressionCompiler {
   private Term compileCast(Expression.Cast cast) {
     if (!(cast.isArray()
         && cast.operand() instanceof Expression.ArrayConstructor(List<Expression> elements))) {
-      return casts.compileCast(compileExpression(cast.operand()), cast);
+      Term operand = compileExpression(cast.operand());
+      Term result = casts.compileCast(operand, cast);
+      compilation.connectives.recordCast(operand, result);
+      return result;
     }
     Expression.Cast elementCast =
         new Expression.Cast(Expression.NULL, cast.typeName(), cast.modifiers(), false);

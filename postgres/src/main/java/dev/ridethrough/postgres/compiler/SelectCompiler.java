@@ -143,8 +143,8 @@ final class SelectCompiler {
   private Term compileWhere(Expression condition, Scope scope, ExpressionCompiler expressions) {
     if (condition instanceof Expression.Operator(String name, List<Expression> operands)
         && name.equals("and")) {
-      return compilation.connectives.joinInOrder(
-          "AND", operands.stream().map(each -> compileWhere(each, scope, expressions)).toList());
+      return compilation.connectives.compileOperands(
+          "AND", operands, each -> compileWhere(each, scope, expressions));
     }
     scope.references.clear();
     Term term = expressions.compileCondition(condition, "WHERE");

@@ -28,8 +28,6 @@ public sealed class ScalarFunction implements DuckDBScalarFunction permits PartF
   /** The largest scale of a decimal result. */
   public static final int MAX_RESULT_SCALE = 18;
 
-  private static final String CALL_PREFIX = Engine.NAME_PREFIX + "to_";
-
   /** Reading the clock takes longer than most functions do. */
   private static final int ROWS_PER_CANCELLATION_CHECK = 32;
 
@@ -60,12 +58,7 @@ public sealed class ScalarFunction implements DuckDBScalarFunction permits PartF
 
   /** {@code scale} is 0 unless the result is a decimal. */
   public static String formatName(ValueType resultType, int scale) {
-    return CALL_PREFIX + resultType + "_" + scale;
-  }
-
-  /** Returns whether the engine's {@code sql} may call a function that Java computes. */
-  public static boolean isCalledBy(String sql) {
-    return sql.contains(CALL_PREFIX);
+    return Engine.NAME_PREFIX + "to_" + resultType + "_" + scale;
   }
 
   static void registerFunctions(Connection connection) throws SQLException {

@@ -37,3 +37,4 @@ SELECT count(*) FROM east.usage a JOIN east.usage b ON a.window_end = b.window_e
 -- Calls that differ only in the type of an inner result, or of a constant.
 SELECT abs(feeder)::text::numeric::text, abs(feeder)::text::interval::text FROM east.usage WHERE feeder BETWEEN 0 AND 59
 SELECT concat(feeder, timestamp '2024-01-01 00:00'), concat(feeder, timestamptz '2024-01-01 00:00Z') FROM east.usage
+SELECT count(*) FROM east.usage WHERE item ~ '^[0-9]+$' AND item::int > 5
