@@ -62,6 +62,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Links that fail while every node looks healthy](partial-connectivity.md)
 - [Messages between nodes](transport.md)
 - [One scheduler and one memory pool in a worker](worker-memory.md)
+- [When a step exhausts the heap](heap-exhaustion.md)
 - [Gateway memory](gateway-memory.md)
 - [A time to live for jobs](job-time-to-live.md)
 - [Building, starting and sizing the processes](launcher.md)
@@ -172,6 +173,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [The release candidate against 9f0999b9 and the baseline](final-comparison.md)
 - [The final fault check](final-fault-check.md)
 - [The fixes after commit 00fc8218](fixes-after-00fc8218.md)
+- [The second search after commit 00fc8218](second-search-after-00fc8218.md)
 - [Changed tests, compared with 00fc8218](changed-tests-since-00fc8218.md)
 
 ## Speed
