@@ -14,9 +14,9 @@ Seven models tested on real processes, and wrote none of the fixes. The machine'
 | 350c3220: the limits | 5: valid input ended workers or gateways, or suspended a small job. 00fc8218 has all five. |
 | the fixes of the workers | 3 needless suspensions, of which one was a regression |
 | the fixes of the log and of ingest | 4, of which one was a regression that could stop a running cluster |
-| the fixes of gateways, connectors and PostgreSQL | LAST_TESTER |
+| the fixes of gateways, connectors and PostgreSQL | 4: two regressions of the fix of `AND` and `OR`, wide records that still ended gateways, and a slower sparse backfill |
 
-Only one find of the first four came from the speed work. [Three runs with 600 workers](slow-machines.md#the-outages-again) showed two more regressions of the fixes, and [a comparison with Flink](bugs/unreported-flink-differences.md) seven unreported differences.
+Only one find of the first four testers came from the speed work. [Three runs with 600 workers](slow-machines.md#the-outages-again) showed two more regressions of the fixes, and [a comparison with Flink](bugs/unreported-flink-differences.md) seven unreported differences.
 
 The core's tester had no proof that a result came from the early merge, a self-contained backup or an omitted value. Packet delay and reordering did not run. No tester has read the second fixes that the last three caused.
 
@@ -55,4 +55,4 @@ A backup that lacks the marker is not protected against brokers that have replac
 
 ## Costs
 
-COSTS
+Each bug's file has its fix's cost, or says that it was not timed. Most were timed on the loaded machine, so only large differences show.
