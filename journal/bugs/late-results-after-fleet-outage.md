@@ -4,7 +4,7 @@
 After a pause of all workers, the first three live windows took 26, 16 and 6 s. The traces of that run were not kept.
 
 **Reproduced** in the simulation, with a tenth of each worker's data and heap, and a set time for each input record and each byte of a message. A worker reads at about five times the input's rate.
-These causes are those of the simulation. That they were the fleet's is inferred from the same shape of the delays.
+These causes are those of the simulation. [Three later runs](../slow-machines.md#the-outages-again) show that the fleet has a further one after a power loss.
 
 | cause | fix | test, which failed before |
 | --- | --- | --- |
