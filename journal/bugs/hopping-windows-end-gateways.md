@@ -10,3 +10,5 @@ Found by a model that tested limits.
 [The design](../gateway-memory.md#more-windows-than-the-index-holds) has the options. It also ends two kinds of 429 that one job's forecast caused for another.
 
 **Test.** `PacedSealingTest`, and three cases of `ResultIndexMemoryTest` that were expected to fail.
+
+**Cost.** A sparse batch's empty windows count too, so the pacer steps through them. In a later test, 100 bursts over five years with `HOP(1 s, 1 min)` became exact after 47 s, against 11 s.

@@ -10,3 +10,7 @@ Found by a model that tested limits.
 A request beyond 75% of the pool gets 413 with both sizes. [The design](../gateway-memory.md#one-large-request) has the options and the cost.
 
 **Test.** `BodyParserTest`; five of its seven cases failed before the fix.
+
+**Wide records.** A model that tested this fix found that short records for 250 columns still ended both gateways. A column doubled its array, so a value took up to 16 bytes where 12 were reserved.
+Large columns now grow by a quarter (`BodyParserTest.reservesTheSpareCapacityOfGrownColumns`); the cost of the further copies was not measured.
+Such a batch then got 413, which `ingest` cannot split, so a new load takes small batches if regular ones would have over 8M values.

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchBuilder {
   private static final int MAX_ROW_COUNT = 8_000_000;
   private static final int MAX_VALUE_COUNT = 40_000_000;
-  private static final int REPORT_INTERVAL_ROW_COUNT = 8_192;
+  private static final int REPORT_INTERVAL_ROW_COUNT = 1_024;
 
   /** A longer body may have few, long records, so its columns grow as they are needed. */
   private static final int MAX_PRESIZED_BODY_BYTES = 16 << 20;
@@ -80,7 +80,7 @@ final class BatchBuilder {
         / (fieldBytes * schema.source().columns().size());
   }
 
-  /** {@code handler} gets the row count whenever that has grown by a few thousand. It may throw. */
+  /** {@code handler} gets the row count whenever that has grown by 1,024. It may throw. */
   void setRowCountHandler(IntConsumer handler) {
     rowCountHandler = handler;
   }

@@ -49,8 +49,7 @@ public final class BatchParser {
 
   /**
    * {@code body} has position 0. Only an Arrow body may be direct, or shorter than its array.
-   * {@code rowCountHandler} gets the row count whenever that has grown by a few thousand, and may
-   * throw.
+   * {@code rowCountHandler} gets the row count whenever that has grown by 1,024, and may throw.
    */
   public static RowBatch parseBatch(
       InputFormat format,

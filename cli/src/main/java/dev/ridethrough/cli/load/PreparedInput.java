@@ -43,6 +43,9 @@ public final class PreparedInput implements Closeable {
   /** Each pane of a batch costs one append to each log partition. */
   private static final int MAX_BATCH_PANES = 256;
 
+  /** With its NULLs. A gateway reserves about 100 MB for as many. */
+  private static final int MAX_BATCH_VALUE_COUNT = 8_000_000;
+
   /** Bounds memory. It is 4 batches of 45-byte records, and at most 6 full batches. */
   private static final int MAX_GROUP_BYTES = 28 << 20;
 
@@ -217,6 +220,12 @@ public final class PreparedInput implements Closeable {
   /** Identifies the valid records, whatever the files' names, order, compression and line ends. */
   String getContentId() {
     return contentId;
+  }
+
+  /** Returns whether regular batches may get 413, as short records of many columns would. */
+  boolean hasOversizedBatches() {
+    double batchShare = Math.min(1, (double) BatchSize.REGULAR.getByteCount() / textByteCount);
+    return batchShare * eventTimes.getCount() * plan.countBatchColumns() > MAX_BATCH_VALUE_COUNT;
   }
 
   long getTextByteCount() {

@@ -30,7 +30,7 @@ record ProducerIdSelector(RidethroughClient client, String job) {
     long bodyBytes =
         Math.min(input.getTextByteCount(), BatchSize.REGULAR.getByteCount())
             + BatchSize.SMALL.getByteCount() / 4;
-    return acceptsBody(probeClient, (int) bodyBytes)
+    return !input.hasOversizedBatches() && acceptsBody(probeClient, (int) bodyBytes)
         ? regularId
         : BatchSize.SMALL.formatProducerId(regularId);
   }

@@ -49,6 +49,22 @@ class PreparedInputTest {
 
   @TempDir Path directory;
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 250})
+  void findsOversizedBatchesOfShortRecordsOnlyInAWideJob(int columnCount) throws IOException {
+    String columns =
+        String.join("", IntStream.range(0, columnCount).mapToObj(", c%d: INT"::formatted).toList());
+    JobPlan plan = TestPlans.planJob(JOB_FILE.replace(", note: VARCHAR", columns));
+    Path path = directory.resolve("input.ndjson");
+    Files.writeString(path, "{\"id\":1,\"ts\":1767225600000,\"c0\":1}\n".repeat(40_000));
+
+    try (PreparedInput input = new PreparedInput(plan, plan, directory)) {
+      input.readFiles(List.of(InputFile.fromPath(path, null)));
+
+      assertThat(input.hasOversizedBatches()).isEqualTo(columnCount == 250);
+    }
+  }
+
   /** Each ID is the record's line number. The file spans three chunks. */
   @ParameterizedTest
   @ValueSource(strings = {"\n", "\r\n", "\r"})

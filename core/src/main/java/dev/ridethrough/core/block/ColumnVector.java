@@ -16,6 +16,9 @@ public final class ColumnVector {
   static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_PRESIZED_TEXT_BYTES = 1 << 18;
 
+  /** From this size on, the array grows by a quarter, since gateways reserve 12 bytes a value. */
+  private static final int MIN_SLOW_GROWTH_ROW_COUNT = 16_384;
+
   private final ColumnType type;
   private final boolean text;
   private final BitSet nulls = new BitSet();
@@ -141,7 +144,8 @@ public final class ColumnVector {
   public void reserveRows(int addedCount) {
 
     if (addedCount > values.length - rowCount) {
-      values = Arrays.copyOf(values, Math.max(rowCount + addedCount, 2 * rowCount + 16));
+      int spareCount = rowCount < MIN_SLOW_GROWTH_ROW_COUNT ? rowCount + 16 : rowCount / 4;
+      values = Arrays.copyOf(values, rowCount + Math.max(addedCount, spareCount));
     }
     if (view != null) {
       view.copyValues(0, rowCount, values, 0);

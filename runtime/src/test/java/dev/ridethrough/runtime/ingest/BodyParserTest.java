@@ -86,6 +86,19 @@ class BodyParserTest {
   }
 
   @Test
+  void reservesTheSpareCapacityOfGrownColumns() {
+    for (int rowCount = 20_000; rowCount < 100_000; rowCount += 7_000) {
+      try (MemoryBudget.Reservation memory = budget.createReservation()) {
+        byte[] body = ("id,ts\n" + "1,1000\n".repeat(rowCount)).getBytes(UTF_8);
+        RowBatch rows = new BodyParser("text/csv", ByteBuffer.wrap(body), memory).parseRows(PLAN);
+
+        assertThat((long) Long.BYTES * rows.getColumn(0).readLongs().length)
+            .isLessThanOrEqualTo(12L * rowCount);
+      }
+    }
+  }
+
+  @Test
   void acceptsBlankLinesThatCouldHoldMoreRecordsThanTheMemory() {
     assertThat(parseBody("id,ts\n" + "\n".repeat(1_000_000)).getRowCount()).isZero();
   }
