@@ -119,6 +119,33 @@ class PacedSealingTest extends HeldJobFixture {
     assertThat(sumIndexBytes(first)).isLessThanOrEqualTo(POOL_BYTES);
   }
 
+  @Test
+  void sealsASparseBatchInOneStepOnALargeGateway() {
+    first.getMemoryPool().setCapacityBytes(1_000 * POOL_BYTES);
+
+    assertSparseBatchIsSealedInOneStep();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the empty windows between a batch's bursts count against the index",
+      withExceptions = AssertionError.class)
+  void sealsASparseBatchInOneStepIfItsWindowsFit() {
+    assertSparseBatchIsSealedInOneStep();
+  }
+
+  /** 30 bursts of 3 s have 150 windows. */
+  private void assertSparseBatchIsSealedInOneStep() {
+    submitJobFile(
+        HOPPING_JOB.replace("clicks", "sparse").replace("'100' SECOND", "'3' SECOND"),
+        "mode: backfill");
+    postRows(HOLDER, IntStream.range(0, 90).map(index -> index / 3 * 2_500 + index % 3), 80_000);
+    cluster.getScheduler().runFor(5_000);
+
+    assertThat(summarizeQuery().windowCount()).isEqualTo(150);
+    assertThat(summarizeQuery().inexactWindowCount()).isZero();
+  }
+
   private void closeHoppingJob(String name, String sourceSetting, String retention) {
     submitJobFile(
         HOPPING_JOB.replace("clicks", name) + "results: {retention: %s}\n".formatted(retention),
