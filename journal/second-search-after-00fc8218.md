@@ -56,3 +56,12 @@ A backup that lacks the marker is not protected against brokers that have replac
 ## Costs
 
 Each bug's file has its fix's cost, or says that it was not timed. Most were timed on the loaded machine, so only large differences show.
+
+`benchmarks/run gridwell --long-window 60s --warm-up 20s` ran three times on each commit, alternately, on an otherwise idle 32-core VM. No run had a violation, and no difference exceeds the noise.
+The slower growth of large columns, which fixed the wide records, came after 75c9c7f2 and was not timed.
+
+| runs 1 to 3 | 350c3220 | 75c9c7f2 |
+| --- | --- | --- |
+| M readings per CPU-second | 1.62, 1.31, 1.28 | 1.31, 1.36, 1.38 |
+| normal p99, ms | 573, 562, 563 | 573, 578, 572 |
+| worst delay of the rack's loss, ms | 545, 537, 541 | 533, 539, 538 |
