@@ -18,4 +18,20 @@ The control topic does not have the heaps, and adding them would change a stored
 
 **Cost.** Workers of 96 MB take about 22 of the largest jobs, where they ended at 220, or about 900 small ones.
 
-**Still open.** A worker that joins later with a smaller heap is not refused, and no other gateway's heap is known. Concurrent submissions to several gateways can exceed the limit.
+**Still open.** A worker that joins later with a smaller heap is not refused, and no other gateway's heap is known.
+
+## Concurrent requests at several gateways
+
+Each gateway counted only its own pending requests, so two of them admitted eight jobs where six fitted. Updates did the same.
+
+| option | verdict |
+| --- | --- |
+| The submission carries its limit, and the control state machine refuses it | Not built. An update is decided in its job's ledger, so the control topic cannot refuse it. |
+| Delete a job that turns out to exceed the limit | Not built. The nodes already hold it by then, and an update cannot be undone. |
+| **Reserve the size in the control topic first** | Chosen. A request counts the reservations before its own (`JobSizeReservations`). |
+
+The version's own record releases its reservation. So does a failure of the request, or a timeout of 60 s if its gateway has failed.
+Snapshots omit the reservations, so a gateway that starts from a snapshot written during a request does not count that request.
+
+**Cost.** One small control record. There is none while a gateway's pending requests take at most 128 KiB and all jobs at most 2 MiB, so each gateway can exceed the limit by 128 KiB.
+A request can be refused because of an earlier, concurrent one that then fails.

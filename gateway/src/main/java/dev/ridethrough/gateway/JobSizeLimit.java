@@ -1,6 +1,7 @@
 package dev.ridethrough.gateway;
 
 import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.ControlRecord.JobSizeReserved;
 import dev.ridethrough.core.control.JobSizes;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
@@ -14,22 +15,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a submission or update after which the {@link JobSizes} would not fit the heap of this
- * gateway or of some worker. Concurrent requests to several gateways may exceed the limit.
+ * gateway or of some worker. The control topic orders concurrent requests: each reserves its size there, and counts the earlier reservations.
  */
 final class JobSizeLimit {
+  /** Far below the limit, a gateway's pending requests need no reservation up to this size. */
+  private static final long MAX_UNLOGGED_BYTES = 128 << 10;
+
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final JobStatusClient statusClient;
   private final JobSizes sizes = new JobSizes();
   private final Map<NodeIdentity, Long> heapBytesByNode = new LinkedHashMap<>();
 
-  /** The size of the admitted versions whose requests have no outcome yet. */
-  private long admittedBytes;
+  /** The size of the admitted versions that have neither a reservation nor an outcome. */
+  private long unloggedBytes;
 
   JobSizeLimit(
       NodeEnvironment environment, ControlClient controlClient, JobStatusClient statusClient) {
@@ -40,53 +46,98 @@ final class JobSizeLimit {
 
   /**
    * Either fails {@code callback}, or runs {@code request}, which must complete the callback that
-   * it gets. {@code updatedJob} is null for a submission.
+   * it gets.
    */
   <T> void admitVersion(
-      @Nullable JobState updatedJob,
+      UUID jobId,
       String sourceText,
       JobPlan plan,
       Callback<T> callback,
       Consumer<Callback<T>> request) {
+    JobState updatedJob = controlClient.getState().findJob(jobId);
     long addedBytes =
         JobSizes.computeVersionBytes(sourceText, plan)
             - (updatedJob == null ? 0 : sizes.computeUpdateBytes(updatedJob));
-    Runnable admission = () -> request.accept(holdBytes(Math.max(0, addedBytes), callback));
-    if (addedBytes <= 0 || computeTotalBytes() + addedBytes <= JobSizes.UNRESERVED_BYTES) {
+    if (addedBytes <= 0) {
+      request.accept(callback);
+      return;
+    }
+    if (unloggedBytes + addedBytes <= MAX_UNLOGGED_BYTES
+        && computeTotalBytes() + addedBytes <= JobSizes.UNRESERVED_BYTES) {
+      request.accept(holdBytes(addedBytes, callback));
+      return;
+    }
+    // The plan of an update has the version that it replaces.
+    int planVersion = updatedJob == null ? 0 : plan.getVersion() + 1;
+    JobSizeReserved reservation = new JobSizeReserved(jobId, planVersion, addedBytes);
+    JobSizeReserved release = new JobSizeReserved(jobId, planVersion, 0);
+    // After a success, the version's own control record has released the reservation.
+    Callback<T> releasingCallback =
+        Callback.of(
+            callback::handleSuccess,
+            cause -> {
+              controlClient.appendRecord(release, Callback.ignoreOutcome());
+              callback.handleFailure(cause);
+            });
+    Consumer<String> refusal =
+        message -> {
+          // The client's next request, to any gateway, must not count this reservation.
+          Exception cause = new ServingException(ErrorCode.INVALID_JOB_DEFINITION, message);
+          controlClient.appendRecord(
+              release,
+              Callback.of(_ -> callback.handleFailure(cause), _ -> callback.handleFailure(cause)));
+        };
+    controlClient.appendRecord(
+        reservation,
+        Callback.of(
+            offset ->
+                checkReservation(
+                    reservation, offset, plan, () -> request.accept(releasingCallback), refusal),
+            cause -> releasingCallback.handleFailure(ServingException.fromCause(cause))));
+  }
+
+  /** Runs {@code admission}, or passes an error message to {@code refusal}. */
+  private void checkReservation(
+      JobSizeReserved reservation,
+      long offset,
+      JobPlan plan,
+      Runnable admission,
+      Consumer<String> refusal) {
+    LongSupplier totalBytes =
+        () ->
+            computeTotalBytes()
+                + controlClient.getState().getSizeReservations().sumEarlierBytes(reservation, offset)
+                + reservation.byteCount();
+    if (totalBytes.getAsLong() <= JobSizes.UNRESERVED_BYTES) {
       admission.run();
       return;
     }
-    Runnable decision =
+    fetchHeapSizes(
         () -> {
           // A submission with a name that is taken adds nothing, and has its own error.
           boolean isNameTaken =
-              updatedJob == null && controlClient.getState().findJob(plan.name()) != null;
-          if (!isNameTaken
-              && findRefusal(computeTotalBytes() + addedBytes) instanceof String message) {
-            callback.handleFailure(new ServingException(ErrorCode.INVALID_JOB_DEFINITION, message));
+              reservation.planVersion() == 0 && controlClient.getState().findJob(plan.name()) != null;
+          if (!isNameTaken && findRefusal(totalBytes.getAsLong()) instanceof String message) {
+            refusal.accept(message);
           } else {
             admission.run();
           }
-        };
-    controlClient.awaitBarrier(
-        Callback.of(
-            _ -> fetchHeapSizes(decision),
-            cause -> callback.handleFailure(ServingException.fromCause(cause))));
+        });
   }
 
   private long computeTotalBytes() {
-    return sizes.computeTotalBytes(controlClient.getState()) + admittedBytes;
+    return sizes.computeTotalBytes(controlClient.getState()) + unloggedBytes;
   }
 
   private <T> Callback<T> holdBytes(long byteCount, Callback<T> callback) {
-    admittedBytes += byteCount;
+    unloggedBytes += byteCount;
     return Callback.of(
         value -> {
-          admittedBytes -= byteCount;
+          unloggedBytes -= byteCount;
           callback.handleSuccess(value);
         },
         cause -> {
-          admittedBytes -= byteCount;
+          unloggedBytes -= byteCount;
           callback.handleFailure(cause);
         });
   }

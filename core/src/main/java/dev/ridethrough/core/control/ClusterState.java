@@ -46,6 +46,7 @@ public final class ClusterState {
   private final SequencedSet<String> deletedJobNames = new LinkedHashSet<>();
 
   private final JobOwnership ownership = new JobOwnership();
+  private final JobSizeReservations sizeReservations = new JobSizeReservations();
   private final RebalanceSchedule schedule = new RebalanceSchedule();
   private Membership membership = new Membership(List.of());
   private DepartureExpiry departureExpiry = DepartureExpiry.INITIAL;
@@ -189,6 +190,10 @@ public final class ClusterState {
     return jobs.findJob(jobId);
   }
 
+  public JobSizeReservations getSizeReservations() {
+    return sizeReservations;
+  }
+
   /** Returns how often an evicted process joined again, having been slow, paused or cut off. */
   public long getFalseSuspicionCount() {
     return falseSuspicionCount;
@@ -198,13 +203,24 @@ public final class ClusterState {
   public void applyRecord(ControlRecord record, long offset, long timeMillis) {
     expireJobs(timeMillis);
     updateOutages(timeMillis);
+    sizeReservations.removeExpired(timeMillis);
     schedule.advanceClock(timeMillis);
     Placement placement =
         new Placement(membership, jobs.listLayouts(), schedule, offset, timeMillis);
     boolean changed = true;
     switch (record) {
-      case JobSubmitted submission -> addJob(submission, offset, placement);
-      case ControlRecord.JobUpdated update -> jobs.applyUpdate(update, placement);
+      case JobSubmitted submission -> {
+        addJob(submission, offset, placement);
+        sizeReservations.releaseVersion(submission.jobId(), submission.plan().getVersion());
+      }
+      case ControlRecord.JobUpdated update -> {
+        jobs.applyUpdate(update, placement);
+        sizeReservations.releaseVersion(update.jobId(), update.plan().getVersion());
+      }
+      case ControlRecord.JobSizeReserved reservation -> {
+        sizeReservations.applyReservation(reservation, offset, timeMillis);
+        changed = false;
+      }
       case JobDeleted deletion -> retireJob(deletion.jobId());
       case JobAbandoned(UUID jobId) -> {
         if (findJob(jobId) == null) {

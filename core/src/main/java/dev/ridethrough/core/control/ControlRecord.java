@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = ControlRecord.JobSubmitted.class, name = "job_submitted"),
   @JsonSubTypes.Type(value = ControlRecord.JobUpdated.class, name = "job_updated"),
+  @JsonSubTypes.Type(value = ControlRecord.JobSizeReserved.class, name = "job_size_reserved"),
   @JsonSubTypes.Type(value = ControlRecord.JobDeleted.class, name = "job_deleted"),
   @JsonSubTypes.Type(value = ControlRecord.JobAbandoned.class, name = "job_abandoned"),
   @JsonSubTypes.Type(value = ControlRecord.JobClosed.class, name = "job_closed"),
@@ -68,6 +69,9 @@ public sealed interface ControlRecord {
 
   /** Publishes a version that the job's ledger has accepted. An older version is ignored. */
   record JobUpdated(UUID jobId, String sourceText, JobPlan plan) implements ControlRecord {}
+
+  /** Precedes a submission or update; see {@link JobSizeReservations}. A size of 0 releases it. */
+  record JobSizeReserved(UUID jobId, int planVersion, long byteCount) implements ControlRecord {}
 
   /** Deletes a job. */
   record JobDeleted(UUID jobId) implements ControlRecord {}

@@ -3,6 +3,7 @@ package dev.ridethrough.simulation.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
@@ -17,10 +18,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The smallest worker's heap holds six jobs of 500 KB. */
 class JobSizeLimitTest extends GatewayFixture {
@@ -59,9 +60,6 @@ class JobSizeLimitTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a gateway does not know the submissions that another has admitted",
-      withExceptions = AssertionError.class)
   void countsConcurrentSubmissionsToSeveralGateways() {
     assertConcurrentSubmissionsAreLimited(second);
   }
@@ -70,8 +68,71 @@ class JobSizeLimitTest extends GatewayFixture {
   void refusesAnUpdateThatSomeWorkerCannotHold() {
     UUID jobId = awaitOutcome(submitJob(first));
     IntStream.range(0, MAX_JOB_COUNT).forEach(index -> awaitOutcome(submitLargeJob(index)));
-    String text = SOURCE_TEXT.replace("error_budget: 0", "error_budget: 1%");
-    JobUpdate planned = UpdatePlanner.planUpdate(SOURCE_TEXT, PLAN, text, Set.of());
+
+    assertThatThrownBy(() -> awaitOutcome(startLargeUpdate(first, jobId, SOURCE_TEXT)))
+        .hasMessageContaining("node=small has 38 MiB");
+  }
+
+  @Test
+  void countsConcurrentUpdatesAtSeveralGateways() {
+    List<UUID> jobIds =
+        IntStream.range(0, MAX_JOB_COUNT + 2)
+            .mapToObj(index -> awaitOutcome(submitPaddedJob(first, index, "")))
+            .toList();
+
+    assertTwoRequestsAreRefused(
+        index ->
+            startLargeUpdate(
+                index % 2 == 0 ? first : second, jobIds.get(index), formatJobFile(index)));
+  }
+
+  @Test
+  void releasesTheReservationOfAFailedSubmission() {
+    IntStream.range(1, MAX_JOB_COUNT).forEach(index -> awaitOutcome(submitLargeJob(index)));
+    assertThatThrownBy(() -> awaitOutcome(submitLargeJob(1)))
+        .hasMessageContaining("already exists");
+
+    assertThat(awaitOutcome(submitLargeJob(0))).isNotNull();
+  }
+
+  @Test
+  void releasesTheReservationOfAFailedGatewayAfterOneMinute() {
+    IntStream.range(1, MAX_JOB_COUNT).forEach(index -> awaitOutcome(submitLargeJob(index)));
+    ControlRecord reservation = new ControlRecord.JobSizeReserved(new UUID(1, 1), 0, 500_000);
+    awaitOutcome(
+        this.<Long>startCall(
+            second,
+            (gateway, callback) -> gateway.getMember().getControlClient().appendRecord(reservation, callback)));
+    assertThatThrownBy(() -> awaitOutcome(submitLargeJob(0)))
+        .hasMessageContaining("node=small has 38 MiB");
+
+    cluster.getScheduler().runFor(61_000);
+
+    assertThat(awaitOutcome(submitLargeJob(0))).isNotNull();
+  }
+
+  private void assertConcurrentSubmissionsAreLimited(SimulatedProcess<GatewayNode> other) {
+    assertTwoRequestsAreRefused(
+        index -> submitPaddedJob(index % 2 == 0 ? first : other, index, PADDING));
+  }
+
+  private void assertTwoRequestsAreRefused(IntFunction<CompletableFuture<?>> request) {
+    List<CompletableFuture<?>> outcomes =
+        IntStream.range(0, MAX_JOB_COUNT + 2).mapToObj(request).toList();
+
+    cluster
+        .getScheduler()
+        .runUntil(() -> outcomes.stream().allMatch(CompletableFuture::isDone), 10_000);
+
+    assertThat(outcomes).allMatch(CompletableFuture::isDone);
+    assertThat(outcomes.stream().filter(CompletableFuture::isCompletedExceptionally)).hasSize(2);
+  }
+
+  private CompletableFuture<JobState> startLargeUpdate(
+      SimulatedProcess<GatewayNode> process, UUID jobId, String currentText) {
+    String text = currentText.replace("error_budget: 0", "error_budget: 1%");
+    JobPlan currentPlan = JobPlanner.planJob(currentText, new ClusterSize(1, 1));
+    JobUpdate planned = UpdatePlanner.planUpdate(currentText, currentPlan, text, Set.of());
     JobUpdate update =
         new JobUpdate(
             text + PADDING,
@@ -82,26 +143,7 @@ class JobSizeLimitTest extends GatewayFixture {
             planned.parserVersion(),
             planned.splitRule(),
             true);
-
-    assertThatThrownBy(
-            () ->
-                awaitOutcome(
-                    this.<JobState>startCall(
-                        first, (gateway, callback) -> gateway.updateJob(jobId, update, callback))))
-        .hasMessageContaining("node=small has 38 MiB");
-  }
-
-  private void assertConcurrentSubmissionsAreLimited(SimulatedProcess<GatewayNode> other) {
-    List<CompletableFuture<UUID>> outcomes =
-        IntStream.range(0, MAX_JOB_COUNT + 2)
-            .mapToObj(index -> submitLargeJob(index % 2 == 0 ? first : other, index))
-            .toList();
-
-    cluster
-        .getScheduler()
-        .runUntil(() -> outcomes.stream().allMatch(CompletableFuture::isDone), 10_000);
-
-    assertThat(outcomes.stream().filter(CompletableFuture::isCompletedExceptionally)).hasSize(2);
+    return startCall(process, (gateway, callback) -> gateway.updateJob(jobId, update, callback));
   }
 
   private SimulatedProcess<WorkerNode> startWorker(String id) {
@@ -109,13 +151,18 @@ class JobSizeLimitTest extends GatewayFixture {
   }
 
   private CompletableFuture<UUID> submitLargeJob(int index) {
-    return submitLargeJob(first, index);
+    return submitPaddedJob(first, index, PADDING);
   }
 
-  private CompletableFuture<UUID> submitLargeJob(SimulatedProcess<GatewayNode> process, int index) {
-    String text = SOURCE_TEXT.replace("clicks", "job-" + index);
+  private CompletableFuture<UUID> submitPaddedJob(
+      SimulatedProcess<GatewayNode> process, int index, String padding) {
+    String text = formatJobFile(index);
     JobPlan plan = JobPlanner.planJob(text, new ClusterSize(1, 1));
     return startCall(
-        process, (gateway, callback) -> gateway.submitJob(text + PADDING, plan, callback));
+        process, (gateway, callback) -> gateway.submitJob(text + padding, plan, callback));
+  }
+
+  private static String formatJobFile(int index) {
+    return SOURCE_TEXT.replace("clicks", "job-" + index);
   }
 }
