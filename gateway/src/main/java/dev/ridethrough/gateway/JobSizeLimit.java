@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a submission or update after which the {@link JobSizes} would not fit the heap of this
- * gateway or of some worker. The control topic orders concurrent requests: each reserves its size there, and counts the earlier reservations.
+ * gateway or of some worker. The control topic orders concurrent requests: each reserves its size
+ * there, and counts the earlier reservations.
  */
 final class JobSizeLimit {
   /** Far below the limit, a gateway's pending requests need no reservation up to this size. */
@@ -106,7 +107,10 @@ final class JobSizeLimit {
     LongSupplier totalBytes =
         () ->
             computeTotalBytes()
-                + controlClient.getState().getSizeReservations().sumEarlierBytes(reservation, offset)
+                + controlClient
+                    .getState()
+                    .getSizeReservations()
+                    .sumEarlierBytes(reservation, offset)
                 + reservation.byteCount();
     if (totalBytes.getAsLong() <= JobSizes.UNRESERVED_BYTES) {
       admission.run();
@@ -116,7 +120,8 @@ final class JobSizeLimit {
         () -> {
           // A submission with a name that is taken adds nothing, and has its own error.
           boolean isNameTaken =
-              reservation.planVersion() == 0 && controlClient.getState().findJob(plan.name()) != null;
+              reservation.planVersion() == 0
+                  && controlClient.getState().findJob(plan.name()) != null;
           if (!isNameTaken && findRefusal(totalBytes.getAsLong()) instanceof String message) {
             refusal.accept(message);
           } else {

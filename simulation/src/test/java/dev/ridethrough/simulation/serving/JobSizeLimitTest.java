@@ -102,7 +102,8 @@ class JobSizeLimitTest extends GatewayFixture {
     awaitOutcome(
         this.<Long>startCall(
             second,
-            (gateway, callback) -> gateway.getMember().getControlClient().appendRecord(reservation, callback)));
+            (gateway, callback) ->
+                gateway.getMember().getControlClient().appendRecord(reservation, callback)));
     assertThatThrownBy(() -> awaitOutcome(submitLargeJob(0)))
         .hasMessageContaining("node=small has 38 MiB");
 
