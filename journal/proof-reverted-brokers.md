@@ -51,6 +51,16 @@ what keeps two processes from sharing one vote. One voter can move, because the 
 
 One or two voters that wait for their learner are in the same position as [two rebooted voters of three](bugs/two-voter-limits.md): its promotion may have been committed on it and on a disk that is now old.
 
+## A restore that misses most of a grown cluster
+
+A cluster of one broker A is backed up, and grows to A, B and C. All nodes stop.
+
+1. A's disk is lost, and its copy replaces it. All start. The log must resume with all records: one voter may restart on any disk.
+2. The operator restores the backup, and does not delete the directories of B and C. All start.
+
+All disks, markers and options are equal. If the second run stopped, the first would lose its availability, and its message would ask for the deletion of the only current disks.
+An earlier version [did that](bugs/discarded-disk-undoes-restore.md#successive-copies-and-brokers-that-replaced-all-voters). The same holds for two copies among five later voters.
+
 ## Cases that have since been closed
 
 Three cases held only while a convenience was kept, which has been given up: [five voters beside a bad disk](bugs/five-voters-skip-beside-bad-disk.md),

@@ -55,6 +55,40 @@ At first every marked copy had waited unless most of its own voters had continue
 
 `OrderedFaultTest` with seed 5 then showed a cost of the finer rule. Four of five voters waited for the fifth, because one old disk among them was now known to be old. A single disk that has all its terms counts as before there.
 
-**Cost.** A backup has one more step. Without it, copies from the same moment work as before, and are not protected against brokers that have replaced all voters.
-If all brokers crash after only the longest copy has deleted its marker, the others wait, and the restore must be repeated.
+**Cost.** A backup has one more step. Without it, copies from the same moment work as before.
 Two groups that do not hear each other cannot know of each other.
+
+## Unmarked copies beside brokers that replaced their voters
+
+**Found by** the model that added the marker. A backup that follows the manual of 00fc8218 has none. Its copies looked like former voters, and deleted their logs.
+That also happened if only two of three voters had been replaced.
+
+| option | verdict |
+| --- | --- |
+| Stop if most voters of one configuration report it while a later one is committed | Exact, but the copy that starts first has deleted its log by then. |
+| Remember the terms of former voters | 00fc8218 stored none, and a broker that joins later has never heard them. |
+| Treat every disk of a former voter like a marked copy | A broker that was replaced while it was down would wait whenever one other is down, which is when it is needed. Two such brokers would stop a healthy cluster as a rival. |
+| **Wait only if most of the disk's voters are no voters of the newer log, and none of the reports rules out that most were restored** | **Chosen.** If most are still voters, their old disks stop the newer log anyway. |
+
+Waiting unmarked disks are a rival only if a majority of them end in the same configuration. A majority stores each change of it, so brokers that were replaced one after another never do.
+
+**Test.** `PartialRestoreTest`: 6 of 7 new cases failed before the fix. In the other, the restored brokers had committed before the missed ones started. 168 further runs, with all six brokers starting within 120 ms, passed.
+`rebootedFormerVotersDoNotStopTheirReplacements` covers the healthy case.
+
+**Cost.** A former voter that reboots waits if another of its voters has been replaced and is not running, until its directory is deleted or the leader needs its vote.
+Copies that are a minority of a grown cluster's voters [cannot be told from old disks](../proof-reverted-brokers.md#a-restore-that-misses-most-of-a-grown-cluster).
+
+## A crash at the start of a restore
+
+**Found by** a model that tested the marker. If only the longest copy had deleted its marker before a crash, the others took it for a missed directory, and waited.
+
+| option | verdict |
+| --- | --- |
+| Delete the marker at the first commit | The same state arises one step later. |
+| Rename the marker at the first write, and delete it when the log grows | The deletion and the new entry are two writes, and either order has a crash that misjudges the disk. |
+| **Replace it with a file that names the end of the log** | **Chosen.** It expires with the first new entry, atomically. |
+
+Such a copy counts against no other copy. Beside an unmarked disk it is judged by its synced terms, like any disk. A log grows only after an election, so by then a majority has replaced its markers, and the rest are tolerated as old disks.
+
+**Test.** `BackupMarkerTest.resumesAfterACrashAtTheStartOfARestore` cuts the power of one or all brokers at seven moments. 7 of its 28 cases failed before the fix.
+It replaces a test that built the state by hand, with one copy unmarked. No crash leaves that state now, and it equals a missed directory, for which `discardedDiskWithoutItsWitnessFileDoesNotUndoARestoreFromSuccessiveCopies` requires the wait.

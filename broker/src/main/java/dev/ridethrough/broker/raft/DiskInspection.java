@@ -41,20 +41,26 @@ record DiskInspection(Map<String, PeerReport> reports) {
   /**
    * Returns the unmarked disks with a longer log than the marked copy at {@code address}. There are
    * none if the longest has that broker as a member, since the copy then counts as an old disk. If
-   * they include most of the copy's voters, the members of those are omitted.
+   * they include most of the copy's voters, the members of those are omitted. A disk without a
+   * marker has missed disks only if it {@link #mayBeUnmarkedCopy}.
    */
   List<String> listMissedDisks(String address) {
     PeerReport copy = getReport(address);
     List<String> newerAddresses =
-        listLongerLogs(copy)
-            .filter(other -> copy.isBackupCopy() && !getReport(other).isBackupCopy())
-            .toList();
-    if (newerAddresses.stream()
-        .map(this::getReport)
-        .max(Comparator.comparing(PeerReport::position))
-        .filter(longest -> longest.effectiveMembers().hasMember(address))
-        .isPresent()) {
+        listLongerLogs(copy).filter(other -> !getReport(other).isBackupCopy()).toList();
+    Members latestMembers =
+        newerAddresses.stream()
+            .map(this::getReport)
+            .max(Comparator.comparing(PeerReport::position))
+            .map(PeerReport::effectiveMembers)
+            .orElse(null);
+    if (latestMembers == null || latestMembers.hasMember(address)) {
       return List.of();
+    }
+    if (!copy.isBackupCopy()) {
+      return mayBeUnmarkedCopy(address, latestMembers)
+          ? newerAddresses.stream().filter(other -> hasLaterMembers(other, copy)).toList()
+          : List.of();
     }
     List<String> voters = copy.effectiveMembers().voters();
     List<Members> continuedMembers =
@@ -69,11 +75,40 @@ record DiskInspection(Map<String, PeerReport> reports) {
         : newerAddresses;
   }
 
-  static String describeMissedDisks(List<String> addresses) {
+  /**
+   * Returns whether most voters of the disk at {@code address} may have been restored with it,
+   * although too few of them are in {@code latestMembers} for their old disks to stop that log. A
+   * voter that has only been down is cleared by the voters that have stored a later configuration.
+   */
+  private boolean mayBeUnmarkedCopy(String address, Members latestMembers) {
+    PeerReport report = getReport(address);
+    List<String> voters = report.effectiveMembers().voters();
+    long retainedCount = voters.stream().filter(latestMembers.voters()::contains).count();
+    long unconfirmedCount =
+        voters.stream().filter(voter -> !hasLaterMembers(voter, report)).count();
+    return !report.position().equals(LogPosition.EMPTY)
+        && voters.contains(address)
+        && !hasLaterMembers(address, report)
+        && retainedCount <= voters.size() / 2
+        && unconfirmedCount > voters.size() / 2;
+  }
+
+  private boolean hasLaterMembers(String address, PeerReport report) {
+    return reports.get(address) instanceof PeerReport other
+        && other.getLatestMembersIndex() > report.effectiveMembers().index();
+  }
+
+  static String describeMissedDisks(PeerReport own, List<String> addresses) {
+    if (!own.isBackupCopy()) {
+      return ("most of this directory's voters %s have been replaced, and the directories of %s are"
+              + " newer. If you have restored a backup, stop those brokers, and restore or delete"
+              + " their data directories. Otherwise delete this directory")
+          .formatted(own.effectiveMembers().voters(), addresses);
+    }
     return ("this directory is a copy from a backup, but those of %s are newer and have no"
             + " ordered/%s; for a restore, stop those brokers, and restore or delete their data"
             + " directories. To replace only this disk, delete this directory instead")
-        .formatted(addresses, JournalFiles.BACKUP_MARKER_FILE_NAME);
+        .formatted(addresses, BackupMarker.FILE_NAME);
   }
 
   List<String> listVoters(List<String> voters, DiskState state) {
@@ -99,12 +134,13 @@ record DiskInspection(Map<String, PeerReport> reports) {
                 : (", restore or delete the data directories of %s, which are newer (if the copies"
                         + " were taken one after another, first create the file ordered/%s in"
                         + " each copy, and restore all)")
-                    .formatted(witnesses, JournalFiles.BACKUP_MARKER_FILE_NAME));
+                    .formatted(witnesses, BackupMarker.FILE_NAME));
   }
 
   /**
    * Returns the brokers with a longer log that remember a later write to the disk at {@code
-   * address}. For a marked copy, those are all unmarked ones.
+   * address}. No copy from a backup counts against another, and every other disk counts against a
+   * copy that has not been written.
    */
   private List<String> listWitnesses(String address) {
     PeerReport report = getReport(address);
@@ -113,11 +149,11 @@ record DiskInspection(Map<String, PeerReport> reports) {
       return List.of();
     }
     return listLongerLogs(report)
+        .filter(witness -> !report.isBackupCopy() || !getReport(witness).isBackupCopy())
         .filter(
             witness ->
-                report.isBackupCopy()
-                    ? !getReport(witness).isBackupCopy()
-                    : getReport(witness).peerTerms().stream()
+                report.backupState() == PeerReport.BackupState.MARKED
+                    || getReport(witness).peerTerms().stream()
                         .anyMatch(seen -> seen.address().equals(address) && seen.isAheadOf(report)))
         .toList();
   }

@@ -16,20 +16,19 @@ final class JournalFiles {
   /** A file grows by this many zeros, so that most syncs change no file system metadata. */
   private static final int PADDING_BYTES = 64 << 10;
 
-  /** The operator creates this file in each copy of a backup. The first write deletes it. */
-  static final String BACKUP_MARKER_FILE_NAME = "backup-marker";
-
   /** The whole state on the disk, if any, and how far it can be trusted. */
   record Recovery(
-      @Nullable JournalFrame state, PeerReport.DiskState diskState, boolean hasBackupMarker) {}
+      @Nullable JournalFrame state,
+      PeerReport.DiskState diskState,
+      PeerReport.BackupState backupState) {}
 
   private final @Nullable Disk witness;
+  private final BackupMarker marker = new BackupMarker();
   private long fileNumber;
   private String fileName = "";
   private long position;
   private long fileBytes;
   private boolean isDamaged;
-  private boolean hasBackupMarker;
 
   JournalFiles(@Nullable Disk witness) {
     this.witness = witness;
@@ -50,9 +49,10 @@ final class JournalFiles {
     isDamaged |= state == null && !names.isEmpty() && !names.equals(List.of(formatName(1)));
     // A file that cannot be read now may be the last durable one, so its number is not reused.
     fileNumber = isDamaged ? parseNumber(names.getLast()) : fileNumber;
-    hasBackupMarker = disk.listFiles().contains(BACKUP_MARKER_FILE_NAME);
     return new Recovery(
-        state, judgeDisk(state, WitnessRecord.readRecord(witness)), hasBackupMarker);
+        state,
+        judgeDisk(state, WitnessRecord.readRecord(witness)),
+        marker.readState(disk, state == null ? LogPosition.EMPTY : state.getLastPosition()));
   }
 
   private PeerReport.DiskState judgeDisk(
@@ -101,12 +101,8 @@ final class JournalFiles {
   /** Writes and syncs {@code frame}. After a failure, the next frame must start a file. */
   void writeFrame(Disk disk, JournalFrame frame, boolean startsFile, boolean isCurrent)
       throws IOException {
-    if (hasBackupMarker) {
-      // The first frame starts a file, whose sync covers the directory.
-      disk.deleteFile(BACKUP_MARKER_FILE_NAME);
-      hasBackupMarker = false;
-    }
     if (startsFile) {
+      marker.replaceOperatorMarker(disk, frame.getLastPosition());
       fileName = formatName(fileNumber + 1);
       disk.deleteFile(fileName);
       position = 0;
@@ -126,6 +122,7 @@ final class JournalFiles {
     if (startsFile) {
       fileNumber++;
       deleteOtherFiles(disk);
+      marker.deleteExpiredMarkers(disk, frame.getLastPosition());
     }
   }
 

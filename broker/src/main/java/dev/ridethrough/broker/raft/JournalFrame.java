@@ -105,6 +105,16 @@ record JournalFrame(
     return snapshot == null && entries.isEmpty();
   }
 
+  /** Returns the end of the log of a frame that holds the whole state. */
+  LogPosition getLastPosition() {
+    if (!entries.isEmpty()) {
+      return new LogPosition(entries.getLast().getTerm(), entries.getLast().getIndex());
+    }
+    return snapshot == null
+        ? LogPosition.EMPTY
+        : new LogPosition(snapshot.getTerm(), snapshot.getIndex());
+  }
+
   /** Returns the whole state after {@code next}. It takes over this frame's list of entries. */
   JournalFrame mergeFrame(JournalFrame next) {
     entries.subList((int) (next.firstIndex - firstIndex), entries.size()).clear();

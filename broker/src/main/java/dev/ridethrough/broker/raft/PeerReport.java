@@ -12,8 +12,6 @@ import java.util.Optional;
  * @param diskTerm that term at the start, until {@code hasNewCommit}
  * @param diskSequence that of the journal's last frame at the start, and from {@code hasNewCommit}
  *     on that of the first frame that this process has synced
- * @param isBackupCopy whether the disk had {@link JournalFiles#BACKUP_MARKER_FILE_NAME} at the
- *     start, and the log has not grown since
  * @param isRestoreBlocked see {@link DiskInspection#listMissedDisks}
  * @param hasNewCommit whether it has committed an entry that its disk lacked at the start
  * @param position covers every entry that this broker has counted, or can count, as committed
@@ -31,7 +29,7 @@ public record PeerReport(
     int durableTerm,
     int diskTerm,
     long diskSequence,
-    boolean isBackupCopy,
+    BackupState backupState,
     boolean isRestoreBlocked,
     boolean hasNewCommit,
     RaftRole role,
@@ -51,6 +49,27 @@ public record PeerReport(
    */
   boolean mayBeCopy() {
     return formerAddress.isPresent();
+  }
+
+  boolean isBackupCopy() {
+    return backupState != BackupState.NONE;
+  }
+
+  /**
+   * Returns the index of the latest configuration that the broker has stored, also without a log.
+   */
+  long getLatestMembersIndex() {
+    return Math.max(effectiveMembers.index(), knownMembers.map(Members::index).orElse(0L));
+  }
+
+  /** What the {@link BackupMarker} shows about the log. */
+  public enum BackupState {
+    /** The disk had no marker, or its log has grown since. */
+    NONE,
+    /** The disk is a copy from a backup, and has not been written. */
+    MARKED,
+    /** The log is still that of the backup, but the member has synced its admission. */
+    ADMITTED
   }
 
   /** Whether a member's log holds every committed entry that the member ever acknowledged. */

@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.raft;
 
+import dev.ridethrough.broker.raft.PeerReport.BackupState;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
@@ -74,6 +75,8 @@ public final class RaftReplica {
   /** The end of the restored log, if the disk is a marked copy. */
   private @Nullable LogPosition backupPosition;
 
+  private BackupState restoredBackupState = BackupState.NONE;
+
   private long reportSequence;
   private long discoveryMillis = Long.MIN_VALUE;
   private boolean wasLeader;
@@ -130,7 +133,9 @@ public final class RaftReplica {
       restoredSequence = restored.sequence();
       member = restored.hasEmptyLog() ? null : new RaftMember(context, fence, restored);
       restoredIndex = getLastIndex();
-      backupPosition = recovery.hasBackupMarker() && member != null ? getPosition() : null;
+      restoredBackupState = recovery.backupState();
+      backupPosition =
+          restoredBackupState != BackupState.NONE && member != null ? getPosition() : null;
       if (member != null
           && fence.isCurrent()
           && new UncommittedTerms(member.getState(), context.state()).lacksTermIds()) {
@@ -250,7 +255,7 @@ public final class RaftReplica {
         member == null ? 0 : member.getDurableTerm(),
         member != null && hasNewCommit() ? member.getDurableTerm() : restoredTerm,
         member != null && hasNewCommit() ? member.getFirstDurableSequence() : restoredSequence,
-        isBackupCopy(),
+        getBackupState(),
         recoveryFence.isRestoreBlocked(),
         hasNewCommit(),
         member == null ? RaftRole.LEARNER : member.getState().role(),
@@ -272,6 +277,13 @@ public final class RaftReplica {
 
   private boolean isBackupCopy() {
     return backupPosition != null && !backupPosition.isBefore(getPosition()) && !hasNewCommit();
+  }
+
+  private BackupState getBackupState() {
+    if (member == null || !isBackupCopy()) {
+      return BackupState.NONE;
+    }
+    return member.getDurableTerm() > 0 ? BackupState.ADMITTED : restoredBackupState;
   }
 
   private LogPosition getPosition() {
@@ -366,7 +378,7 @@ public final class RaftReplica {
       return Optional.of(MemberEndpoint.getAddress(leader));
     }
     // A leader of the discarded log would make this broker delete the restored one.
-    return isBackupCopy() && fence != null && !fence.isAdmitted()
+    return fence != null && !fence.isAdmitted() && (isBackupCopy() || fence.isRestoreBlocked())
         ? Optional.empty()
         : peers.findReportedLeader(getTerm());
   }

@@ -136,7 +136,7 @@ final class RecoveryFence {
     List<String> missedAddresses = inspectDisks().listMissedDisks(address);
     isRestoreBlocked = !missedAddresses.isEmpty();
     if (isRestoreBlocked) {
-      logWait("Waiting", DiskInspection.describeMissedDisks(missedAddresses));
+      logWait("Waiting", DiskInspection.describeMissedDisks(own, missedAddresses));
       return null;
     }
     Map<String, PeerReport> reports = new TreeMap<>(Map.of(address, own));

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 final class RivalDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(RivalDetector.class);
 
-  private record Receipt(PeerReport report, long activeMillis) {}
+  /** {@code mayBeFormerVoter} is true if nothing shows that the disk has been restored. */
+  private record Receipt(PeerReport report, boolean mayBeFormerVoter, long activeMillis) {}
 
   private final PeerTable peers;
   private final Map<String, Receipt> receipts = new TreeMap<>();
@@ -26,7 +27,9 @@ final class RivalDetector {
 
   void recordReport(String address, PeerReport report, boolean hasDiverged) {
     if ((hasDiverged || report.isRestoreBlocked()) && !report.mayBeCopy()) {
-      receipts.put(address, new Receipt(report, peers.getActiveMillis()));
+      receipts.put(
+          address,
+          new Receipt(report, !hasDiverged && !report.isBackupCopy(), peers.getActiveMillis()));
     } else {
       receipts.remove(address);
     }
@@ -45,14 +48,8 @@ final class RivalDetector {
     receipts.values().removeIf(receipt -> receipt.activeMillis <= expiryMillis);
     List<String> rivalVoters =
         receipts.values().stream()
-            .map(Receipt::report)
-            .filter(report -> report.isRestoreBlocked() || report.hasNewCommit() || !hasNewCommit)
-            .filter(report -> countVoters(report) > report.effectiveMembers().voters().size() / 2)
-            .filter(
-                report ->
-                    (report.hasNewCommit() && !hasNewCommit)
-                        || countVoters(report) > (voterCount - 1) / 2)
-            .map(report -> report.effectiveMembers().voters())
+            .filter(receipt -> isRival(receipt, hasNewCommit, voterCount))
+            .map(receipt -> receipt.report.effectiveMembers().voters())
             .findFirst()
             .orElse(List.of());
     if (!rivalVoters.isEmpty() && !rivalVoters.equals(loggedVoters)) {
@@ -65,7 +62,26 @@ final class RivalDetector {
     return !rivalVoters.isEmpty();
   }
 
-  private long countVoters(PeerReport report) {
-    return report.effectiveMembers().voters().stream().filter(receipts::containsKey).count();
+  private boolean isRival(Receipt receipt, boolean hasNewCommit, int voterCount) {
+    PeerReport report = receipt.report;
+    long rivalCount = countVoters(receipt);
+    return (report.isRestoreBlocked() || report.hasNewCommit() || !hasNewCommit)
+        && rivalCount > report.effectiveMembers().voters().size() / 2
+        && ((report.hasNewCommit() && !hasNewCommit) || rivalCount > (voterCount - 1) / 2);
+  }
+
+  /**
+   * Former voters count only if their logs end in the same configuration. A majority has stored the
+   * next one, so no majority can lack it without a restore.
+   */
+  private long countVoters(Receipt receipt) {
+    Members members = receipt.report.effectiveMembers();
+    return members.voters().stream()
+        .filter(
+            voter ->
+                receipts.get(voter) instanceof Receipt other
+                    && (!(receipt.mayBeFormerVoter || other.mayBeFormerVoter)
+                        || other.report.effectiveMembers().index() == members.index()))
+        .count();
   }
 }

@@ -8,12 +8,11 @@ import dev.ridethrough.broker.ordered.OrderedCluster.Machine;
 import dev.ridethrough.broker.raft.PeerReport.DiskState;
 import dev.ridethrough.simulator.SimulatedDisk;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,11 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore misses brokers, which start on their discarded disks. */
-class PartialRestoreTest extends OrderedScenario {
-  private static final String MARKER_FILE_NAME = "backup-marker";
-
-  private List<SimulatedDisk> backups;
-
+class PartialRestoreTest extends RestoreScenario {
   @ParameterizedTest
   @CsvSource({"1,3,false", "2,3,true", "3,5,false", "4,5,true"})
   void discardedDiskThatStartsWithTheOthersDoesNotUndoTheRestore(
@@ -184,6 +179,55 @@ class PartialRestoreTest extends OrderedScenario {
   })
   void brokersThatReplacedAllVotersDoNotUndoTheRestore(
       long seed, long leadMillis, boolean reboots) {
+    assertReplacementsDoNotUndoRestore(seed, leadMillis, reboots, this::restoreMarkedCopy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0,false", "2,0,true", "3,8000,false", "4,-8000,true", "5,300,true", "3,-3,false"})
+  void brokersThatReplacedAllVotersDoNotUndoAnUnmarkedRestore(
+      long seed, long leadMillis, boolean reboots) {
+    assertReplacementsDoNotUndoRestore(seed, leadMillis, reboots, this::restartOnDisk);
+  }
+
+  /** The copy of the remaining voter starts first, and catches up like any old disk. */
+  @Test
+  void brokersThatReplacedTwoVotersStopBesideAnUnmarkedRestore() {
+    backUpCluster(1, 3);
+    List<Machine> added = List.of(replaceVoter(getMachine(0)), replaceVoter(getMachine(1)));
+    stopBrokers();
+    added.forEach(cluster::startBroker);
+    for (int index = 2; index >= 0; index--) {
+      restartOnDisk(getMachine(index), backups.get(index));
+      cluster.scheduler.runFor(8_000);
+    }
+
+    assertThat(cluster.scheduler.runUntil(() -> cluster.findLeader().isPresent(), 15_000))
+        .isFalse();
+  }
+
+  /** Each former voter's disk ends at another configuration, so they are no restored majority. */
+  @Test
+  void rebootedFormerVotersDoNotStopTheirReplacements() {
+    startCluster(1, 3);
+    List<Machine> formerVoters = List.copyOf(cluster.machines);
+    for (Machine voter : formerVoters) {
+      Machine added = cluster.addBroker();
+      cluster.waitUntil("the added broker", () -> added.getStatus().isReady());
+      cluster.setBootstrapCount(cluster.machines.size());
+      cluster.cutPower(voter);
+      cluster.scheduler.runFor(130_000);
+    }
+
+    for (Machine voter : formerVoters) {
+      cluster.startBroker(voter);
+      cluster.scheduler.runFor(8_000);
+      appendRecord();
+    }
+    cluster.waitUntilHealthy();
+  }
+
+  private void assertReplacementsDoNotUndoRestore(
+      long seed, long leadMillis, boolean reboots, BiConsumer<Machine, SimulatedDisk> restorer) {
     backUpCluster(seed, 3);
     List<Machine> restored = List.copyOf(cluster.machines);
     List<Machine> added = restored.stream().map(this::replaceVoter).toList();
@@ -198,7 +242,7 @@ class PartialRestoreTest extends OrderedScenario {
       cluster.scheduler.runFor(leadMillis);
     }
     for (int index = 0; index < restored.size(); index++) {
-      restoreMarkedCopy(restored.get(index), backups.get(index));
+      restorer.accept(restored.get(index), backups.get(index));
       cluster.scheduler.runFor(Math.abs(leadMillis));
     }
     added.forEach(cluster::startBroker);
@@ -284,6 +328,23 @@ class PartialRestoreTest extends OrderedScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the copy equals one that replaces a lost disk, which must not stop the log",
+      withExceptions = AssertionError.class)
+  void brokersThatJoinedAClusterOfOneDoNotUndoItsRestore() {
+    backUpCluster(1, 1, 3);
+    cluster.prepareGrowth(3);
+    addBrokers(3);
+    createTopic("discarded");
+    stopBrokers();
+    restoreMarkedCopy(getMachine(0), backups.getFirst());
+    cluster.machines.forEach(cluster::startBroker);
+
+    assertThat(cluster.scheduler.runUntil(() -> cluster.findLeader().isPresent(), 15_000))
+        .isFalse();
+  }
+
+  @Test
   void trustedDisksResumeBesideAMarkedCopyAndAnEmptyDisk() {
     backUpCluster(1, 3);
     createTopic("later");
@@ -296,17 +357,6 @@ class PartialRestoreTest extends OrderedScenario {
     cluster.waitUntilHealthy();
     startWriter();
     assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).contains("later");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a copy that has deleted its marker equals a missed directory",
-      withExceptions = AssertionError.class)
-  void resumesAfterACrashInWhichOnlyTheLastCopyHasDeletedItsMarker() {
-    Map<Machine, SimulatedDisk> copies = copyDisksInTurnAndContinue();
-    restartOnDisk(getMachine(2), copies.remove(getMachine(2)));
-    copies.forEach(this::restoreMarkedCopy);
-    cluster.waitUntilHealthy();
   }
 
   /** They equal two such copies beside a missed directory. */
@@ -327,31 +377,6 @@ class PartialRestoreTest extends OrderedScenario {
     cluster.scheduler.runFor(2_000);
   }
 
-  /** Leaves all brokers stopped. */
-  private Map<Machine, SimulatedDisk> copyDisksInTurnAndContinue() {
-    startCluster(1, 3);
-    Map<Machine, SimulatedDisk> copies = copyDisksInTurn(cluster.machines);
-    createTopic("discarded");
-    stopBrokers();
-    cluster.machines.forEach(cluster::startBroker);
-    cluster.waitUntilHealthy();
-    stopBrokers();
-    return copies;
-  }
-
-  private Map<Machine, SimulatedDisk> copyDisksInTurn(List<Machine> order) {
-    Map<Machine, SimulatedDisk> copies = new LinkedHashMap<>();
-    for (Machine machine : order) {
-      machine.process.killProcess();
-      copies.put(machine, machine.disk.copyDisk());
-      cluster.scheduler.runFor(1_000);
-      cluster.startBroker(machine);
-      cluster.waitUntilHealthy();
-      cluster.scheduler.runFor(1_000);
-    }
-    return copies;
-  }
-
   /** Returns the new voter, and leaves all brokers stopped. */
   private Machine replaceFirstVoter() {
     Machine added = replaceVoter(getMachine(0));
@@ -368,39 +393,6 @@ class PartialRestoreTest extends OrderedScenario {
     return added;
   }
 
-  private void restoreMarkedCopy(Machine machine, SimulatedDisk copy) {
-    cluster.cutPower(machine);
-    restartOnDisk(machine, markCopy(copy));
-  }
-
-  private static SimulatedDisk markCopy(SimulatedDisk copy) {
-    try {
-      copy.writeAndSync(MARKER_FILE_NAME, 0, List.of(ByteBuffer.allocate(0)));
-      return copy;
-    } catch (IOException cause) {
-      throw new UncheckedIOException(cause);
-    }
-  }
-
-  private void backUpCluster(long seed, int voterCount) {
-    backUpCluster(seed, voterCount, voterCount);
-  }
-
-  private void backUpCluster(long seed, int voterCount, int rackCount) {
-    startCluster(new OrderedCluster(seed, voterCount, rackCount, Math.max(1, voterCount / 2)));
-    stopBrokers();
-    backups = cluster.machines.stream().map(machine -> machine.disk.copyDisk()).toList();
-    cluster.machines.forEach(cluster::startBroker);
-    cluster.waitUntilHealthy();
-    startWriter();
-  }
-
-  private void stopBrokers() {
-    writer.cutPower();
-    cluster.scheduler.runFor(1_000);
-    cluster.machines.forEach(machine -> machine.process.killProcess());
-  }
-
   private void restoreOthers(Machine missed) {
     IntStream.range(0, backups.size())
         .filter(index -> getMachine(index) != missed)
@@ -409,15 +401,5 @@ class PartialRestoreTest extends OrderedScenario {
 
   private void assertRestoreWaitsFor(Machine missed) {
     assertRestoreWaitsUntil(() -> restartOnDisk(missed, new SimulatedDisk(cluster.scheduler)));
-  }
-
-  private void assertRestoreWaitsUntil(Runnable repair) {
-    assertThat(cluster.scheduler.runUntil(() -> cluster.findLeader().isPresent(), 15_000))
-        .isFalse();
-    repair.run();
-    cluster.getLeader();
-    startWriter();
-    assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).containsExactly("ledger");
-    cluster.readHistory(history);
   }
 }

@@ -58,7 +58,7 @@ class DiskInspectionTest {
         0,
         1,
         lastIndex,
-        isMarked,
+        isMarked ? PeerReport.BackupState.MARKED : PeerReport.BackupState.NONE,
         false,
         false,
         RaftRole.FOLLOWER,

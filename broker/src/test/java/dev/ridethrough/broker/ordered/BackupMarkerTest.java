@@ -1,0 +1,54 @@
+package dev.ridethrough.broker.ordered;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.broker.ordered.OrderedCluster.Machine;
+import dev.ridethrough.simulator.SimulatedDisk;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+
+/** The markers of a backup's copies last until the restored log has grown, and no longer. */
+class BackupMarkerTest extends RestoreScenario {
+  /** The other disks are slower by {@code latencyMillis}, so their first writes end later. */
+  @CartesianTest
+  void resumesAfterACrashAtTheStartOfARestore(
+      @Values(longs = {0, 50}) long latencyMillis,
+      @Values(longs = {0, 2, 8, 60, 160, 300, 450}) long delayMillis,
+      @Values(booleans = {true, false}) boolean crashesAll) {
+    Map<Machine, SimulatedDisk> copies = copyDisksInTurnAndContinue();
+    Machine last = getMachine(2);
+    copies.get(getMachine(0)).setExtraLatencyMillis(4 * latencyMillis);
+    copies.get(getMachine(1)).setExtraLatencyMillis(latencyMillis);
+    copies.forEach(this::restoreMarkedCopy);
+    cluster.waitUntil(
+        "the last copy's first write", () -> !last.disk.listFiles().contains(MARKER_FILE_NAME));
+    cluster.scheduler.runFor(delayMillis);
+
+    List<Machine> crashed = crashesAll ? cluster.machines : List.of(last);
+    crashed.forEach(cluster::cutPower);
+    crashed.forEach(cluster::startBroker);
+
+    cluster.waitUntilHealthy();
+    startWriter();
+    assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).containsExactly("ledger");
+    cluster.readHistory(history);
+  }
+
+  @Test
+  void diskOfACompletedRestoreDoesNotUndoTheNextRestore() {
+    Map<Machine, SimulatedDisk> copies = copyDisksInTurnAndContinue();
+    copies.forEach((machine, copy) -> restoreMarkedCopy(machine, copy.copyDisk()));
+    cluster.waitUntilHealthy();
+    startWriter();
+    createTopic("discarded");
+    stopBrokers();
+
+    cluster.machines.subList(0, 2).forEach(each -> restoreMarkedCopy(each, copies.get(each)));
+    restartOnDisk(getMachine(2), getMachine(2).disk);
+
+    assertRestoreWaitsUntil(() -> copies.forEach(this::restoreMarkedCopy));
+  }
+}
