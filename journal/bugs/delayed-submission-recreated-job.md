@@ -8,3 +8,11 @@ The whole ID cannot be derived from it: an attempt that loses the race for the n
 The other writes of these clients already had `Job-Id`. They also cannot have a first request overtaken: the producer and `ingest` send their first batch alone.
 
 **Tests.** `ProducerRequestsIT`, `JobIdentityTest`.
+
+## A gateway that pauses after its check
+
+**Found by** a model that tested the core. A gateway was paused between that check and its append. The retry succeeded on another gateway, the job was cancelled, and the first gateway then created it again.
+
+**Fix.** The control state machine applies the same check to the record, so no pause can separate the two, and the attempt gets 404. A flag in the record keeps the replay of earlier records unchanged.
+
+**Test.** `DelayedSubmissionTest`.

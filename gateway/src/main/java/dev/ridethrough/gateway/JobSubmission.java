@@ -116,11 +116,7 @@ final class JobSubmission {
 
   private void handleDecision() {
     if (controlClient.getState().findJob(record.jobId()) == null) {
-      boolean isNameTaken = controlClient.getState().findJob(record.plan().name()) != null;
-      abandonTopics(
-          isNameTaken
-              ? createConflictException()
-              : new TimeoutException("the submission was abandoned or deleted; submit it again"));
+      abandonTopics(createRefusalException());
     } else {
       state = State.STARTING;
       dueMillis = environment.clock().getMonotonicMillis() + START_TIMEOUT_MILLIS;
@@ -135,6 +131,19 @@ final class JobSubmission {
   private void failSubmission(Exception cause) {
     state = State.DONE;
     callback.handleFailure(ServingException.fromCause(cause));
+  }
+
+  private Exception createRefusalException() {
+    if (controlClient.getState().findJob(record.plan().name()) != null) {
+      return createConflictException();
+    }
+    // The count includes the ID of this attempt.
+    return controlClient.getState().countRetiredIds(record.jobId().getMostSignificantBits()) > 1
+        ? new ServingException(
+            ErrorCode.JOB_NOT_FOUND,
+            "job=%s with this Submission-Id has been deleted; use another ID to create it again"
+                .formatted(record.plan().name()))
+        : new TimeoutException("the submission was abandoned or deleted; submit it again");
   }
 
   private ServingException createConflictException() {

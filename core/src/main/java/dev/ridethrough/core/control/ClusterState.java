@@ -179,6 +179,13 @@ public final class ClusterState {
     return List.copyOf(retiredJobIds);
   }
 
+  /**
+   * Counts the IDs for which {@link #isRetired} is true, and whose upper half is {@code prefix}.
+   */
+  public long countRetiredIds(long prefix) {
+    return retiredJobIds.stream().filter(jobId -> jobId.getMostSignificantBits() == prefix).count();
+  }
+
   public @Nullable JobState findJob(String name) {
     return jobs.listJobs().stream()
         .filter(job -> job.getPlan().name().equals(name))
@@ -371,7 +378,9 @@ public final class ClusterState {
     if (findJob(jobId) != null || retiredJobIds.contains(jobId)) {
       return;
     }
-    if (findJob(submission.plan().name()) != null) {
+    if (findJob(submission.plan().name()) != null
+        || (Boolean.TRUE.equals(submission.checksIdPrefix())
+            && countRetiredIds(jobId.getMostSignificantBits()) > 0)) {
       retireJob(jobId);
       return;
     }

@@ -64,8 +64,22 @@ public sealed interface ControlRecord {
     return JsonCodec.decodeValue(FORMAT_VERSION, bytes, ControlRecord.class);
   }
 
-  /** Creates a job, unless its name is taken. A refused or deleted ID is never accepted again. */
-  record JobSubmitted(UUID jobId, String sourceText, JobPlan plan) implements ControlRecord {}
+  /**
+   * Creates a job, unless its name is taken. A refused or deleted ID is never accepted again.
+   *
+   * @param checksIdPrefix true if it is also refused once an ID with the same upper half has been,
+   *     which is another attempt at this submission; null in the records of earlier releases
+   */
+  record JobSubmitted(
+      UUID jobId,
+      String sourceText,
+      JobPlan plan,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean checksIdPrefix)
+      implements ControlRecord {
+    public JobSubmitted(UUID jobId, String sourceText, JobPlan plan) {
+      this(jobId, sourceText, plan, null);
+    }
+  }
 
   /** Publishes a version that the job's ledger has accepted. An older version is ignored. */
   record JobUpdated(UUID jobId, String sourceText, JobPlan plan) implements ControlRecord {}

@@ -75,9 +75,7 @@ record JobSubmitter(
         caller.callAndRead(
             gateway::readClusterState,
             (ClusterState state) ->
-                state.findJob(plan.name()) == null
-                    && state.listRetiredJobIds().stream()
-                        .anyMatch(jobId -> jobId.getMostSignificantBits() == prefix));
+                state.findJob(plan.name()) == null && state.countRetiredIds(prefix) > 0);
     if (isDeleted) {
       throw new ServingException(
           ErrorCode.JOB_NOT_FOUND,
