@@ -68,7 +68,8 @@ final class Comparisons {
       String mirrored = operator.replace('<', '#').replace('>', '<').replace('#', '>');
       addRestriction(result, new Restriction(right, mirrored, operands.subList(0, 1)));
     } else if (operator.equals("=")) {
-      compilation.connectives.addJoinKey(result);
+      compilation.connectives.addJoinKey(
+          result, operands.getFirst().formatSortKey(), operands.getLast().formatSortKey());
     }
     return result;
   }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A statement gives the answer of a PostgreSQL server with the same rows, or is refused by name.
@@ -107,6 +108,20 @@ class DifferentialTest {
               .toList(),
           true);
     }
+
+    checkOutcome(1, 0);
+  }
+
+  @Test
+  @ExpectedToFail("only a condition of the same clause protects a division")
+  void protectsDivisionByConditionOfAnotherClause() throws SQLException {
+    compareStatements(
+        List.of(
+            "SELECT count(*) FROM (SELECT sum(units) / sum(feeder) AS ratio FROM east.usage"
+                + " GROUP BY feeder HAVING sum(feeder) <> 0) t WHERE ratio > 1",
+            "SELECT count(*) FROM east.usage a JOIN east.usage b ON a.feeder = b.feeder"
+                + " AND b.feeder <> 0 WHERE b.units / b.feeder > 1"),
+        true);
 
     checkOutcome(1, 0);
   }

@@ -34,6 +34,10 @@ SELECT count(*) FILTER (WHERE feeder <> 0 AND units / feeder > 1), count(*) FILT
 SELECT feeder FROM east.usage GROUP BY feeder HAVING sum(feeder) <> 0 AND sum(units) / sum(feeder) > 1
 SELECT feeder <> 0 AND units / feeder > 1, feeder = 0 OR 100 / feeder > 1 OR active, active AND feeder <> 0 AND 7 % feeder = 1 FROM east.usage
 SELECT count(*) FROM east.usage a JOIN east.usage b ON a.window_end = b.window_end AND b.feeder <> 0 AND a.units / b.feeder > 1
+SELECT count(*) FROM east.usage WHERE (code <> 5 AND feeder <> 0) AND units / feeder > 1
+SELECT count(*) FILTER (WHERE code <> 5 AND (code <> 6 AND feeder <> 0) AND units / feeder > 1), count(*) FILTER (WHERE (code = 5 OR feeder = 0) OR units / feeder > 1) FROM east.usage
+SELECT count(*) FILTER (WHERE feeder <> 0 AND units / feeder = code), count(*) FILTER (WHERE feeder <> 0 AND feeder = 100 / feeder), count(*) FILTER (WHERE (code = 5 OR feeder <> 0) AND units / nullif(feeder, 0) <> code) FROM east.usage
+SELECT count(*) FROM east.usage a JOIN east.usage b ON b.feeder <> 0 AND a.feeder = 100 / b.feeder
 -- Calls that differ only in the type of an inner result, or of a constant.
 SELECT abs(feeder)::text::numeric::text, abs(feeder)::text::interval::text FROM east.usage WHERE feeder BETWEEN 0 AND 59
 SELECT concat(feeder, timestamp '2024-01-01 00:00'), concat(feeder, timestamptz '2024-01-01 00:00Z') FROM east.usage
