@@ -11,8 +11,23 @@ import org.jspecify.annotations.Nullable;
  * @param instanceHash a hash of {@code Producer-Instance}; null without that header
  */
 public record ProducerKey(String id, @Nullable Long instanceHash) {
+  /** Holds all open windows for the refused anonymous requests whose event times are unknown. */
+  public static final ProducerKey REFUSED_REQUESTS =
+      new ProducerKey("(refused requests without Producer-Id)");
+
+  private static final String REFUSED_BATCH_PREFIX = "(refused batch without Producer-Id, hash ";
+
   public ProducerKey(String id) {
     this(id, null);
+  }
+
+  /** Returns the key of the hold for the retry of one refused anonymous batch. */
+  public static ProducerKey fromRefusedBatch(long contentHash) {
+    return new ProducerKey(REFUSED_BATCH_PREFIX + Long.toHexString(contentHash) + ")");
+  }
+
+  public boolean isRefusedBatch() {
+    return id.startsWith(REFUSED_BATCH_PREFIX);
   }
 
   public static ProducerKey readFrom(ByteReader reader, int ledgerVersion) {

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether the log and the ledger have room for a request, before its body is read.
+ * Decides whether the log and the ledger have room for a request. It needs no body.
  *
  * <p>A refusal helps only while a final window awaits its result, because that result releases
  * input. Otherwise the oldest window needs more records, and refusing its producers is a deadlock.
@@ -300,7 +300,7 @@ public final class CapacityGuard {
       LedgerState state, @Nullable ProducerKey producerKey, long clockMillis) {
     if (producerKey == null
         || !holdsOldestWindow(state, producerKey, clockMillis)
-        || !mayTrailOtherInput(state, producerKey)) {
+        || !mayTrailOtherInput(state, producerKey, clockMillis)) {
       return false;
     }
     long fromMillis = state.getManifests().getReleasedMillis();
@@ -315,10 +315,13 @@ public final class CapacityGuard {
   }
 
   /** Returns whether the log may hold later windows of other producers or Kafka partitions. */
-  private boolean mayTrailOtherInput(LedgerState state, ProducerKey producerKey) {
+  private boolean mayTrailOtherInput(LedgerState state, ProducerKey producerKey, long clockMillis) {
     SourcePlan source = state.getPlan().source();
     if (source.kafka() != null && source.kafka().formatProducerId().equals(producerKey.id())) {
       return true;
+    }
+    if (producerKey.isRefusedBatch()) {
+      return isHolder(state, producerKey, clockMillis);
     }
 
     ProducerState producer = policySupplier.get().getProducers().findProducer(producerKey);
@@ -349,7 +352,10 @@ public final class CapacityGuard {
     String refusal =
         "a broker has %d bytes of free disk space, below the reserve of %d bytes"
             .formatted(usableBytes, reserveBytes);
-    if (!holdsOldestWindow(state, producerKey, clockMillis)) {
+    // A batch that overtakes a refused one could take the last space, and neither could close.
+    boolean overtakesRetry =
+        producerKey == null && policySupplier.get().getProducers().findOldestRefusedBatch() != null;
+    if (overtakesRetry || !holdsOldestWindow(state, producerKey, clockMillis)) {
       return refusal;
     }
     return hasDiskSpaceForHolder()

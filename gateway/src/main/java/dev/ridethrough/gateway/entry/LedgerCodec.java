@@ -55,6 +55,7 @@ public final class LedgerCodec {
   private static final int RELEASE_PANES_TAG = 16;
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
+  private static final int HOLD_WINDOWS_TAG = 19;
   private static final int OPEN_SOURCE_TAG = 24;
   private static final int COMMIT_SOURCE_TAG = 25;
   private static final int REPORT_SOURCE_TAG = 26;
@@ -180,6 +181,8 @@ public final class LedgerCodec {
       case RenewProducer(ProducerKey key) -> key.writeTo(writer.writeByte(RENEW_PRODUCER_TAG));
       case AnnounceSequence(ProducerKey key, long sequence) ->
           key.writeTo(writer.writeByte(ANNOUNCE_SEQUENCE_TAG)).writeVarLong(sequence);
+      case LedgerCommand.HoldWindows(long contentHash, long timeMillis) ->
+          writer.writeByte(HOLD_WINDOWS_TAG).writeLong(contentHash).writeVarLong(timeMillis);
       case CountRejections count ->
           count
               .rejections()
@@ -257,6 +260,8 @@ public final class LedgerCodec {
       case RENEW_PRODUCER_TAG -> new RenewProducer(ProducerKey.readFrom(reader, version));
       case ANNOUNCE_SEQUENCE_TAG ->
           new AnnounceSequence(ProducerKey.readFrom(reader, version), reader.readVarLong());
+      case HOLD_WINDOWS_TAG ->
+          new LedgerCommand.HoldWindows(reader.readLong(), reader.readVarLong());
       case COUNT_REJECTIONS_TAG ->
           new CountRejections(
               reader.readOptional(reader::readLong), BatchRejections.readFrom(reader));

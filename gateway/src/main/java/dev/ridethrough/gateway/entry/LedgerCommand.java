@@ -123,6 +123,12 @@ public sealed interface LedgerCommand {
   /** Reports a request in flight whose sequence may be the lowest of a producer's first run. */
   record AnnounceSequence(ProducerKey producer, long sequence) implements ProducerEvent {}
 
+  /**
+   * Holds the windows from {@code timeMillis} on for the retry of a refused anonymous batch, or
+   * restarts the timeout of that hold.
+   */
+  record HoldWindows(long contentHash, long timeMillis) implements ProducerEvent {}
+
   /** Ends the holds that {@code producer} {@linkplain ProducerKey#includesKey includes}. */
   record DeleteProducer(ProducerKey producer) implements ProducerEvent {}
 

@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.gateway.batch.Admission;
 import dev.ridethrough.gateway.batch.BatchExtent;
 import dev.ridethrough.gateway.batch.BatchRequest;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchPipeline {
   private final LedgerClient ledger;
   private final ProducerLeases leases;
+  private final RetryHolds retryHolds;
   private final AdmissionTable admissions;
   private final AppendGroup appendGroup;
   private final NoticeWriter notices;
@@ -52,6 +54,7 @@ final class BatchPipeline {
     this.ledger = ledger;
     this.leases = leases;
     this.admissions = admissions;
+    retryHolds = new RetryHolds(ledger);
     appendGroup = new AppendGroup(environment.clock());
     notices = new NoticeWriter(environment, job.getId());
     capacity = new CapacityGuard(environment, cluster, job, ledger::getPolicy, recoveryReserve);
@@ -109,6 +112,27 @@ final class BatchPipeline {
     return rejectionReporter.reportRefusal(refusal);
   }
 
+  boolean requiresRetryHold() {
+    return retryHolds.isRequired();
+  }
+
+  void holdOpenWindows() {
+    retryHolds.holdOpenWindows(findRefusal(null) != null);
+  }
+
+  /** See {@link IngestService#refuseIfFull}. */
+  boolean refuseIfFull(BatchRequest request, BatchExtent extent, Callback<?> callback) {
+    String refusal = findRefusal(null);
+    if (refusal == null
+        || (retryHolds.findLeadingKey(request) instanceof ProducerKey key
+            && findRefusal(key) == null)) {
+      return false;
+    }
+    var cause = new IngestRefusedException(IngestRefusedException.Reason.OVERLOADED, refusal);
+    retryHolds.holdBatchWindows(request, extent, () -> callback.handleFailure(cause));
+    return true;
+  }
+
   @Nullable String findSourceRefusal(KafkaEndpoint source) {
     return rejectionReporter.reportRefusal(findRefusal(new ProducerKey(source.formatProducerId())));
   }
@@ -127,7 +151,11 @@ final class BatchPipeline {
   }
 
   void commitBatch(PreparedBatch batch, Callback<Supplier<IngestReply>> callback) {
-    committer.commitBatch(batch, leases.renewOnFailure(batch.admission().request(), callback));
+    BatchRequest request = batch.admission().request();
+    Consumer<Supplier<IngestReply>> replyHandler =
+        reply -> retryHolds.releaseHold(request, () -> callback.handleSuccess(reply));
+    committer.commitBatch(
+        batch, leases.renewOnFailure(request, Callback.of(replyHandler, callback::handleFailure)));
   }
 
   void readRejectedPage(long startOffset, Callback<RejectedPage> callback) {

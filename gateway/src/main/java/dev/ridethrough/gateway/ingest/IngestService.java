@@ -34,9 +34,6 @@ import dev.ridethrough.gateway.ledger.RejectionTable;
 import dev.ridethrough.gateway.rejection.RejectedPage;
 import dev.ridethrough.gateway.sealing.SealLimit;
 import dev.ridethrough.gateway.table.TableIngest;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,13 +56,8 @@ import org.jspecify.annotations.Nullable;
  * reported before the call returns.
  */
 public final class IngestService implements Agent {
-  /** A gateway that was suspected falsely joins again within this time, and keeps its requests. */
-  private static final long REJOIN_GRACE_MILLIS = 1_000;
-
   /** Readiness stops waiting for jobs that read nothing for this long, as with a deleted topic. */
   private static final long CATCH_UP_STALL_TIMEOUT_MILLIS = 30_000;
-
-  private record Departure(NodeIdentity gateway, long confirmationMillis) {}
 
   private final JobPoller poller;
   private final RecoveryReserve recoveryReserve;
@@ -75,8 +67,7 @@ public final class IngestService implements Agent {
   private final Function<JobState, ResultIndexLimit> indexLimitFactory;
   private final LedgerMemory ledgerMemory;
   private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
-  private final Deque<Departure> departures = new ArrayDeque<>();
-  private List<NodeIdentity> memberGateways = List.of();
+  private final GatewayMembership membership;
   private long clusterVersion;
 
   private long catchUpDeadlineMillis = Long.MAX_VALUE;
@@ -95,6 +86,7 @@ public final class IngestService implements Agent {
     poller = new JobPoller(environment);
     this.environment = poller.getEnvironment();
     this.controlClient = controlClient;
+    membership = new GatewayMembership(environment.clock());
     ledgerMemory = new LedgerMemory(environment);
     recoveryReserve = new RecoveryReserve(environment.clock());
   }
@@ -107,9 +99,8 @@ public final class IngestService implements Agent {
   @Override
   public int doWork() {
     updateJobs();
-    confirmDepartures();
-    List<NodeIdentity> gateways = new ArrayList<>(memberGateways);
-    departures.forEach(departure -> gateways.add(departure.gateway));
+    membership.confirmDepartures(id -> jobs.values().forEach(job -> job.handleDeparture(id)));
+    List<NodeIdentity> gateways = membership.listWriters();
     boolean isReachable = isWarm.getAsBoolean() && isReady();
     idleIntervalMillis = IDLE_INTERVAL_MILLIS;
     int workCount = poller.pollJobs(jobs, job -> runStep(job, gateways, isReachable));
@@ -182,6 +173,30 @@ public final class IngestService implements Agent {
   public Optional<String> registerRequest(
       UUID jobId, @Nullable ProducerHeaders producer, boolean hasRecords) {
     return findJob(jobId).map(job -> job.getPipeline().registerRequest(producer, hasRecords));
+  }
+
+  /**
+   * Returns whether an anonymous request that {@link #registerRequest} has refused must still be
+   * parsed, and passed to {@link #refuseIfFull}.
+   */
+  public boolean requiresRetryHold(UUID jobId) {
+    return findJob(jobId).filter(job -> job.getPipeline().requiresRetryHold()).isPresent();
+  }
+
+  /**
+   * Repeats the capacity check for a parsed anonymous batch, and returns whether it is refused.
+   * Only then {@code callback} fails, once the batch's windows are held for its retry.
+   */
+  public boolean refuseIfFull(
+      UUID jobId, BatchRequest request, BatchExtent extent, Callback<?> callback) {
+    return findJob(jobId)
+        .filter(job -> job.getPipeline().refuseIfFull(request, extent, callback))
+        .isPresent();
+  }
+
+  /** Holds a backfill's open windows for the retry of an anonymous request with unknown times. */
+  public void holdOpenWindows(UUID jobId) {
+    findJob(jobId).ifPresent(job -> job.getPipeline().holdOpenWindows());
   }
 
   /** Restarts the timeout of a producer whose request the caller refused for lack of capacity. */
@@ -267,9 +282,13 @@ public final class IngestService implements Agent {
       Function<Admission, PreparedBatch> encoder,
       Callback<IngestReply> callback) {
     Optional<String> refusal = registerRequest(jobId, request.producer(), rows.getRowCount() > 0);
-    if (refusal.isPresent()) {
+    BatchExtent extent = BatchExtent.fromRows(rows);
+    if (refusal.isPresent() && (request.producer() != null || !requiresRetryHold(jobId))) {
       callback.handleFailure(
           new IngestRefusedException(IngestRefusedException.Reason.OVERLOADED, refusal.get()));
+      return;
+    }
+    if (refusal.isPresent() && refuseIfFull(jobId, request, extent, callback)) {
       return;
     }
     Consumer<Admission> admissionHandler =
@@ -279,7 +298,6 @@ public final class IngestService implements Agent {
               batch,
               Callback.of(reply -> callback.handleSuccess(reply.get()), callback::handleFailure));
         };
-    BatchExtent extent = BatchExtent.fromRows(rows);
     Callback<Admission> admissionCallback = Callback.of(admissionHandler, callback::handleFailure);
     callJob(
         jobId,
@@ -453,7 +471,7 @@ public final class IngestService implements Agent {
       return;
     }
     clusterVersion = state.getVersion();
-    updateGateways(state);
+    membership.updateMembers(state);
     Set<JobState> ownedJobs = Set.copyOf(state.listOwnedJobs(environment.identity()));
     for (JobState job : state.listJobs()) {
       jobs.computeIfAbsent(job.getId(), _ -> openJob(job)).setOwned(ownedJobs.contains(job));
@@ -463,26 +481,6 @@ public final class IngestService implements Agent {
         Objects.requireNonNull(jobs.remove(jobId)).handleDeletion(createDeletedException(jobId));
       }
     }
-  }
-
-  private void confirmDepartures() {
-    long nowMillis = environment.clock().getMonotonicMillis();
-    while (!departures.isEmpty() && departures.getFirst().confirmationMillis <= nowMillis) {
-      NodeIdentity gateway = departures.removeFirst().gateway;
-      if (!memberGateways.contains(gateway)) {
-        jobs.values().forEach(job -> job.handleDeparture(gateway.incarnation()));
-      }
-    }
-  }
-
-  private void updateGateways(ClusterState state) {
-    for (NodeIdentity gateway : memberGateways) {
-      if (!state.isMember(gateway)) {
-        long nowMillis = environment.clock().getMonotonicMillis();
-        departures.addLast(new Departure(gateway, nowMillis + REJOIN_GRACE_MILLIS));
-      }
-    }
-    memberGateways = state.listMembers(NodeIdentity.Role.GATEWAY);
   }
 
   /**

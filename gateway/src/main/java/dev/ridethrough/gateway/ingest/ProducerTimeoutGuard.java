@@ -112,6 +112,7 @@ final class ProducerTimeoutGuard {
   /** An overloaded gateway may refuse every request, and then only renews their producers. */
   private static boolean impliesRequest(LedgerCommand command) {
     return command instanceof LedgerCommand.Commit
-        || command instanceof LedgerCommand.RenewProducer;
+        || command instanceof LedgerCommand.RenewProducer
+        || command instanceof LedgerCommand.HoldWindows;
   }
 }

@@ -169,13 +169,52 @@ public final class JobWatermark {
     return Math.max(forcedMillis, Math.min(computeUnheldWatermark(clockMillis), getHoldMillis()));
   }
 
+  /** Returns the watermark as if no single refused batch had a hold. */
+  long computeWithoutRefusedBatches(long clockMillis) {
+    return limitByHold(computeWithoutRefusals(clockMillis), producers.findRefusedRequests());
+  }
+
+  private long computeWithoutRefusals(long clockMillis) {
+    return Math.min(computeUnheldWatermark(clockMillis), getInputHoldMillis());
+  }
+
+  /** Returns the lowest hold for refused anonymous requests, if only such holds delay a close. */
+  public @Nullable ProducerState findDelayingRefusal(long clockMillis) {
+    ProducerState hold =
+        producers.findRefusedRequests() instanceof ProducerState allRequests
+            ? allRequests
+            : producers.findOldestRefusedBatch();
+    return hold != null
+            && roundWatermark(hold.getWatermarkMillis())
+                < roundWatermark(computeWithoutRefusals(clockMillis))
+        ? hold
+        : null;
+  }
+
+  /** Returns the lowest watermark that closes and finalizes the same windows as the argument. */
+  long roundWatermark(long timeMillis) {
+    JobPlan plan = planSupplier.get();
+    LatenessPlan lateness = plan.source().lateness();
+    long endMillis = plan.getLastCloseTime(timeMillis);
+    if (lateness == null) {
+      return endMillis;
+    }
+    long finalMillis = plan.getLastFinalEnd(Math.max(0, timeMillis - lateness.allowedMillis()));
+    return finalMillis > 0
+        ? Math.max(endMillis, finalMillis + lateness.allowedMillis())
+        : endMillis;
+  }
+
   long computeUnheldWatermark(long clockMillis) {
     return Math.min(computeProgress(clockMillis), clockMillis - getDelayMillis());
   }
 
   /** Returns the producer or source topic that limits the watermark, if any does. */
   public @Nullable String findHolderName(long clockMillis) {
-    long holdMillis = getHoldMillis();
+    if (findDelayingRefusal(clockMillis) instanceof ProducerState refusal) {
+      return refusal.getId();
+    }
+    long holdMillis = getInputHoldMillis();
     if (holdMillis > Math.min(computeProgress(clockMillis), clockMillis)) {
       return null;
     }
@@ -206,12 +245,21 @@ public final class JobWatermark {
             clockMillis);
   }
 
-  /** The Kafka source never times out, because its messages remain readable. */
   private long getHoldMillis() {
+    return limitByHold(
+        limitByHold(getInputHoldMillis(), producers.findRefusedRequests()),
+        producers.findOldestRefusedBatch());
+  }
+
+  /** Of named producers and the Kafka source, which never times out: its messages stay readable. */
+  private long getInputHoldMillis() {
     long sourceMillis =
         planSupplier.get().source().kafka() == null ? Long.MAX_VALUE : source.getWatermarkMillis();
-    ProducerState holder = producers.getMinWatermarkProducer();
-    return holder == null ? sourceMillis : Math.min(sourceMillis, holder.getWatermarkMillis());
+    return limitByHold(sourceMillis, producers.getMinWatermarkProducer());
+  }
+
+  private static long limitByHold(long timeMillis, @Nullable ProducerState holder) {
+    return holder == null ? timeMillis : Math.min(timeMillis, holder.getWatermarkMillis());
   }
 
   private long computeProgress(long clockMillis) {

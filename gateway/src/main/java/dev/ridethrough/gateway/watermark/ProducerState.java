@@ -117,7 +117,7 @@ public final class ProducerState {
     return key.id();
   }
 
-  ProducerKey getKey() {
+  public ProducerKey getKey() {
     return key;
   }
 

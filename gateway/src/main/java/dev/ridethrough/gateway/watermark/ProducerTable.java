@@ -21,7 +21,10 @@ public final class ProducerTable {
   private final LedgerTime time;
   private final Map<ProducerKey, ProducerState> producers = new LinkedHashMap<>();
 
+  // The lowest hold of a named producer, that of a refused batch, and REFUSED_REQUESTS if it holds.
   private @Nullable ProducerState holder;
+  private @Nullable ProducerState refusedBatch;
+  private @Nullable ProducerState refusedRequests;
 
   /** Never decreases, so it includes the producers that have been removed. */
   private long maxDeclaredWatermarkMillis;
@@ -111,12 +114,17 @@ public final class ProducerTable {
     producers
         .values()
         .removeIf(
-            producer -> producer.isTimedOut() && producer.getRenewalActiveMillis() < removalMillis);
+            producer ->
+                producer.isTimedOut()
+                    && (producer.getRenewalActiveMillis() < removalMillis
+                        || producer.getKey().isRefusedBatch()));
   }
 
   /** Recomputes the values that the getters return. */
   void updateHolder(long closingMillis) {
     holder = null;
+    refusedBatch = null;
+    refusedRequests = null;
     activeCount = 0;
     hasUndecidedRunStart = false;
     hasPendingTime = false;
@@ -126,17 +134,43 @@ public final class ProducerTable {
         activeCount++;
         hasUndecidedRunStart |= producer.getRun().isStartUndecided();
         hasPendingTime |= producer.getRun().getTracker().hasPendingTime();
-        if (producer.getWatermarkMillis() >= closingMillis
-            && (holder == null || producer.getWatermarkMillis() < holder.getWatermarkMillis())) {
-          holder = producer;
+        if (producer.getWatermarkMillis() >= closingMillis) {
+          addHold(producer);
         }
       }
     }
   }
 
-  /** Returns the producer with the lowest watermark among those that may hold windows. */
+  private void addHold(ProducerState producer) {
+    if (producer.getKey().equals(ProducerKey.REFUSED_REQUESTS)) {
+      refusedRequests = producer;
+    } else if (producer.getKey().isRefusedBatch()) {
+      refusedBatch = selectLowerHold(refusedBatch, producer);
+    } else {
+      holder = selectLowerHold(holder, producer);
+    }
+  }
+
+  private static ProducerState selectLowerHold(
+      @Nullable ProducerState first, ProducerState second) {
+    return first == null || second.getWatermarkMillis() < first.getWatermarkMillis()
+        ? second
+        : first;
+  }
+
+  /** Returns the named producer with the lowest watermark among those that may hold windows. */
   @Nullable ProducerState getMinWatermarkProducer() {
     return holder;
+  }
+
+  /** Returns the lowest hold for the retry of a refused anonymous batch. */
+  public @Nullable ProducerState findOldestRefusedBatch() {
+    return refusedBatch;
+  }
+
+  /** Returns the hold of {@link ProducerKey#REFUSED_REQUESTS}, unless it has ended. */
+  @Nullable ProducerState findRefusedRequests() {
+    return refusedRequests;
   }
 
   long getMaxDeclaredWatermarkMillis() {

@@ -3,7 +3,6 @@ package dev.ridethrough.gateway.watermark;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
 import dev.ridethrough.gateway.batch.ProducerKey;
@@ -95,7 +94,7 @@ public final class WatermarkPolicy {
 
   /** Returns whether an empty entry at {@code clockMillis} would close or finalize a window. */
   public boolean isDecisionDue(long clockMillis) {
-    return roundWatermark(watermark.computeWatermark(clockMillis)) > decidedMillis;
+    return watermark.roundWatermark(watermark.computeWatermark(clockMillis)) > decidedMillis;
   }
 
   /** Returns the closing time that an entry at {@code clockMillis} would propose. */
@@ -124,7 +123,7 @@ public final class WatermarkPolicy {
     if (hasUnloggedDecision()) {
       commands.add(new AdvanceWatermark(decidedMillis, watermark.isLive()));
     }
-    long dueMillis = roundWatermark(watermark.computeWatermark(clockMillis));
+    long dueMillis = watermark.roundWatermark(watermark.computeWatermark(clockMillis));
     if (watermark.isLive() && dueMillis > decidedMillis) {
       commands.add(new FollowClock(dueMillis, logged.getEntryCount()));
     }
@@ -147,7 +146,7 @@ public final class WatermarkPolicy {
     decideWatermark(logged.getTimeMillis());
     producers.updateHolder(closingMillis);
     watermark.updateMode(entry.clockMillis(), logged.isLive());
-    decideWatermark(roundWatermark(watermark.computeWatermark(entry.clockMillis())));
+    decideWatermark(watermark.roundWatermark(watermark.computeWatermark(entry.clockMillis())));
     if (entry.hasNewSilentWriter()) {
       producers.restartTimeouts();
     }
@@ -168,6 +167,7 @@ public final class WatermarkPolicy {
           producer.announceSequence(sequence, closingMillis);
         }
       }
+      case LedgerCommand.HoldWindows hold -> holdWindows(hold, clockMillis);
       // The producers of a removed gateway need time to find another.
       case LedgerCommand.RenewAllProducers _, LedgerCommand.RemoveWriter _ ->
           producers.restartTimeouts();
@@ -178,6 +178,22 @@ public final class WatermarkPolicy {
         decideWatermark(close.clampTime(clockMillis));
       }
       default -> {}
+    }
+  }
+
+  /**
+   * A new hold omits the windows that only other refused batches keep open. Otherwise batches with
+   * old records would pass one hold on for ever.
+   */
+  private void holdWindows(LedgerCommand.HoldWindows hold, long clockMillis) {
+    // The preceding commands of the entry may have added or ended holds.
+    producers.updateHolder(closingMillis);
+    long minMillis = Math.max(closingMillis, watermark.computeWithoutRefusedBatches(clockMillis));
+    if (producers.registerProducer(
+            ProducerKey.fromRefusedBatch(hold.contentHash()),
+            Math.max(minMillis, hold.timeMillis()))
+        instanceof ProducerState producer) {
+      producer.renewHold(closingMillis);
     }
   }
 
@@ -210,19 +226,5 @@ public final class WatermarkPolicy {
   private void decideWatermark(long timeMillis) {
     decidedMillis = Math.max(decidedMillis, timeMillis);
     closingMillis = Math.max(closingMillis, planSupplier.get().getLastWindowEnd(decidedMillis));
-  }
-
-  /** Returns the lowest watermark that closes and finalizes the same windows as the argument. */
-  private long roundWatermark(long timeMillis) {
-    JobPlan plan = planSupplier.get();
-    LatenessPlan lateness = plan.source().lateness();
-    long endMillis = plan.getLastCloseTime(timeMillis);
-    if (lateness == null) {
-      return endMillis;
-    }
-    long finalMillis = plan.getLastFinalEnd(Math.max(0, timeMillis - lateness.allowedMillis()));
-    return finalMillis > 0
-        ? Math.max(endMillis, finalMillis + lateness.allowedMillis())
-        : endMillis;
   }
 }

@@ -126,9 +126,6 @@ class ProducerProgressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a hold for a request that a full job refuses could block the close that frees it",
-      withExceptions = AssertionError.class)
   void acceptsRetryOfAnonymousBatchThatFullJobHasRefused() {
     IngestService service = fixture.getGateway(0).getAgent().service();
     fixture.postHistory(null, 1, 2);

@@ -41,6 +41,8 @@ final class BatchAttempt {
   /** Null before the parse, and once only the log records await the commit. */
   private @Nullable ParsedBody parsed;
 
+  private boolean hasRetryHold;
+
   BatchAttempt(
       IngestClient client,
       UUID jobId,
@@ -69,6 +71,31 @@ final class BatchAttempt {
       parsed = new ParsedBody(parser, firstPlan, parser.parseRows(firstPlan));
     }
     return parsed.rows.listWarnings();
+  }
+
+  /**
+   * Repeats the capacity check of an anonymous batch that the job has refused before its parse.
+   * Throws a problem with status 429 if it fails, once the batch's windows are held.
+   */
+  void recheckCapacity(ArrivalOrder.Turn turn) {
+    BatchExtent extent = BatchExtent.fromRows(getParsed().rows);
+    turn.awaitStart();
+    hasRetryHold = true;
+    client.<Boolean>callService(
+        (service, callback) -> {
+          if (service.refuseIfFull(jobId, request, extent, callback)) {
+            // The hold precedes the commits of later requests in this gateway's ledger entries.
+            turn.endTurn();
+          } else {
+            callback.handleSuccess(true);
+          }
+        });
+    hasRetryHold = false;
+  }
+
+  /** Returns whether {@link #recheckCapacity} has failed. */
+  boolean hasRetryHold() {
+    return hasRetryHold;
   }
 
   /** With {@code predictsAdmission}, it first tries a {@link PredictedBatch}. */

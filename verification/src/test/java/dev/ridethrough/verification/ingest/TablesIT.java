@@ -232,6 +232,8 @@ class TablesIT {
                 .requireStatus(429)
                 .body())
         .contains("table=transformers");
+    assertThat(gateway.getJobStatus(job).at("/producers/0/id").asString())
+        .startsWith("(refused batch without Producer-Id");
     gateway
         .sendPost(getRowsPath("transformers"), "text/csv", "transformer_id,feeder_id\n1,1")
         .requireStatus(409);
