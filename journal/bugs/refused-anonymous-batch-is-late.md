@@ -16,7 +16,10 @@
 
 **Fix.** A 429 or 503 renews one producer that stands for all such requests. In two reruns, 11 batches got 429, and all their retries counted.
 
-**Cost.** Such a backfill closes no window, and does not turn live, until `producer_timeout` after the last refusal. Its status names the holder.
+**Cost.** Such a backfill closes no window until `producer_timeout` after the last refusal. Its status names the holder.
+
+**A regression.** A model that tested the core found that this hold kept a real-time job from turning live. Every job starts as a backfill, so one 429 at the start, and another every 5 s, left it without any result.
+The hold no longer counts for the mode. A live job does not renew it, and ends it at once if the job has no records that are over a minute old.
 
 ## A full job
 
@@ -52,4 +55,4 @@ If the disk falls below even the holder's reserve while a retry is overtaken, th
 a full job falls back to the first option. Producer headers have none of these limits.
 
 **Tests.** `IngestOverloadIT.acceptsTheRetryOfARefusedAnonymousBatchAfterALaterOne`, and in `ProducerProgressTest`, `holdsOpenWindowsAtEachRefusalOfProducerWithoutRecords` and `acceptsRetryOfAnonymousBatchThatFullJobHasRefused`, failed before.
-`RetryHoldTest` has each rule.
+`RetryHoldTest` has each rule; its two cases of the regression failed before.

@@ -93,14 +93,18 @@ public final class JobWatermark {
 
   /** Returns whether the job is a backfill, and the first of {@code panes} is long overdue. */
   boolean hasBackfillPane(TimeRanges panes) {
+    return !isLive && hasOverduePane(panes);
+  }
+
+  /** Returns whether the first of {@code panes}, which is not empty, is long overdue. */
+  boolean hasOverduePane(TimeRanges panes) {
     long endMillis =
         planSupplier
             .get()
             .createUnsplitPaneLayout()
             .getPaneEnd(panes.ranges().getFirst().startMillis());
-    return !isLive
-        && endMillis + getDelayMillis()
-            < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+    return endMillis + getDelayMillis()
+        < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
   }
 
   /** Confirms the jump that is due, also in the producers' watermarks. */
@@ -131,11 +135,22 @@ public final class JobWatermark {
     return !isLive && isNearTime(clockMillis, clockMillis);
   }
 
+  /** Omits the hold of unparsed refused requests, which a real-time job could renew for ever. */
   private boolean isNearTime(long timeMillis, long clockMillis) {
-    long liveLagMillis =
-        Math.max(EventTimeSummary.CLOCK_TOLERANCE_MILLIS, getDelayMillis() + LIVE_MARGIN_MILLIS);
-    long unclampedMillis = Math.min(computeProgress(clockMillis), getHoldMillis());
-    return Math.max(forcedMillis, unclampedMillis) >= timeMillis - liveLagMillis;
+    long unclampedMillis = Math.min(computeProgress(clockMillis), getEventTimeHoldMillis());
+    return Math.max(forcedMillis, unclampedMillis) >= timeMillis - getLiveLagMillis();
+  }
+
+  /** Returns whether the job is live, or only holds or an unconfirmed jump keep it from that. */
+  boolean hasCurrentInput() {
+    long clockMillis = time.getAppendTimeMillis();
+    long reachedMillis = progress.getTracker().getReachedMillis() - getDelayMillis();
+    return Math.max(computeProgress(clockMillis), reachedMillis)
+        >= clockMillis - getLiveLagMillis();
+  }
+
+  private long getLiveLagMillis() {
+    return Math.max(EventTimeSummary.CLOCK_TOLERANCE_MILLIS, getDelayMillis() + LIVE_MARGIN_MILLIS);
   }
 
   /** Returns whether the job has rows, and by the clock none of their windows is due yet. */
@@ -246,9 +261,12 @@ public final class JobWatermark {
   }
 
   private long getHoldMillis() {
-    return limitByHold(
-        limitByHold(getInputHoldMillis(), producers.findRefusedRequests()),
-        producers.findOldestRefusedBatch());
+    return limitByHold(getEventTimeHoldMillis(), producers.findRefusedRequests());
+  }
+
+  /** Of the holds that follow from known event times. */
+  private long getEventTimeHoldMillis() {
+    return limitByHold(getInputHoldMillis(), producers.findOldestRefusedBatch());
   }
 
   /** Of named producers and the Kafka source, which never times out: its messages stay readable. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Any state to {@code AWAITING_SEQUENCE}: a commit skips a sequence, and none was missing.
  *   <li>{@code AWAITING_SEQUENCE} to {@code ACTIVE}: the watermark changes, the event time of a
- *       commit without one advances, or backfill rows are stored from which it is not derived.
+ *       commit without one advances, or backfill rows are stored.
  *   <li>{@code ACTIVE} or {@code AWAITING_SEQUENCE} to {@code TIMED_OUT}: an {@code
  *       ExpireProducers} command follows the end of the timeout.
  *   <li>{@code TIMED_OUT} to {@code ACTIVE}: a renewal, a stored row, a new run, or a change of the
@@ -62,6 +62,9 @@ public final class ProducerState {
   /** Extends the start delay while the hold delays no result. */
   private static final long RUN_START_EXTENSION_MILLIS = 9_000;
 
+  /** For this many timeouts, a backfill's rows renew its hold without a later event time. */
+  private static final long MAX_EQUAL_TIME_TIMEOUT_COUNT = 60;
+
   private final Supplier<SourcePlan> source;
   private final LedgerTime time;
   private final ProducerKey key;
@@ -73,6 +76,9 @@ public final class ProducerState {
   private long commitActiveMillis;
   private long runStartActiveMillis;
 
+  /** When the event time last advanced. Not stored, so a starting gateway only holds longer. */
+  private long advanceActiveMillis;
+
   /** Whether the watermark omits the run's latest advance, which the job has not confirmed. */
   private boolean hasPendingJump;
 
@@ -83,6 +89,7 @@ public final class ProducerState {
     this.key = key;
     this.watermarkMillis = watermarkMillis;
     renewalActiveMillis = time.getActiveMillis();
+    advanceActiveMillis = time.getActiveMillis();
   }
 
   static ProducerState readFrom(
@@ -177,6 +184,7 @@ public final class ProducerState {
     EventTimeSummary summary = commit.summary();
     boolean hasRows = commit.storedPanes().hasAny();
     boolean hadGap = run.hasGap();
+    long previousSequence = run.getNextSequence();
     boolean hadPendingTime = run.getTracker().hasPendingTime();
     boolean wasTimedOut = isTimedOut();
     long previousReachedMillis = run.getTracker().getReachedMillis();
@@ -209,10 +217,15 @@ public final class ProducerState {
       // Nothing shows its progress, so it holds every open window.
       watermarkMillis = closingMillis;
     }
+    if (run.getTracker().getReachedMillis() != previousReachedMillis
+        || commitActiveMillis - previousCommitActiveMillis >= getTimeoutMillis(source.get())) {
+      advanceActiveMillis = time.getActiveMillis();
+    }
     // Otherwise the producer's own records would close windows past its declared watermark.
+    boolean extendsRun = headers.sequence() == null || run.getNextSequence() > previousSequence;
     boolean isLoading =
         hasRows
-            && (isDeclared() || ignoresEventTimes)
+            && (isDeclared() || ignoresEventTimes || (extendsRun && mayShareOneTime(jobWatermark)))
             && (isBackfill || jobWatermark.hasBackfillPane(commit.storedPanes()));
     if (!hadGap && run.hasGap() && state != State.AWAITING_SEQUENCE) {
       // A missing sequence gets a whole timeout, however long the producer was idle before.
@@ -220,6 +233,17 @@ public final class ProducerState {
     } else if (isLoading || (wasTimedOut && hasRows)) {
       enterState(State.ACTIVE);
     }
+  }
+
+  /**
+   * Returns whether batches without a later event time count as a backfill of many records with one
+   * time. A stopped clock sends the same, and must keep no job from turning live, nor hold for
+   * ever.
+   */
+  private boolean mayShareOneTime(JobWatermark jobWatermark) {
+    return !jobWatermark.hasCurrentInput()
+        && (time.getActiveMillis() - advanceActiveMillis) / MAX_EQUAL_TIME_TIMEOUT_COUNT
+            < getTimeoutMillis(source.get());
   }
 
   /**

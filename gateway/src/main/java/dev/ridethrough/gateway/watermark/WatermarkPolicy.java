@@ -146,9 +146,20 @@ public final class WatermarkPolicy {
     decideWatermark(logged.getTimeMillis());
     producers.updateHolder(closingMillis);
     watermark.updateMode(entry.clockMillis(), logged.isLive());
+    endHoldOfRealTimeJob(entry.populatedTimes());
     decideWatermark(watermark.roundWatermark(watermark.computeWatermark(entry.clockMillis())));
     if (entry.hasNewSilentWriter()) {
       producers.restartTimeouts();
+    }
+  }
+
+  /** A job that turns live without any history was no backfill, so its refusals need no hold. */
+  private void endHoldOfRealTimeJob(TimeRanges panes) {
+    if (watermark.isLive()
+        && producers.findRefusedRequests() != null
+        && !(panes.hasAny() && watermark.hasOverduePane(panes))) {
+      producers.deleteProducer(ProducerKey.REFUSED_REQUESTS);
+      producers.updateHolder(closingMillis);
     }
   }
 

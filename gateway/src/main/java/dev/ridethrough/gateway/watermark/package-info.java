@@ -27,7 +27,8 @@
  *       use fails; while requests wait for a gateway's CPU, or for it to accept their connections;
  *       and after an outage of more than 5 s. A producer that has timed out holds windows again
  *       with its next acknowledged record. In a backfill, a {@code Producer-Watermark} also holds
- *       while its producer stores records that are over a minute behind the clock.
+ *       while its producer stores records that are over a minute behind the clock. So does a
+ *       derived watermark, for at most 60 timeouts, unless the job has current records.
  * </ul>
  *
  * <h2>Wrong clocks</h2>

@@ -118,6 +118,8 @@ class ProducerHoldTest {
   void timesOutProducerWhoseWatermarkStandsStillDespiteReorderedSequences() {
     fixture.postHistory(createHeaders("a", 0), 2, 3);
     fixture.postHistory(null, 41, 42);
+    postCurrentRows(createHeaders("current", 0));
+    deleteProducer("current");
     assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS);
     for (long sequence = 1; sequence < 24; sequence += 2) {
       fixture.postHistory(createHeaders("a", sequence + 1), 2);
@@ -125,7 +127,7 @@ class ProducerHoldTest {
       fixture.scheduler.runFor(1_000);
     }
 
-    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 40_000);
+    assertThat(fixture.runAndGetSealed(200)).isGreaterThan(HISTORY_MILLIS + 40_000);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.ingest.IngestFixture.Batch;
+import dev.ridethrough.simulator.Scheduler;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -130,6 +131,40 @@ class RetryHoldTest {
 
     assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
     assertThat(fixture.getStatus(0).producers()).isEmpty();
+  }
+
+  @Test
+  void closesFirstWindowOfRealTimeJobInTimeDespiteRefusalsFromItsStart() {
+    fixture.scheduler.runFor(15_000 - fixture.scheduler.getEpochMillis() % 10_000);
+    long endMillis = fixture.scheduler.getEpochMillis() + 5_000;
+
+    sendCurrentRowsBetweenRefusals(6);
+
+    assertThat(fixture.runAndGetSealed(0)).isEqualTo(endMillis);
+  }
+
+  @Test
+  void turnsBackfillLiveDespiteRefusalsAndKeepsItsLastHoldUntilTimeout() {
+    fixture.postHistory(null, 1, 2);
+    while (fixture.getStatus(0).mode() == IngestStatus.Mode.BACKFILL) {
+      assertThat(fixture.scheduler.getEpochMillis())
+          .isLessThan(Scheduler.START_EPOCH_MILLIS + 30_000);
+      sendCurrentRowsBetweenRefusals(1);
+    }
+    assertThat(fixture.postHistory(null, 11, 12)).isEmpty();
+
+    sendCurrentRowsBetweenRefusals(12);
+
+    assertThat(fixture.runAndGetSealed(0)).isGreaterThan(Scheduler.START_EPOCH_MILLIS);
+  }
+
+  private void sendCurrentRowsBetweenRefusals(int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      fixture.callGateway(0, (gateway, _) -> gateway.service().holdOpenWindows(JOB_ID));
+      fixture.postRows(
+          null, LongStream.generate(fixture.scheduler::getEpochMillis).limit(4).toArray());
+      fixture.scheduler.runFor(1_000);
+    }
   }
 
   /** Returns a refused batch of the seconds 11 and 12, after which 31 and 32 were acknowledged. */
