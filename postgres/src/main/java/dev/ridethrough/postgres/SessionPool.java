@@ -2,8 +2,9 @@ package dev.ridethrough.postgres;
 
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.postgres.engine.Cancellation;
-import dev.ridethrough.postgres.engine.Engine;
 import dev.ridethrough.postgres.engine.Settings;
+import dev.ridethrough.postgres.remote.EngineClient;
+import dev.ridethrough.postgres.remote.EngineProcess;
 import dev.ridethrough.postgres.remote.RemoteResultSource;
 import dev.ridethrough.postgres.session.Login;
 import dev.ridethrough.postgres.session.Session;
@@ -25,15 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the sessions of the query process, each on a thread of its own. */
 final class SessionPool implements SessionHost {
-  /** The engine's parser and planner recurse on this stack, up to their own limit of depth. */
-  private static final long STACK_BYTES = 16 << 20;
-
   private static final Set<String> LOGIN_PARAMETERS =
       Set.of("user", "database", "options", SessionRelay.SOURCE_KEY_PARAMETER);
   private static final Pattern OPTION =
       Pattern.compile("(?:-c\\s*|--)([\\w.]+)=((?:\\\\.|[^\\s\\\\])*+)");
 
-  private final Engine engine;
+  private final EngineProcess engine;
   private final Path sourceSocket;
   private final MemoryPool pool = new MemoryPool(Runtime.getRuntime().maxMemory());
   private final RowDecoder decoder = new RowDecoder(pool);
@@ -41,7 +39,7 @@ final class SessionPool implements SessionHost {
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, Cancellation> cancellationsByKey = new ConcurrentHashMap<>();
 
-  SessionPool(Engine engine, Path sourceSocket) {
+  SessionPool(EngineProcess engine, Path sourceSocket) {
     this.engine = engine;
     this.sourceSocket = sourceSocket;
   }
@@ -56,10 +54,7 @@ final class SessionPool implements SessionHost {
     ClientChannel client = new ClientChannel(channel);
     cancellationsByKey.put(login.cancelKey(), login.cancellation());
     channel.closeFuture().addListener(_ -> login.cancellation().markDisconnected());
-    Thread.ofPlatform()
-        .name("postgres-session")
-        .stackSize(STACK_BYTES)
-        .start(() -> runSession(login, client, sourceKey));
+    Thread.ofPlatform().name("postgres-session").start(() -> runSession(login, client, sourceKey));
     return client;
   }
 
@@ -71,8 +66,9 @@ final class SessionPool implements SessionHost {
   }
 
   private void runSession(Login login, ClientChannel client, UUID sourceKey) {
-    try (RemoteResultSource source = new RemoteResultSource(sourceSocket, sourceKey, cache)) {
-      new Session(engine, source, decoder, login, client).serveClient();
+    try (RemoteResultSource source = new RemoteResultSource(sourceSocket, sourceKey, cache);
+        EngineClient engineClient = new EngineClient(engine, sourceKey, login.cancellation())) {
+      new Session(engineClient, source, decoder, login, client).serveClient();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {

@@ -34,6 +34,9 @@ final class SampleSource implements ResultSource {
   /** Fails every page but the first. */
   volatile ServingException pageFailure;
 
+  /** Runs before a page is read. */
+  volatile Runnable pageListener = () -> {};
+
   private final NavigableMap<Long, ServedResult> resultsByEnd = new ConcurrentSkipListMap<>();
 
   SampleSource() {
@@ -65,6 +68,7 @@ final class SampleSource implements ResultSource {
 
   @Override
   public Page readPage(QueryHandle query, long fromEndMillis, long toEndMillis) {
+    pageListener.run();
     if (pageFailure != null && fromEndMillis > resultsByEnd.firstKey()) {
       throw pageFailure;
     }

@@ -22,13 +22,12 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /** Logins, subscriptions, cancellation, and the end of the query process. */
 class SessionLifetimeTest {
-  private static final String REPEATED_AGGREGATE_SQL =
+  static final String REPEATED_AGGREGATE_SQL =
       "SELECT count(a[g]) FROM generate_series(1, 40000) g JOIN (SELECT j % 2 AS k, array_agg(j) AS"
           + " a FROM generate_series(1, 400000) j GROUP BY 1) t ON k = g % 2";
 
@@ -165,7 +164,6 @@ class SessionLifetimeTest {
 
   /** The join copies one long text into each row of a chunk, which no limit counts. */
   @Test
-  @ExpectedToFail("the query process exceeds its memory, which ends all its sessions")
   void endsOnlyTheStatementThatRepeatsALongAggregate() throws IOException, SQLException {
     try (SampleServer server = SampleServer.startServer(null);
         Connection connection = server.openConnection("");

@@ -44,7 +44,7 @@ public final class Cancellation {
     }
   }
 
-  @Nullable PostgresException findError() {
+  public @Nullable PostgresException findError() {
     if (isRequested || isDisconnected) {
       return SqlState.CANCELED.createError("canceling statement due to user request");
     }

@@ -132,7 +132,7 @@ final class EngineConnection implements AutoCloseable {
     if (hasPermit && cancellation.findError() != null) {
       Interrupts.interruptQuery(connection);
       if (++interruptCount > MAX_INTERRUPT_COUNT) {
-        System.out.println("ending all sessions, because a canceled query does not stop");
+        System.out.println("ending, because a canceled query does not stop");
         Runtime.getRuntime().halt(1);
       }
     }

@@ -1,9 +1,11 @@
 package dev.ridethrough.postgres.engine;
 
+import dev.ridethrough.postgres.type.Field;
 import dev.ridethrough.runtime.result.RowCursor;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,10 @@ public final class EngineQuery implements RowCursor {
       connection.close();
       throw e;
     }
+  }
+
+  public List<Field> getFields() {
+    return plan.fields();
   }
 
   /** Returns why the output so far may be inexact without showing it, or null. */

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
 
-/** One session's access to the gateway's results from the query process. Not thread-safe. */
+/** One session's access to the gateway's results from a child process. Not thread-safe. */
 public final class RemoteResultSource implements ResultSource, AutoCloseable {
   /** A generous estimate of a decoded plan. */
   private static final long PLAN_BYTES = 64 << 10;

@@ -16,9 +16,9 @@ import java.nio.channels.SocketChannel;
 import java.util.List;
 
 /**
- * The calls of a {@code ResultSource} between a gateway and its query process. Both run the same
- * build, so there is no version. The first frame has the key of the session's source. A response
- * starts with whether the call has succeeded.
+ * The calls of a {@code ResultSource} between a gateway and its query or engine process. All run
+ * the same build, so there is no version. The first frame has the key of the session's source. A
+ * response starts with whether the call has succeeded.
  */
 final class SourceProtocol {
   static final int PLAN_FORMAT_VERSION = 1;

@@ -2,12 +2,12 @@ package dev.ridethrough.postgres.session;
 
 import static dev.ridethrough.postgres.transport.Messages.readString;
 
-import dev.ridethrough.postgres.compiler.QueryCompiler;
 import dev.ridethrough.postgres.session.SessionState.PreparedStatement;
 import dev.ridethrough.postgres.statement.Statement;
 import dev.ridethrough.postgres.statement.StatementParser;
 import dev.ridethrough.postgres.statement.Token;
 import dev.ridethrough.postgres.transport.MessageWriter;
+import dev.ridethrough.postgres.transport.RowFormat;
 import dev.ridethrough.postgres.type.Field;
 import dev.ridethrough.postgres.type.Parameter;
 import dev.ridethrough.postgres.type.PostgresType;
@@ -56,8 +56,7 @@ record ExtendedProtocol(StatementRunner runner, SessionState state, MessageWrite
     checkFlagCount(binaryFlags, parameterCount);
     List<Parameter> parameters = new ArrayList<>();
     for (int index = 0; index < parameterCount; index++) {
-      boolean isBinary =
-          !binaryFlags.isEmpty() && binaryFlags.get(binaryFlags.size() == 1 ? 0 : index);
+      boolean isBinary = RowFormat.isBinaryColumn(binaryFlags, index);
       int length = body.readInt();
       if (isBinary && length >= 0 && prepared.parameterTypeOids().get(index) == UNSPECIFIED_OID) {
         prepared = inferParameterTypes(statementName);
@@ -125,8 +124,9 @@ record ExtendedProtocol(StatementRunner runner, SessionState state, MessageWrite
       List<Integer> inferredOids =
           tokens.isEmpty()
               ? Collections.nCopies(typeOids.size(), PostgresType.TEXT.getOid())
-              : QueryCompiler.inferParameterTypes(
-                  runner.createContext(), tokens, createPlaceholders(typeOids));
+              : runner
+                  .engine()
+                  .inferParameterTypes(runner.createRequest(tokens, createPlaceholders(typeOids)));
       for (int index = 0; index < typeOids.size(); index++) {
         if (typeOids.get(index) == UNSPECIFIED_OID) {
           typeOids.set(index, inferredOids.get(index));

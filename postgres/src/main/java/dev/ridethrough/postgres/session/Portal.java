@@ -1,8 +1,9 @@
 package dev.ridethrough.postgres.session;
 
-import dev.ridethrough.postgres.engine.EngineQuery;
 import dev.ridethrough.postgres.engine.RowFeed;
+import dev.ridethrough.postgres.remote.RemoteQuery;
 import dev.ridethrough.postgres.statement.Statement;
+import dev.ridethrough.postgres.transport.RowFormat;
 import dev.ridethrough.postgres.type.Field;
 import dev.ridethrough.postgres.type.Parameter;
 import dev.ridethrough.runtime.result.RowCursor;
@@ -23,7 +24,10 @@ final class Portal {
   /** Whether it outlives its transaction. */
   boolean isHeld;
 
+  /** The rows of SHOW or SUBSCRIBE. */
   private @Nullable RowCursor rows;
+
+  private @Nullable RemoteQuery query;
   private @Nullable String warning;
   private boolean hasWarned;
 
@@ -37,19 +41,27 @@ final class Portal {
     rows = cursor;
   }
 
+  void setQuery(RemoteQuery openQuery) {
+    fields = openQuery.getFields();
+    query = openQuery;
+  }
+
   boolean isBinaryColumn(int index) {
-    return !binaryFlags.isEmpty() && binaryFlags.get(binaryFlags.size() == 1 ? 0 : index);
+    return RowFormat.isBinaryColumn(binaryFlags, index);
   }
 
   boolean holdsRows() {
-    return rows != null;
+    return rows != null || query != null;
+  }
+
+  @Nullable RemoteQuery findQuery() {
+    return query;
   }
 
   @Nullable RowFeed findFeed() {
     return rows instanceof RowFeed feed ? feed : null;
   }
 
-  /** Frees the query's memory after its last row. */
   @Nullable Object @Nullable [] readRow() {
     @Nullable Object[] row = rows == null ? null : rows.readRow();
     if (row == null && findFeed() == null) {
@@ -68,14 +80,18 @@ final class Portal {
 
   void closeRows() {
     if (rows instanceof RowCursor cursor) {
-      updateWarning();
       rows = null;
       cursor.close();
+    }
+    if (query instanceof RemoteQuery openQuery) {
+      updateWarning();
+      query = null;
+      openQuery.close();
     }
   }
 
   private void updateWarning() {
-    if (warning == null && rows instanceof EngineQuery query) {
+    if (warning == null && query != null) {
       warning = query.findWarning();
     }
   }

@@ -1,8 +1,8 @@
 package dev.ridethrough.postgres.session;
 
 import dev.ridethrough.gateway.serving.ServingException;
-import dev.ridethrough.postgres.engine.Engine;
 import dev.ridethrough.postgres.engine.Settings;
+import dev.ridethrough.postgres.remote.EngineClient;
 import dev.ridethrough.postgres.statement.Statement;
 import dev.ridethrough.postgres.statement.StatementParser;
 import dev.ridethrough.postgres.transport.ClientChannel;
@@ -37,10 +37,14 @@ public final class Session {
   private boolean isSkippingToSync;
 
   public Session(
-      Engine engine, ResultSource source, RowDecoder decoder, Login login, ClientChannel channel) {
+      EngineClient engine,
+      ResultSource source,
+      RowDecoder decoder,
+      Login login,
+      ClientChannel channel) {
     this.channel = channel;
     this.login = login;
-    writer = new MessageWriter(channel);
+    writer = new MessageWriter(channel::writeBytes);
     state = new SessionState(login.settings());
     runner = new StatementRunner(engine, source, decoder, login, state, writer);
     extendedProtocol = new ExtendedProtocol(runner, state, writer);
@@ -105,9 +109,7 @@ public final class Session {
         reportError(
             SqlState.PROTOCOL_VIOLATION.createError(
                 "a message of type %c is truncated", message.type()));
-      } catch (StackOverflowError _) {
-        reportError(SqlState.LIMIT_EXCEEDED.createError("the statement is nested too deeply"));
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | StackOverflowError e) {
         reportError(PostgresException.fromCause(e));
       }
       if (message.type() == 'Q' || message.type() == 'F') {

@@ -1,15 +1,14 @@
 package dev.ridethrough.postgres.session;
 
-import dev.ridethrough.postgres.compiler.QueryCompiler;
 import dev.ridethrough.postgres.engine.Catalog;
-import dev.ridethrough.postgres.engine.Engine;
-import dev.ridethrough.postgres.engine.EngineQuery;
-import dev.ridethrough.postgres.engine.QueryPlan;
 import dev.ridethrough.postgres.engine.RowFeed;
-import dev.ridethrough.postgres.engine.StatementContext;
+import dev.ridethrough.postgres.remote.EngineClient;
+import dev.ridethrough.postgres.remote.QueryRequest;
+import dev.ridethrough.postgres.remote.RemoteQuery;
 import dev.ridethrough.postgres.statement.Statement;
 import dev.ridethrough.postgres.statement.Token;
 import dev.ridethrough.postgres.transport.MessageWriter;
+import dev.ridethrough.postgres.transport.RowFormat;
 import dev.ridethrough.postgres.type.Field;
 import dev.ridethrough.postgres.type.Parameter;
 import dev.ridethrough.postgres.type.PostgresException;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens and executes portals, for both the simple and the extended protocol. */
 record StatementRunner(
-    Engine engine,
+    EngineClient engine,
     ResultSource source,
     RowDecoder decoder,
     Login login,
@@ -49,7 +48,7 @@ record StatementRunner(
   /** Returns null if {@code statement} has no rows. */
   @Nullable List<Field> describeStatement(Statement statement, List<Parameter> parameters) {
     if (statement instanceof Statement.Select(List<Token> tokens)) {
-      return QueryCompiler.compileStatement(createContext(), tokens, parameters).fields();
+      return engine.describeQuery(createRequest(tokens, parameters));
     }
     Portal portal = new Portal(statement, parameters);
     openRows(portal);
@@ -57,13 +56,8 @@ record StatementRunner(
     return portal.fields;
   }
 
-  StatementContext createContext() {
-    return new StatementContext(
-        createCatalog(),
-        state.getSettings(),
-        login.cancellation(),
-        state.readTransactionTime(),
-        engine.catalogTables());
+  QueryRequest createRequest(List<Token> tokens, List<Parameter> parameters) {
+    return new QueryRequest(tokens, parameters, state.getSettings(), state.readTransactionTime());
   }
 
   /** {@code maxRowCount} suspends a query's portal. */
@@ -72,7 +66,8 @@ record StatementRunner(
     switch (portal.statement) {
       case Statement.Empty _ -> writer.writeMessage('I');
       case Statement.Query query -> {
-        long rowCount = transferRows(portal, maxRowCount, null, createRowWriter(portal));
+        long rowCount =
+            transferRows(portal, maxRowCount, null, createFormat(RowFormat.Kind.DATA_ROW, portal));
         if (rowCount == maxRowCount) {
           writer.writeMessage('s');
         } else {
@@ -86,7 +81,8 @@ record StatementRunner(
                 state.getPortal(fetch.name()),
                 fetch.maxRowCount(),
                 fetch.timeout(),
-                fetch.isMove() ? _ -> {} : createRowWriter(portal));
+                createFormat(
+                    fetch.isMove() ? RowFormat.Kind.NONE : RowFormat.Kind.DATA_ROW, portal));
         writer.writeCommandComplete((fetch.isMove() ? "MOVE " : "FETCH ") + rowCount);
       }
       case Statement.Copy copy -> copyRows(copy, portal.parameters);
@@ -124,12 +120,10 @@ record StatementRunner(
 
   private void openRows(Portal portal) {
     switch (portal.statement) {
-      case Statement.Select(List<Token> tokens) -> {
-        QueryPlan plan = QueryCompiler.compileStatement(createContext(), tokens, portal.parameters);
-        portal.setRows(plan.fields(), new EngineQuery(engine, plan, login.cancellation()));
-      }
+      case Statement.Select(List<Token> tokens) ->
+          portal.setQuery(engine.openQuery(createRequest(tokens, portal.parameters)));
       case Statement.Subscribe subscribe -> {
-        Catalog catalog = createCatalog();
+        Catalog catalog = new Catalog(source, decoder, state.getSettings());
         Catalog.Table table = catalog.findTable(subscribe.schema(), subscribe.table());
         portal.setRows(
             table.createLayout().columns().stream()
@@ -148,40 +142,61 @@ record StatementRunner(
     }
   }
 
-  private Consumer<@Nullable Object[]> createRowWriter(Portal portal) {
-    RowEncoder encoder =
-        new RowEncoder(Objects.requireNonNull(portal.fields), state.getSettings().getZone());
-    return row ->
-        writer.writeMessage('D', body -> encoder.writeDataRow(body, row, portal::isBinaryColumn));
+  private RowFormat createFormat(RowFormat.Kind kind, Portal portal) {
+    return new RowFormat(kind, portal.binaryFlags, state.getSettings().getZone());
   }
 
   private void copyRows(Statement.Copy copy, List<Parameter> parameters) {
     Portal portal = openPortal("", copy.query(), parameters);
     List<Field> fields = Objects.requireNonNull(portal.fields);
-    RowEncoder encoder = new RowEncoder(fields, state.getSettings().getZone());
-    Consumer<@Nullable Object[]> rowWriter =
-        row -> writer.writeMessage('d', body -> encoder.writeCopyRow(body, row, copy.isCsv()));
+    RowFormat format =
+        createFormat(copy.isCsv() ? RowFormat.Kind.COPY_CSV : RowFormat.Kind.COPY_TEXT, portal);
     writer.writeMessage(
         'H',
         body -> body.writeByte(0).writeShort(fields.size()).writeZero(Short.BYTES * fields.size()));
     if (copy.hasHeader()) {
-      rowWriter.accept(fields.stream().map(Field::name).toArray());
+      format.createRowWriter(fields, writer).accept(fields.stream().map(Field::name).toArray());
     }
     long rowCount = 0;
     do {
       writer.flushMessages();
-      rowCount += transferRows(portal, Long.MAX_VALUE, null, rowWriter);
+      rowCount += transferRows(portal, Long.MAX_VALUE, null, format);
     } while (portal.findFeed() != null);
     writer.writeMessage('c');
     writer.writeCommandComplete("COPY " + rowCount);
   }
 
-  /** A subscription waits for its first row, up to {@code timeout}, and ends after a version. */
   private long transferRows(
-      Portal portal,
-      long maxRowCount,
-      @Nullable Duration timeout,
-      Consumer<@Nullable Object[]> rowWriter) {
+      Portal portal, long maxRowCount, @Nullable Duration timeout, RowFormat format) {
+    long rowCount =
+        portal.findQuery() instanceof RemoteQuery query
+            ? transferRemoteRows(portal, query, maxRowCount, format)
+            : transferLocalRows(portal, maxRowCount, timeout, format);
+    if (portal.takeWarning() instanceof String warning) {
+      writer.writeReport("WARNING", new PostgresException(SqlState.WARNING, warning));
+    }
+    return rowCount;
+  }
+
+  private long transferRemoteRows(
+      Portal portal, RemoteQuery query, long maxRowCount, RowFormat format) {
+    try {
+      long rowCount = query.transferRows(maxRowCount, format, writer);
+      if (rowCount < maxRowCount) {
+        portal.closeRows();
+      }
+      return rowCount;
+    } catch (RuntimeException e) {
+      state.discardPortal(portal);
+      throw e;
+    }
+  }
+
+  /** A subscription waits for its first row, up to {@code timeout}, and ends after a version. */
+  private long transferLocalRows(
+      Portal portal, long maxRowCount, @Nullable Duration timeout, RowFormat format) {
+    Consumer<@Nullable Object[]> rowWriter =
+        format.createRowWriter(Objects.requireNonNullElse(portal.fields, List.of()), writer);
     long rowCount = 0;
     boolean isWaiting = false;
     try {
@@ -206,9 +221,6 @@ record StatementRunner(
       }
       throw e;
     }
-    if (portal.takeWarning() instanceof String warning) {
-      writer.writeReport("WARNING", new PostgresException(SqlState.WARNING, warning));
-    }
     return rowCount;
   }
 
@@ -222,9 +234,5 @@ record StatementRunner(
           return timeout != null
               && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0;
         });
-  }
-
-  private Catalog createCatalog() {
-    return new Catalog(source, decoder, state.getSettings());
   }
 }

@@ -12,11 +12,12 @@ import java.util.function.IntPredicate;
 public final class MessageWriter {
   private static final int FLUSH_BYTES = 64 << 10;
 
-  private final ClientChannel channel;
+  private final Consumer<ByteBuf> output;
   private ByteBuf buffer = Unpooled.buffer();
 
-  public MessageWriter(ClientChannel channel) {
-    this.channel = channel;
+  /** {@code output} gets heap buffers with whole messages. */
+  public MessageWriter(Consumer<ByteBuf> output) {
+    this.output = output;
   }
 
   public void writeMessage(char type) {
@@ -26,8 +27,18 @@ public final class MessageWriter {
   public void writeMessage(char type, Consumer<ByteBuf> bodyWriter) {
     Messages.writeMessage(buffer, type, bodyWriter);
     if (buffer.readableBytes() >= FLUSH_BYTES) {
-      channel.writeBytes(buffer);
+      output.accept(buffer);
       buffer = Unpooled.buffer(FLUSH_BYTES + FLUSH_BYTES / 16);
+    }
+  }
+
+  /** Takes ownership of {@code messages}, which another writer has encoded. */
+  public void writeEncodedMessages(ByteBuf messages) {
+    if (buffer.readableBytes() + messages.readableBytes() < FLUSH_BYTES) {
+      buffer.writeBytes(messages);
+    } else {
+      flushMessages();
+      output.accept(messages);
     }
   }
 
@@ -55,7 +66,7 @@ public final class MessageWriter {
 
   public void flushMessages() {
     if (buffer.isReadable()) {
-      channel.writeBytes(buffer);
+      output.accept(buffer);
       buffer = Unpooled.buffer();
     }
   }

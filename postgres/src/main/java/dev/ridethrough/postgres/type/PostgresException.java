@@ -23,6 +23,8 @@ public final class PostgresException extends RuntimeException {
       case ServingException error ->
           new PostgresException(
               SqlState.fromErrorCode(error.getCode()), String.valueOf(error.getMessage()));
+      case StackOverflowError _ ->
+          SqlState.LIMIT_EXCEEDED.createError("the statement is nested too deeply");
       default -> {
         LOGGER.warn("A statement of a PostgreSQL client failed", cause);
         yield SqlState.INTERNAL_ERROR.createError("internal error: %s", cause);

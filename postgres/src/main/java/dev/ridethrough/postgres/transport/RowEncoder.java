@@ -1,4 +1,4 @@
-package dev.ridethrough.postgres.session;
+package dev.ridethrough.postgres.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
