@@ -10,7 +10,6 @@ import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What psql, pgJDBC, psycopg and Grafana send besides a user's queries. */
 class ClientToolsTest {
@@ -125,20 +124,44 @@ class ClientToolsTest {
         .doesNotContain("ERROR");
   }
 
-  /** asyncpg looks up every array type but that of text with these constructs. */
+  /** asyncpg looks up every array type but that of text. */
   @Test
-  @ExpectedToFail("set_config, WITH RECURSIVE and the array types of pg_type are missing")
-  void answersLookupOfArrayTypeByAsyncpg() throws SQLException {
-    try (Connection connection = SERVER.openConnection("")) {
-      queryRows(connection, "SELECT set_config('jit', 'off', false)");
+  void acceptsListsAsParametersFromAsyncpg() throws IOException {
+    String script =
+        """
+        import asyncio, asyncpg, datetime, decimal, sys
+        end = datetime.datetime(2027, 1, 1, 0, 0, 20, tzinfo=datetime.timezone.utc)
+        async def check_lists():
+            connection = await asyncpg.connect(sys.argv[1], user="tester")
+            rows = await connection.fetch(
+                "SELECT feeder_id FROM grid.feeder_load WHERE feeder_id = ANY($1)"
+                " AND window_end = ANY($2) AND energy_wh <> ALL($3) ORDER BY 1",
+                [7, None, 3, 5], [end], [decimal.Decimal(1005)])
+            print([row[0] for row in rows])
+            for type_name, value in [
+                    ("bool", True), ("int2", -2), ("int4", -4), ("int8", 2**40), ("float4", 0.5),
+                    ("float8", 0.1), ("numeric", decimal.Decimal("-1.50")), ("varchar", 'a,"b'),
+                    ("date", end.date()), ("timestamp", end.replace(tzinfo=None)),
+                    ("timestamptz", end), ("interval", datetime.timedelta(days=-1, seconds=5))]:
+                for values in ([value, None, value], []):
+                    rows = await connection.fetch(f"SELECT * FROM unnest($1::{type_name}[])", values)
+                    assert [row[0] for row in rows] == values, rows
+            await connection.close()
+        asyncio.run(check_lists())
+        """;
 
-      assertThat(
-              queryRows(
-                  connection,
-                  "WITH RECURSIVE t AS (SELECT typelem FROM pg_type WHERE oid = 1007) SELECT * FROM"
-                      + " t"))
-          .containsExactly("23");
-    }
+    assertThat(SampleServer.runProgram("/usr/bin/python3", "-c", script, SERVER.getUrl()))
+        .isEqualTo("[3, 7]\n");
+  }
+
+  /** Newer releases of asyncpg send the first statement before their lookup. */
+  @Test
+  void acceptsOnlySetConfigThatChangesNothing() throws IOException {
+    assertThat(SERVER.runPsql("SELECT current_setting('jit'), set_config('jit', 'off', false)"))
+        .isEqualTo("off|off\n");
+    assertThat(SERVER.runPsql("SELECT set_config('jit', 'on', false)")).contains("0A000", "SET");
+    assertThat(SERVER.runPsql("SELECT set_config('TimeZone', 'Asia/Tokyo', false)"))
+        .contains("0A000", "SET");
   }
 
   @Test

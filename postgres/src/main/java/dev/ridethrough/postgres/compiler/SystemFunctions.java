@@ -11,6 +11,7 @@ import dev.ridethrough.postgres.engine.StatementContext;
 import dev.ridethrough.postgres.statement.StatementParser;
 import dev.ridethrough.postgres.statement.Token;
 import dev.ridethrough.postgres.type.PostgresType;
+import dev.ridethrough.postgres.type.SqlState;
 import dev.ridethrough.postgres.value.Timestamps;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -61,6 +62,7 @@ record SystemFunctions(Compilation compilation) {
           Term.createConstant(
               compilation.context.catalog().listSearchedSchemas(), TEXT.createArrayType());
       case "current_setting" -> callJava(name, TEXT, arguments, TEXT, this::readSetting);
+      case "set_config" -> compileSetConfig(arguments);
       case "pg_table_is_visible" ->
           Term.formatTerm(
               BOOL,
@@ -111,6 +113,22 @@ record SystemFunctions(Compilation compilation) {
       case "_pg_expandarray" -> Term.createConstant(null, INDEX_ENTRY);
       default -> null;
     };
+  }
+
+  /** A query cannot change a setting. asyncpg only switches off {@code jit}, which is off. */
+  private Term compileSetConfig(List<Term> arguments) {
+    String value = compilation.context.settings().getValue("jit");
+    if (arguments.size() != 3
+        || !isConstant(arguments.get(0), "jit")
+        || !isConstant(arguments.get(1), value)) {
+      throw SqlState.NOT_SUPPORTED.createError("set_config is not supported; use SET");
+    }
+    return createText(value);
+  }
+
+  private static boolean isConstant(Term term, String expectedText) {
+    return term.constant() instanceof Term.Constant constant
+        && expectedText.equals(constant.value());
   }
 
   /** The first argument has {@code parameterType}. */

@@ -32,6 +32,10 @@ record ExtendedProtocol(StatementRunner runner, SessionState state, MessageWrite
     for (int remainingCount = body.readUnsignedShort(); remainingCount > 0; remainingCount--) {
       typeOids.add(body.readInt());
     }
+    if (ArrayTypeLookup.matchesSql(sql)) {
+      sql = ArrayTypeLookup.REPLACEMENT_SQL;
+      typeOids = new ArrayList<>(List.of(Parameter.OID_ARRAY_OID));
+    }
     Statement statement = parseStatement(sql);
     state.checkStatementAllowed(statement);
     int parameterCount = listParameterNumbers(statement).stream().reduce(0, Math::max);

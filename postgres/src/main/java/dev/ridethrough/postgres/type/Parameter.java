@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param text the value in PostgreSQL's text format, or null for NULL
  */
 public record Parameter(@Nullable PostgresType type, boolean isArray, @Nullable String text) {
+  /** The type {@code oid[]}, which is read as {@code integer[]}. */
+  public static final int OID_ARRAY_OID = 1028;
+
   /** The type is unspecified if {@code typeOid} is 0. */
   public static Parameter readParameter(int typeOid, boolean isBinary, @Nullable ByteBuf value) {
-    PostgresType elementType = PostgresType.findByArrayOid(typeOid);
+    PostgresType elementType =
+        typeOid == OID_ARRAY_OID ? PostgresType.INT4 : PostgresType.findByArrayOid(typeOid);
     PostgresType type = elementType == null ? PostgresType.findByOid(typeOid) : elementType;
     if (value == null || !isBinary) {
       return new Parameter(
