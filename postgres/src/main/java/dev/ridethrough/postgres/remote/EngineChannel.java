@@ -53,7 +53,12 @@ final class EngineChannel {
                   frame.getBuffer(), frame.getPosition(), frame.getRemainingBytes()));
         }
       } while (kind == Response.MESSAGES);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException e) {
+      close();
+      // An exiting process may still accept a connection, which would waste the call's retry.
+      process.destroyForcibly().onExit().join();
+      throw e;
+    } catch (RuntimeException e) {
       close();
       throw e;
     } finally {
