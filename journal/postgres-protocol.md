@@ -35,7 +35,7 @@ lengthens text covered only the cases that we had thought of, and no native cras
 | **Sessions in the child** | The gateway relays bytes, and serves undecoded records through `ResultSource`. It never parses SQL or decodes a row for a session. |
 
 The child starts with the first session, in 2 s, and then takes about 270 MB. It halts if its resident size passes a limit, which it reads from `/proc`,
-or if a canceled query does not stop in 10 s. That ends all sessions of that gateway. It ends with the gateway, because its input closes.
+or if a canceled query does not stop in 10 s. That ended all sessions of that gateway, until [queries got a process of their own](postgres-engine-process.md). It ends with the gateway, because its input closes.
 
 ## What failed
 
