@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.MissingNode;
 
 /**
@@ -21,6 +22,8 @@ public final class ConnectTypes {
   static final ConnectTypes NONE = fromJsonSchema(JsonMapper.shared().missingNode(), Map.of());
   static final String DECIMAL_NAME = "org.apache.kafka.connect.data.Decimal";
   static final String VARIABLE_DECIMAL_NAME = "io.debezium.data.VariableScaleDecimal";
+
+  private static final JsonNode EMPTY_SCHEMA = JsonMapper.shared().createObjectNode();
 
   /** Bounds the recursion through references and branches. */
   private static final int MAX_SEARCH_DEPTH = 200;
@@ -76,6 +79,13 @@ public final class ConnectTypes {
       return System.identityHashCode(schema) + segments.size();
     }
   }
+
+  /**
+   * The value matches one of {@code alternatives}.
+   *
+   * @param keepsUndeclared whether an alternative that lacks the path is a reading of its own
+   */
+  private record Constraint(List<Candidate> alternatives, boolean keepsUndeclared) {}
 
   private final JsonNode root;
 
@@ -149,8 +159,10 @@ public final class ConnectTypes {
     private final Map<Candidate, Set<FieldType>> typesByCandidate = new HashMap<>();
     private final @Nullable JsonSchemaMatcher matcher =
         references == null ? null : new JsonSchemaMatcher(references);
+    private boolean hasRecord;
 
     List<FieldType> listTypes(String path, JsonNode record) {
+      hasRecord = !record.isMissingNode();
       Candidate start = new Candidate(root, splitName(path), record);
       List<Candidate> starts = new ArrayList<>();
       if (references == null) {
@@ -180,10 +192,16 @@ public final class ConnectTypes {
       }
       Set<FieldType> types = new LinkedHashSet<>();
       boolean isTyped = false;
-      for (List<Candidate> alternatives : listConstraints(candidate)) {
+      for (Constraint constraint : listConstraints(candidate)) {
         Set<FieldType> union = new LinkedHashSet<>();
-        for (Candidate alternative : alternatives) {
-          union.addAll(collectTypes(alternative, depth + 1));
+        boolean hasUndeclared = false;
+        for (Candidate alternative : constraint.alternatives) {
+          Set<FieldType> alternativeTypes = collectTypes(alternative, depth + 1);
+          hasUndeclared |= alternativeTypes.isEmpty() && mayHaveChildren(alternative.schema);
+          union.addAll(alternativeTypes);
+        }
+        if (hasUndeclared && constraint.keepsUndeclared && !union.isEmpty()) {
+          union.add(FieldType.PLAIN);
         }
         isTyped |= !union.isEmpty() && !union.contains(FieldType.PLAIN);
         types.addAll(union);
@@ -197,9 +215,8 @@ public final class ConnectTypes {
       return types;
     }
 
-    /** The value matches one candidate of each list. */
-    private List<List<Candidate>> listConstraints(Candidate parent) {
-      List<List<Candidate>> constraints = new ArrayList<>();
+    private List<Constraint> listConstraints(Candidate parent) {
+      List<Constraint> constraints = new ArrayList<>();
       List<Candidate> children = new ArrayList<>();
       if (references == null || matcher == null) {
         addEnvelopeChildren(parent, children);
@@ -211,16 +228,27 @@ public final class ConnectTypes {
               branches.stream()
                   .filter(each -> matcher.mayMatchBranch(each.schema, each.value))
                   .toList();
-          constraints.add(matches.isEmpty() ? branches : matches);
+          // Without a record, a second reading makes the caller match the branches.
+          constraints.add(new Constraint(matches.isEmpty() ? branches : matches, !hasRecord));
+        }
+        if (parent.schema.has("if")) {
+          List<String> keywords =
+              matcher.mayMatchBranch(parent.schema.path("if"), parent.value)
+                  ? List.of("then", "else")
+                  : List.of("else");
+          constraints.add(
+              new Constraint(
+                  keywords.stream().map(parent.schema::path).map(parent::withSchema).toList(),
+                  true));
         }
         JsonNode target = references.findTarget(parent.schema);
         if (target.isObject()) {
           children.add(parent.withSchema(target));
         }
         parent.schema.path("allOf").forEach(part -> children.add(parent.withSchema(part)));
-        addJsonSchemaChildren(parent, children);
+        addJsonSchemaChildren(parent, children, constraints);
       }
-      children.forEach(child -> constraints.add(List.of(child)));
+      children.forEach(child -> constraints.add(new Constraint(List.of(child), false)));
       return constraints;
     }
   }
@@ -241,13 +269,16 @@ public final class ConnectTypes {
     }
   }
 
-  private static void addJsonSchemaChildren(Candidate parent, List<Candidate> candidates) {
+  private static void addJsonSchemaChildren(
+      Candidate parent, List<Candidate> candidates, List<Constraint> constraints) {
     JsonNode schema = parent.schema;
     int earlierCount = candidates.size();
     schema
         .path("properties")
         .forEachEntry((name, child) -> addField(name, child, parent, candidates));
-    if (candidates.size() == earlierCount) {
+    if (candidates.size() == earlierCount && !schema.path("patternProperties").isEmpty()) {
+      constraints.add(new Constraint(listPatternChildren(parent), true));
+    } else if (candidates.size() == earlierCount) {
       addItem(schema.path("additionalProperties"), parent, parent.segments.size(), candidates);
     }
     JsonNode items = schema.path("items");
@@ -255,6 +286,23 @@ public final class ConnectTypes {
     for (int index = 0; items.isArray() && index < items.size(); index++) {
       addField(Integer.toString(index), items.get(index), parent, candidates);
     }
+  }
+
+  /** A path is normalized, so any pattern may match the name that the record has, or none. */
+  private static List<Candidate> listPatternChildren(Candidate parent) {
+    List<JsonNode> schemas = new ArrayList<>(parent.schema.path("patternProperties").values());
+    JsonNode additional = parent.schema.path("additionalProperties");
+    if (!additional.equals(BooleanNode.FALSE)) {
+      schemas.add(additional.isObject() ? additional : EMPTY_SCHEMA);
+    }
+    List<Candidate> children = new ArrayList<>();
+    schemas.forEach(schema -> addItem(schema, parent, parent.segments.size(), children));
+    return children;
+  }
+
+  private static boolean mayHaveChildren(JsonNode schema) {
+    return !schema.path("type").isString()
+        || List.of("object", "array").contains(schema.path("type").asString());
   }
 
   private static void addField(

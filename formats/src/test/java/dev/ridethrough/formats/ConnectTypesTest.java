@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads the temporal and decimal types of Debezium and Kafka Connect from each converter. */
 class ConnectTypesTest {
+  private static final String DECIMAL_SCHEMA =
+      "{'title':'%s','connect.parameters':{'scale':'2'}}".formatted(ConnectTypes.DECIMAL_NAME);
   private static final String DEBEZIUM_TIMESTAMP = "io.debezium.time.Timestamp";
 
   private String columnName = "v";
@@ -175,6 +177,38 @@ class ConnectTypesTest {
   }
 
   @Test
+  void ignoresTheTypeOfAnExcludedBranchIfTheSelectedOneLacksTheField() {
+    String schema =
+        "{'oneOf':[{'properties':{'kind':{'const':'a'},'v':%s}},{'properties':{'kind':{'const':'b'}}}]}"
+            .formatted(DECIMAL_SCHEMA);
+
+    assertValue(parseDecimalText(schema, "a", "BNI="), 1_234);
+    assertValue(parseDecimalText(schema, "b", "1234"), 123_400);
+    assertValue(parseDecimalText(schema.replace("'const':'b'", ""), "a", "BNI="), 1_234);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'patternProperties':{'^v':%s}}",
+        "{'patternProperties':{'^v':{}},'additionalProperties':%s}",
+        "{'if':{'properties':{'kind':{'const':'a'}}},'then':{'properties':{'v':%s}}}"
+      })
+  void rejectsAValueWhoseTypeDependsOnAPatternOrACondition(String schema) {
+    assertRejection(parseDecimalText(schema.formatted(DECIMAL_SCHEMA), "a", "1234"), "branches");
+  }
+
+  @Test
+  void takesTheTypeThatAPatternOrAConditionLeaves() {
+    String closedMap = "{'patternProperties':{'.':%s},'additionalProperties':false}";
+    String conditional =
+        "{'if':{'properties':{'kind':{'const':'a'}}},'then':{},'else':{'properties':{'v':%s}}}";
+
+    assertValue(parseDecimalText(closedMap.formatted(DECIMAL_SCHEMA), "a", "BNI="), 1_234);
+    assertValue(parseDecimalText(conditional.formatted(DECIMAL_SCHEMA), "b", "BNI="), 1_234);
+  }
+
+  @Test
   void takesTheTypeOfTheBranchThatAValueMatches() {
     columnType = "DECIMAL";
     String type =
@@ -206,6 +240,12 @@ class ConnectTypesTest {
 
     parseJson(typeName, "{'scale':1,'value':'BNI='}").forEach(batch -> assertValue(batch, 12_340));
     parseJson(typeName, "{'value':'BNI='}").forEach(batch -> assertRejection(batch, "scale"));
+  }
+
+  private RowBatch parseDecimalText(String schema, String kind, String text) {
+    columnType = "DECIMAL";
+    return parseRecord(
+        schema, "{'id':1,'ts':%d,'v':'%s','kind':'%s'}".formatted(TIME_MILLIS, text, kind));
   }
 
   private List<RowBatch> parseInEveryFormat(String typeName, long value) {
