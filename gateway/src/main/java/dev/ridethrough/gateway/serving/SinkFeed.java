@@ -10,6 +10,7 @@ import dev.ridethrough.core.result.codec.ResultRecord;
 import dev.ridethrough.core.result.codec.ResultRecordCodec;
 import dev.ridethrough.core.result.codec.SinkPosition;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,9 @@ public final class SinkFeed {
           SinkPosition position = findWrittenPosition(progress, topicState);
           boolean isSameTopic = progress.topicId().equals(topicState.topicId());
           if (topicState.reservedPosition().isAfter(progress.reserved())
+              || (!isSameTopic
+                  && topicState.groupPosition() != null
+                  && position.isAfter(SinkPosition.START))
               || (progress.reserved().equals(SinkPosition.START)
                   && hasUnknownLegacyPosition(topicState))) {
             callback.handleFailure(
@@ -99,14 +103,16 @@ public final class SinkFeed {
                         + " position of the sink's earlier release, so the sink cannot tell"
                         + " whether a backup was restored"));
           } else {
-            callback.handleSuccess(
+            reportTarget(
                 new SinkSubscription.Target(
                     topicKey,
                     topicState.topicId(),
                     position,
                     topicState.legacyPositions(),
                     Map.of(),
-                    isSameTopic && progress.committed().isAfter(position)));
+                    isSameTopic && progress.committed().isAfter(position)),
+                isSameTopic,
+                callback);
           }
         });
   }
@@ -125,7 +131,8 @@ public final class SinkFeed {
         .anyMatch(
             target ->
                 committed.isAfter(job.getIndex().getSinkProgress(target.topicKey()).committed()))) {
-      appendProgress(subscription, committed, committed, Callback.ignoreOutcome());
+      appendProgress(
+          subscription.targetsByTopic().values(), committed, committed, Callback.ignoreOutcome());
     }
     job.addPoll(
         () -> tryServeBatch(subscription, committed, callback),
@@ -152,6 +159,26 @@ public final class SinkFeed {
         ResultRecordCodec.encodeSinkAssignment(assignment),
         Log.AppendMode.IMMEDIATE,
         Callback.of(_ -> job.getBarrier().awaitBarrier(callback), callback::handleFailure));
+  }
+
+  /**
+   * The log records a topic's ID before Kafka gets a position in it, also one that was found in a
+   * mirror's messages. So a position with an unknown ID comes from a discarded history.
+   */
+  private void reportTarget(
+      SinkSubscription.Target target,
+      boolean isIdRecorded,
+      Callback<SinkSubscription.Target> callback) {
+    SinkPosition position = target.startPosition();
+    if (isIdRecorded || !position.isAfter(SinkPosition.START)) {
+      callback.handleSuccess(target);
+      return;
+    }
+    appendProgress(
+        List.of(target),
+        position,
+        position,
+        Callback.of(_ -> callback.handleSuccess(target), callback::handleFailure));
   }
 
   /** A group position below the committed one means that Kafka has lost the later transactions. */
@@ -264,7 +291,7 @@ public final class SinkFeed {
     Callback<Map<Long, byte[]>> readCallback =
         Callback.of(_ -> callback.handleSuccess(batch), callback::handleFailure);
     appendProgress(
-        subscription,
+        subscription.targetsByTopic().values(),
         committed,
         position,
         Callback.of(
@@ -290,13 +317,12 @@ public final class SinkFeed {
 
   /** Reports once the record of every topic is durable, or at the first failure. */
   private void appendProgress(
-      SinkSubscription subscription,
+      Collection<SinkSubscription.Target> targets,
       SinkPosition committed,
       SinkPosition reserved,
       Callback<Long> callback) {
-    Set<SinkSubscription.Target> pendingTargets =
-        new HashSet<>(subscription.targetsByTopic().values());
-    for (SinkSubscription.Target target : subscription.targetsByTopic().values()) {
+    Set<SinkSubscription.Target> pendingTargets = new HashSet<>(targets);
+    for (SinkSubscription.Target target : targets) {
       ResultRecord.SinkProgress progress =
           new ResultRecord.SinkProgress(
               target.topicKey(),

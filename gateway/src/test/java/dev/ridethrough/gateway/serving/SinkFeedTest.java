@@ -86,6 +86,37 @@ class SinkFeedTest {
     assertThat(recreated.listWindowNumbers()).containsExactly(1, 2);
   }
 
+  /** The cluster of an earlier backup has written fewer versions to the recreated topic. */
+  @Test
+  void stopsAtAPositionInATopicThatTheLogHasNotRecorded() {
+    publishWindow(1);
+    topic.copyResults(fixture);
+    SinkPosition earlierPosition = topic.groupPosition;
+    publishWindow(2);
+    topic.copyResults(fixture);
+    topic.topicId = new UUID(7, 2);
+    topic.groupPosition = earlierPosition;
+
+    assertThatThrownBy(() -> topic.copyResults(fixture))
+        .hasMessageContaining("a restore from a backup has discarded");
+  }
+
+  /** A session stores the position that it has found in a mirror's messages. */
+  @Test
+  void continuesInAMirrorOfTheTopicAfterASessionWithoutATransaction() {
+    publishWindow(1);
+    topic.copyResults(fixture);
+    topic.topicId = new UUID(7, 2);
+    topic.groupPosition = null;
+    topic.runSession(fixture, 0, true);
+    topic.groupPosition = topic.target.startPosition();
+    publishWindow(2);
+
+    topic.copyResults(fixture);
+
+    assertThat(topic.listWindowNumbers()).containsExactly(1, 2);
+  }
+
   @Test
   void repeatsATransactionThatKafkaHasLost() {
     publishWindow(1);
