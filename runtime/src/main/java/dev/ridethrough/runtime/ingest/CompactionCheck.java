@@ -6,6 +6,7 @@ import dev.ridethrough.runtime.kafka.MessageCursor;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -31,6 +32,10 @@ final class CompactionCheck implements AutoCloseable {
   /** The offset of each partition up to which {@link #tombstones} is complete. */
   private final long[] indexedEndOffsets;
 
+  // The extremes of each partition over all passes.
+  private final long[] gapEndOffsets;
+  private final long[] firstFollowerOffsets;
+
   /** The loaded keys that the second pass has not found yet. Null if they are not tracked. */
   private @Nullable LongSet unconfirmedKeyHashes;
 
@@ -49,6 +54,9 @@ final class CompactionCheck implements AutoCloseable {
     memory = reservations.get();
     tombstones = new TombstoneIndex(reservations.get());
     indexedEndOffsets = new long[partitionCount];
+    gapEndOffsets = new long[partitionCount];
+    firstFollowerOffsets = new long[partitionCount];
+    Arrays.fill(firstFollowerOffsets, Long.MAX_VALUE);
     startEpochs = listLeaderEpochs(partitionCount);
     unconfirmedKeyHashes = tracksKeys ? new LongOpenHashSet() : null;
   }
@@ -75,6 +83,22 @@ final class CompactionCheck implements AutoCloseable {
             || hasLeaderChanged()
             || partitions.stream()
                 .anyMatch(each -> each.hasGapFrom(indexedEndOffsets[each.getIndex()])));
+  }
+
+  /**
+   * Takes the fetches of any pass so far. Returns whether a gap follows a follower's messages.
+   * Replicas are cleaned independently, so that gap may hide the tombstone of a follower's row.
+   */
+  boolean detectMixedReplicas(TopicScan scan) {
+    boolean isMixed = false;
+    for (TopicScan.Partition partition : scan.listPartitions()) {
+      int index = partition.getIndex();
+      gapEndOffsets[index] = Math.max(gapEndOffsets[index], partition.getGapEndOffset());
+      firstFollowerOffsets[index] =
+          Math.min(firstFollowerOffsets[index], partition.getFirstFollowerOffset());
+      isMixed |= firstFollowerOffsets[index] < gapEndOffsets[index];
+    }
+    return isMixed;
   }
 
   /** Takes the next batch of the load. The keys get at most half of the memory's limit. */

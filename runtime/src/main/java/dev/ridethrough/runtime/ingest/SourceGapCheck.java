@@ -48,6 +48,8 @@ final class SourceGapCheck {
 
   private long acceptedGapOffset = -1;
   private int replicaIndex;
+  private boolean keepsLeaderGaps;
+  private long firstFollowerOffset = Long.MAX_VALUE;
 
   // The leader's last response, and what its followers have responded since.
   private long leaderFetchOffset;
@@ -70,6 +72,16 @@ final class SourceGapCheck {
   /** Returns the offset that the next fetch must ask for instead of the reader's, if any. */
   @Nullable Long findProbeOffset() {
     return probeOffsets.peek();
+  }
+
+  /** A follower then fills no gap that the leader's compaction may have left. */
+  void keepLeaderGaps() {
+    keepsLeaderGaps = true;
+  }
+
+  /** Returns the lowest offset from which a follower has been read, or {@link Long#MAX_VALUE}. */
+  long getFirstFollowerOffset() {
+    return firstFollowerOffset;
   }
 
   long getLeaderBaseOffset() {
@@ -143,6 +155,14 @@ final class SourceGapCheck {
       hasContradictingFollower = true;
       replicaIndex++;
       return false;
+    } else if (keepsLeaderGaps
+        && !isLeaderCorrupt
+        && !batches.isEmpty()
+        && checksum != leaderChecksum
+        && compaction.isCompacted()) {
+      isGapConfirmed = true;
+      replicaIndex++;
+      return false;
     }
     boolean hasGap =
         isCorrupt
@@ -160,6 +180,9 @@ final class SourceGapCheck {
     if (replicaIndex > 0) {
       hasUndecidedFollower |= !hasGap;
       isGapConfirmed |= hasGap && !isCorrupt;
+      if (hasBatches) {
+        firstFollowerOffset = Math.min(firstFollowerOffset, fetchOffset);
+      }
     }
     // A follower learns of the end late.
     data.setHighWatermark(Math.max(data.highWatermark(), leaderEndOffset));

@@ -46,11 +46,14 @@ record TableResources(
         null);
   }
 
+  CompactionPolicy createCompactionPolicy() {
+    return connection.createCompactionPolicy(isDeclaredCompacted());
+  }
+
   /** {@code stopOffsets} may be empty, and {@code starts} may lack the last partitions. */
   TopicScan createScan(
       int partitionCount, List<CommittedSourceOffset> starts, List<Long> stopOffsets) {
-    boolean isCompacted = Objects.requireNonNull(getTable().kafka()).compacted();
-    TopicScan scan = new TopicScan(connection, isCompacted, reservations.get());
+    TopicScan scan = new TopicScan(connection, isDeclaredCompacted(), reservations.get());
     for (int index = 0; index < partitionCount; index++) {
       scan.addPartition(
           index,
@@ -83,5 +86,9 @@ record TableResources(
               TableFailure.Summary.NONE,
               null);
         });
+  }
+
+  private boolean isDeclaredCompacted() {
+    return Objects.requireNonNull(getTable().kafka()).compacted();
   }
 }

@@ -27,6 +27,10 @@ final class TableSession implements AutoCloseable {
   /** The minimum interval between the commits that change only the topic's ends. */
   private static final Duration LAG_INTERVAL = Duration.ofSeconds(2);
 
+  /** The load that has this cause reads a follower only in place of a corrupt batch. */
+  private static final String MIXED_REPLICAS_CAUSE =
+      "its replicas are compacted differently, so the load starts again from the leaders alone";
+
   /**
    * A session starts with any but {@code VERIFY}, and then passes those that it needs, in order.
    */
@@ -58,6 +62,8 @@ final class TableSession implements AutoCloseable {
   /** Not null if the session loads from the topic's start, so that it may pass gaps. */
   private final @Nullable CompactionCheck compaction;
 
+  private final boolean keepsLeaderGaps;
+
   private List<CommittedSourceOffset> startOffsets;
 
   /** The ledger's state after the last batch. */
@@ -81,7 +87,8 @@ final class TableSession implements AutoCloseable {
     this.resources = resources;
     this.stored = stored;
     this.topic = topic;
-    String cause = findReloadCause(stored, topic);
+    String cause = findReloadCause(resources, stored, topic);
+    keepsLeaderGaps = MIXED_REPLICAS_CAUSE.equals(cause);
     stagesFirstLoad = resources.isAddedByUpdate() && resources.getTable().validFromIndex() != null;
     reloadCause = stored.isLoaded() || stagesFirstLoad ? cause : null;
     current = stored;
@@ -93,7 +100,7 @@ final class TableSession implements AutoCloseable {
               : TableChange.encodeReplacement(resources.plan(), resources.tableIndex());
     }
     int partitionCount = topic.partitionCount();
-    boolean isEmpty = current.keyLayout().encodingBits() == 0 && current.failures().count() == 0;
+    boolean isEmpty = hasNoMessages(current);
     compaction =
         isEmpty && current.stage() == Stage.LOADING
             ? new CompactionCheck(
@@ -110,10 +117,7 @@ final class TableSession implements AutoCloseable {
                 || (partitionCount > 1 && current.keyLayout().partitionCount() != partitionCount));
     Phase readPhase = cause == null ? selectReadPhase() : Phase.INDEX;
     phase = needsReplay ? Phase.REPLAY : readPhase;
-    TopicScan scan =
-        needsReplay
-            ? createReplayScan()
-            : resources.createScan(partitionCount, startOffsets, List.of());
+    TopicScan scan = needsReplay ? createReplayScan() : createScan(startOffsets, List.of());
     filter =
         new TableMessageFilter(
             resources.getTable(),
@@ -190,7 +194,7 @@ final class TableSession implements AutoCloseable {
     }
     if (phase == Phase.INDEX || phase == Phase.VERIFY) {
       reader.getScan().fetchMessages(currentTopic, true);
-      if (reader.getScan().findLoss() instanceof String cause) {
+      if (findLoss() instanceof String cause) {
         return endSession(stored.keyLayout(), cause);
       }
       CompactionCheck check = Objects.requireNonNull(compaction);
@@ -225,16 +229,36 @@ final class TableSession implements AutoCloseable {
     Optional.ofNullable(compaction).ifPresent(CompactionCheck::close);
   }
 
-  private static @Nullable String findReloadCause(TableTopic stored, SourceClient.Topic topic) {
+  private static @Nullable String findReloadCause(
+      TableResources resources, TableTopic stored, SourceClient.Topic topic) {
     if (stored.commitCount() > 0 && !stored.identity().matchesTopic(topic.identity())) {
       return "it has %s, but the table has read %s"
           .formatted(topic.identity().formatIds(), stored.identity().formatIds());
+    }
+    if (stored.reloadCause() == null
+        && stored.stage() == Stage.LOADING
+        && !hasNoMessages(stored)
+        && resources.createCompactionPolicy().isCompacted()) {
+      // The CompactionCheck of the gaps that it has passed has ended with its session.
+      return "its load of a compacted topic was interrupted, so that may have missed deletions";
     }
     boolean hasUnknownKeys =
         stored.failures().hasKeyLimitFailure() && !stored.failures().isComplete();
     return stored.reloadCause() == null && hasUnknownKeys
         ? "its last reader has refused many keys"
         : stored.reloadCause();
+  }
+
+  private static boolean hasNoMessages(TableTopic state) {
+    return state.keyLayout().encodingBits() == 0 && state.failures().count() == 0;
+  }
+
+  private TopicScan createScan(List<CommittedSourceOffset> offsets, List<Long> stopOffsets) {
+    TopicScan scan = resources.createScan(topic.partitionCount(), offsets, stopOffsets);
+    if (keepsLeaderGaps && phase != Phase.FOLLOW) {
+      scan.keepLeaderGaps();
+    }
+    return scan;
   }
 
   private Phase selectReadPhase() {
@@ -255,11 +279,7 @@ final class TableSession implements AutoCloseable {
   private void startPhase(Phase next, List<CommittedSourceOffset> offsets, List<Long> stopOffsets) {
     phase = next;
     reader.close();
-    reader =
-        new TableBatchReader(
-            resources,
-            resources.createScan(topic.partitionCount(), offsets, stopOffsets),
-            filter.hasIndex());
+    reader = new TableBatchReader(resources, createScan(offsets, stopOffsets), filter.hasIndex());
   }
 
   /** Returns why the table may lack a change, or have one that the topic has lost. */
@@ -272,10 +292,17 @@ final class TableSession implements AutoCloseable {
       }
       return null;
     }
-    boolean allowsGaps = phase == Phase.LOAD && compaction != null;
-    return loss == null && !allowsGaps && hasGap()
-        ? "compaction has removed unread messages, which may have been deletions"
-        : loss;
+    if (loss != null) {
+      return loss;
+    }
+    if (phase == Phase.FOLLOW || compaction == null) {
+      return hasGap()
+          ? "compaction has removed unread messages, which may have been deletions"
+          : null;
+    }
+    return !keepsLeaderGaps && compaction.detectMixedReplicas(reader.getScan())
+        ? MIXED_REPLICAS_CAUSE
+        : null;
   }
 
   private boolean hasGap() {
@@ -331,6 +358,9 @@ final class TableSession implements AutoCloseable {
     List<CommittedSourceOffset> offsets =
         partitions.stream().map(TopicScan.Partition::createOffset).toList();
     TableTopic previous = current;
+    if (phase == Phase.LOAD) {
+      extendLoad(partitions);
+    }
     if (phase == Phase.FOLLOW) {
       updateState(
           offsets,
@@ -360,6 +390,18 @@ final class TableSession implements AutoCloseable {
     return isUnchanged || (isStaging() && change.rowCount() == 0)
         ? null
         : createBatch(change, false);
+  }
+
+  /** A key whose row is in a gap has only a later one, which may follow the load's first ends. */
+  private void extendLoad(List<TopicScan.Partition> partitions) {
+    List<Long> endOffsets = new ArrayList<>(current.endOffsets());
+    for (TopicScan.Partition partition : partitions) {
+      int index = partition.getIndex();
+      if (index < endOffsets.size()) {
+        endOffsets.set(index, Math.max(endOffsets.get(index), partition.getReplacementEndOffset()));
+      }
+    }
+    current = current.withOffsets(current.offsets(), endOffsets);
   }
 
   private boolean hasReachedEnds(List<TopicScan.Partition> partitions) {

@@ -44,6 +44,7 @@ final class TopicScan implements AutoCloseable {
     private long recordBytes;
     private long endOffset;
     private long gapEndOffset;
+    private long replacementEndOffset;
     private boolean hasResponse;
 
     private Partition(SourceCursor cursor, long stopOffset) {
@@ -124,15 +125,33 @@ final class TopicScan implements AutoCloseable {
       return gapEndOffset > offset;
     }
 
+    /** Returns an offset above each that compaction has removed of those fetched, or 0. */
+    long getGapEndOffset() {
+      return gapEndOffset;
+    }
+
+    /** Returns an offset above each message that has replaced one of those in a gap, or 0. */
+    long getReplacementEndOffset() {
+      return replacementEndOffset;
+    }
+
+    long getFirstFollowerOffset() {
+      return cursor.getGapCheck().getFirstFollowerOffset();
+    }
+
     @Nullable String findFailure() {
       return cursor.findFailure();
     }
 
     private void addRead(SourceFetcher.Read read, long sendNanos) {
       PartitionData data = read.data();
-      gapEndOffset =
-          Math.max(
-              gapEndOffset, CommittedRecords.findGapEndOffset(data, cursor.getPosition().offset()));
+      long readGapEndOffset =
+          CommittedRecords.findGapEndOffset(data, cursor.getPosition().offset());
+      if (readGapEndOffset > 0) {
+        gapEndOffset = Math.max(gapEndOffset, readGapEndOffset);
+        // Kafka's cleaner reads no message from the last stable offset on.
+        replacementEndOffset = Math.max(replacementEndOffset, data.lastStableOffset());
+      }
       records = read.records().batches().isEmpty() ? null : read.records();
       recordBytes = records == null ? 0 : FetchResponse.recordsSize(data);
       endOffset = data.highWatermark();
@@ -179,6 +198,11 @@ final class TopicScan implements AutoCloseable {
     SourceCursor cursor = new SourceCursor(index, stored, compaction);
     cursors.put(index, cursor);
     partitions.put(index, new Partition(cursor, stopOffset));
+  }
+
+  /** See {@link SourceGapCheck#keepLeaderGaps}. It applies to the partitions added so far. */
+  void keepLeaderGaps() {
+    cursors.values().forEach(cursor -> cursor.getGapCheck().keepLeaderGaps());
   }
 
   void removePartition(Partition partition) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceGapCheckTest {
   private static final long[] CONTIGUOUS_OFFSETS = {0, 4, 8, 12, 16, 20, 24, 28};
@@ -63,6 +64,7 @@ class SourceGapCheckTest {
 
   private SourceGapCheck gapCheck = createCheck(true);
   private boolean isDeclared = true;
+  private boolean keepsLeaderGaps;
   private boolean hasReportedCorruption;
 
   @Test
@@ -179,6 +181,44 @@ class SourceGapCheckTest {
     }
   }
 
+  @Test
+  void keepsTheLeadersGapsIfAFollowerHasNotCompacted() {
+    isDeclared = false;
+    keepsLeaderGaps = true;
+    long[] allOffsets = {2, 6, 10, 16, 20, 24, 28, 32, 40, 60, 64, 68};
+
+    assertThat(
+            readMessages(new Replica(COMPACTED_OFFSETS, 1, 0, 0), new Replica(allOffsets, 1, 0, 0)))
+        .isEqualTo(listOffsets(COMPACTED_OFFSETS));
+    assertThat(hasReportedCorruption).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MIN_VALUE, -8, -2, 1, 8, 32, 4_096})
+  void readsACorruptBatchFromAFollowerAlthoughItKeepsTheLeadersGaps(long error) {
+    keepsLeaderGaps = true;
+
+    assertThat(
+            readMessages(
+                new Replica(COMPACTED_OFFSETS, 8, 2, error),
+                new Replica(COMPACTED_OFFSETS, 8, 0, 0)))
+        .isEqualTo(listOffsets(COMPACTED_OFFSETS));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the leader's hidden batch looks like one that its follower has not compacted yet",
+      withExceptions = AssertionError.class)
+  void readsAHiddenBatchFromAFollowerAlthoughItKeepsTheLeadersGaps() {
+    keepsLeaderGaps = true;
+
+    assertThat(
+            readMessages(
+                new Replica(COMPACTED_OFFSETS, 1, 2, Long.MIN_VALUE),
+                new Replica(COMPACTED_OFFSETS, 1, 0, 0)))
+        .isEqualTo(listOffsets(COMPACTED_OFFSETS));
+  }
+
   private static SourceGapCheck createCheck(boolean isCompacted) {
     return new SourceGapCheck(new CompactionPolicy(isCompacted, () -> isCompacted));
   }
@@ -188,6 +228,9 @@ class SourceGapCheckTest {
     boolean isCompacted = Arrays.equals(replicas[0].offsets, COMPACTED_OFFSETS);
     gapCheck =
         new SourceGapCheck(new CompactionPolicy(isCompacted && isDeclared, () -> isCompacted));
+    if (keepsLeaderGaps) {
+      gapCheck.keepLeaderGaps();
+    }
     hasReportedCorruption = false;
     List<Long> messages = new ArrayList<>();
     long offset = 0;

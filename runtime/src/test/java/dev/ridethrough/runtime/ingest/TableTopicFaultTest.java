@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -74,6 +75,33 @@ class TableTopicFaultTest extends TableTopicFixture {
 
     table.updateSettings("compacted: true");
     table.readUntilRows(Map.of(2L, 1L));
+  }
+
+  /**
+   * The leader has removed a row and its tombstone, and the follower has both. The tombstone's
+   * batch remains, so only the row is in a gap between the leader's batches.
+   */
+  @Test
+  void loadsNoDeletedRowFromAFollowerThatHasNotCompacted() throws Exception {
+    kafka.startBroker(3, "log.cleaner.backoff.ms=3600000");
+    createTopic(Map.of(0, List.of(0, 3)), EAGER_COMPACTION);
+    sendRow(0, 5, 1);
+    timestamp += 10;
+    sendRow(0, 1, 1);
+    timestamp += 10;
+    try (var batchProducer =
+        new KafkaProducer<byte[], byte[]>(
+            kafka.createSettings().createProducerProperties(Map.of("linger.ms", 10_000)))) {
+      var tombstone = batchProducer.send(createMessage(0, 1, null));
+      var _ = batchProducer.send(createMessage(0, 3, formatRow(3, 1)));
+      batchProducer.flush();
+      compactBetween(1, tombstone.get().offset());
+    }
+
+    table.readUntil(() -> table.topic.isLoaded());
+
+    assertThat(table.getRows()).containsOnlyKeys(2L, 3L, 5L);
+    kafka.stopBroker(3);
   }
 
   /** A load needs no setting of the topic. A gap needs its {@code cleanup.policy}. */

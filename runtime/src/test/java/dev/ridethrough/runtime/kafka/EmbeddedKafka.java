@@ -46,7 +46,8 @@ public final class EmbeddedKafka implements AutoCloseable {
     startServer(
         0,
         "broker,controller",
-        "PLAINTEXT://%s,CONTROLLER://%s".formatted(bootstrapServers, controllerAddress));
+        "PLAINTEXT://%s,CONTROLLER://%s".formatted(bootstrapServers, controllerAddress),
+        "");
   }
 
   public String getBootstrapServers() {
@@ -67,7 +68,12 @@ public final class EmbeddedKafka implements AutoCloseable {
   }
 
   public void startBroker(int brokerId) throws IOException {
-    startServer(brokerId, "broker", "PLAINTEXT://127.0.0.1:0");
+    startBroker(brokerId, "");
+  }
+
+  /** The lines of {@code ownProperties} override those of all brokers. */
+  public void startBroker(int brokerId, String ownProperties) throws IOException {
+    startServer(brokerId, "broker", "PLAINTEXT://127.0.0.1:0", ownProperties);
   }
 
   public void stopBroker(int brokerId) {
@@ -96,7 +102,8 @@ public final class EmbeddedKafka implements AutoCloseable {
     }
   }
 
-  private void startServer(int nodeId, String roles, String listeners) throws IOException {
+  private void startServer(int nodeId, String roles, String listeners, String ownProperties)
+      throws IOException {
     Path configFile =
         Files.writeString(
             directory.resolve(nodeId + ".properties"),
@@ -122,7 +129,9 @@ public final class EmbeddedKafka implements AutoCloseable {
                         listeners,
                         controllerAddress,
                         directory.resolve("log-" + nodeId))
-                + extraProperties);
+                + extraProperties
+                + "\n"
+                + ownProperties);
     String[] format = {"format", "--cluster-id=" + clusterId, "--config=" + configFile};
     StorageTool.execute(format, new PrintStream(OutputStream.nullOutputStream()));
     KafkaRaftServer server =
