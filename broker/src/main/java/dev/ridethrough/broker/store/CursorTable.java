@@ -38,6 +38,13 @@ final class CursorTable {
   private final String rack;
   private final MemoryPool.Reservation reservation;
   private final Map<Long, StoreCursor> cursors = new LinkedHashMap<>();
+
+  /**
+   * The cursors of the current step subscribe at its end, once their number and so their window is
+   * known. A store's credit cannot be withdrawn.
+   */
+  private final Map<Long, StoreCursor> unstartedCursors = new LinkedHashMap<>();
+
   private final Map<String, Long> suspicionEndMillis = new HashMap<>();
   private final Map<String, Long> receivedBytesByAddress = new HashMap<>();
   private final CongestionMonitor congestion = new CongestionMonitor();
@@ -68,12 +75,13 @@ final class CursorTable {
         new StoreCursor(this, cursorId, partition, start, maxTimeMillis, isReplay, attempt);
     cursors.put(cursorId, cursor);
     updateWindow();
-    cursor.updateStores(metadata);
+    unstartedCursors.put(cursorId, cursor);
     return cursor;
   }
 
   void removeCursor(long cursorId) {
     cursors.remove(cursorId);
+    unstartedCursors.remove(cursorId);
   }
 
   void handleMetadataChange() {
@@ -96,6 +104,10 @@ final class CursorTable {
   }
 
   void doWork(long nowMillis) {
+    if (!unstartedCursors.isEmpty()) {
+      unstartedCursors.values().forEach(cursor -> cursor.updateStores(metadata));
+      unstartedCursors.clear();
+    }
     long elapsedMillis = nowMillis - stepMillis;
     if (elapsedMillis < TIMER_INTERVAL_MILLIS) {
       return;
