@@ -190,8 +190,12 @@ class FailureDetectionTest {
     fleet.members.forEach(member -> member.pauseProcess(30_000));
 
     fleet.waitUntil(gateway::isWorkerOutage, 2_500);
+    assertThat(gateway.listObservedNodes())
+        .allMatch(
+            node -> node.hasMembership() == (node.identity().role() == NodeIdentity.Role.GATEWAY));
     assertThat(fleet.scheduler.runUntil(() -> !gateway.isWorkerOutage(), 27_000)).isFalse();
     fleet.waitUntil(() -> !gateway.isWorkerOutage(), 2_000);
+    assertThat(gateway.listObservedNodes()).allMatch(NodeState::hasMembership);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import java.util.List;
 import dev.ridethrough.core.control.NodeState.Status;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -97,6 +98,18 @@ public final class ClusterMember implements Agent {
    */
   public boolean isWorkerOutage() {
     return detector.isWorkerOutage();
+  }
+
+  /** Returns the nodes for a status, in which the workers of such an outage count as failed. */
+  public List<NodeState> listObservedNodes() {
+    boolean isOutage = isWorkerOutage();
+    return getControlClient().getState().listNodes().stream()
+        .map(
+            node ->
+                isOutage && node.hasMembership() && node.identity().role() == NodeIdentity.Role.WORKER
+                    ? node.withStatus(NodeState.Status.FAILED)
+                    : node)
+        .toList();
   }
 
   /** Moves all work to other workers, and then leaves the cluster permanently. */

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.server;
 
+import java.util.List;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.NodeState;
@@ -95,8 +96,9 @@ final class GatewayMetrics implements MultiCollector {
     ClusterState state = gateway.getMember().getControlClient().getState();
     gauges.clear();
     addSample(Gauge.SUBSCRIBERS, Labels.EMPTY, subscriberCount.getAsInt());
+    List<NodeState> nodes = gateway.getMember().listObservedNodes();
     for (NodeState.Status status : NodeState.Status.values()) {
-      long nodeCount = state.listNodes().stream().filter(node -> node.status() == status).count();
+      long nodeCount = nodes.stream().filter(node -> node.status() == status).count();
       addSample(Gauge.CLUSTER_NODES, Labels.of("status", formatName(status)), nodeCount);
     }
     CounterSnapshot.Builder rejectedRecords =
