@@ -52,7 +52,7 @@ The gateways evicted 7 workers before, and none after. The backlog was exact 16.
   The simulation has no connections or handshakes, which remain a possible cause.
 - **A second power loss with 600 workers, after these fixes.** The second window's result came 17 s after its close. Thirteen workers logged that they lacked records of that one pane, without a quorum of replicas, 5 to 15 s after the close.
   All read log partitions 8 to 27 of 120, and brokers logged cancelled TLS handshakes in the same seconds. A repair gives up after at most 1 + 2 + 3 + 4 s without a record, and replay then reads the pane again.
-  Why those stores did not answer is unknown. This is also the best lead for the stall of 28 s.
+  The causes are in [a later entry](congested-stores-after-outage.md), as is the likely one of the stall of 28 s.
 - **A second full restart with 600 workers** had no such line. The catch-up of cold workers took a median of 6 to 17 s by machine, and up to 29 s on the slowest, for at most about 2 s of reading. The running totals needed 60 to 90 s of replay beside it.
   The five slowest machines started 11 of 240 hedges, so hedges did not cause that.
 - **The loss of the root's rack in `benchmarks/run shared-hosts`.** With 40 simulated workers and the same steal times, an exact result took 4 to 14 s, depending on the time for an input record.

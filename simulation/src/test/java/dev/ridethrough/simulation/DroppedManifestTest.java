@@ -14,6 +14,7 @@ import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.worker.WorkerNode;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,15 +55,7 @@ final class DroppedManifestTest {
     scheduler.runFor(900);
     assertThat(job.getClosedTimeMillis()).isEqualTo(HOUR_MILLIS);
 
-    List<Long> timestamps = new ArrayList<>();
-    cluster
-        .getBroker()
-        .addAppendListener(
-            (_, record) -> {
-              if (InputRecordCodec.isManifest(record.value())) {
-                timestamps.add(record.timestampMillis());
-              }
-            });
+    List<Long> timestamps = recordManifestTimestamps(cluster);
     if (restartsGateway) {
       process.killProcess();
       cluster.startProcess("gateway", NodeIdentity.Role.GATEWAY, "rack-0", GatewayNode::new);
@@ -98,5 +91,45 @@ final class DroppedManifestTest {
 
     assertThat(scheduler.runUntil(() -> job.getFinishedEnds(0).containsTime(1_000), 60_000))
         .isTrue();
+  }
+
+  /** After a restart of all machines, windows close long before the workers have joined. */
+  @Test
+  void repeatsLatestManifestBeforeLaterOnesWithoutWorkers() {
+    SimulatedCluster cluster = new SimulatedCluster(1);
+    Scheduler scheduler = cluster.getScheduler();
+    SimulatedProcess<GatewayNode> process =
+        cluster.startProcess("gateway", NodeIdentity.Role.GATEWAY, "rack-0", GatewayNode::new);
+    JobState job = CountingJob.submitJobFile(scheduler, process.getAgent(), JOB_FILE);
+    process
+        .getAgent()
+        .getIngestService()
+        .closeWindows(job.getId(), HOUR_MILLIS, Callback.ignoreOutcome());
+    scheduler.runFor(900);
+    process.killProcess();
+
+    List<Long> timestamps = recordManifestTimestamps(cluster);
+    GatewayNode gateway =
+        cluster
+            .startProcess("gateway", NodeIdentity.Role.GATEWAY, "rack-0", GatewayNode::new)
+            .getAgent();
+    scheduler.runFor(10_000);
+    gateway.getIngestService().closeWindows(job.getId(), 2 * HOUR_MILLIS, Callback.ignoreOutcome());
+    scheduler.runFor(900);
+
+    assertThat(timestamps).startsWith(HOUR_MILLIS - 1).endsWith(2 * HOUR_MILLIS - 1);
+  }
+
+  private static List<Long> recordManifestTimestamps(SimulatedCluster cluster) {
+    List<Long> timestamps = new ArrayList<>();
+    cluster
+        .getBroker()
+        .addAppendListener(
+            (_, record) -> {
+              if (InputRecordCodec.isManifest(record.value())) {
+                timestamps.add(record.timestampMillis());
+              }
+            });
+    return timestamps;
   }
 }

@@ -9,6 +9,7 @@ import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.gateway.GatewayNode;
 import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.simulation.fault.BrokerFleet;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedProcess;
@@ -19,18 +20,22 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/**
- * Gridwell with running totals, and one partition on each of many small workers. A worker has a
- * tenth of the meters and heap of one in a fleet of 600.
- */
+/** Gridwell with running totals, and one partition on each of many small workers. */
 final class FleetOutageFixture {
+  /** The sizes of a fleet. With a {@code brokerCount} of 0, it uses the model of the log. */
+  record Scale(
+      int brokerCount,
+      int rackSize,
+      int metersPerWorker,
+      long heapBytes,
+      int producerCount,
+      long batchMillis) {
+    /** A worker has a tenth of the meters and heap of one in a fleet of 600. */
+    static final Scale REDUCED = new Scale(0, 20, 1_500, (96 << 20) / 10, 2, 1_000);
+  }
+
   private static final long WINDOW_MILLIS = 10_000;
-  private static final int RACK_SIZE = 20;
-  private static final int METERS_PER_WORKER = 1_500;
   private static final int FEEDERS_PER_DISTRICT = 30;
-  private static final long HEAP_BYTES = (96 << 20) / 10;
-  private static final int PRODUCER_COUNT = 2;
-  private static final long BATCH_MILLIS = 1_000;
 
   /** The slowest producer catches up at this multiple of real time. */
   private static final long CATCH_UP_FACTOR = 4;
@@ -68,9 +73,10 @@ final class FleetOutageFixture {
 
   final SimulatedCluster cluster;
   final Scheduler scheduler;
+  final BrokerFleet brokers;
   private final GatewayNode gateway;
   final List<SimulatedProcess<WorkerNode>> workers = new ArrayList<>();
-  private final JobState job;
+  final JobState job;
 
   /** By window end, the time at which the gateway saw it closed. */
   private final NavigableMap<Long, Long> closeTimesMillis = new TreeMap<>();
@@ -80,11 +86,18 @@ final class FleetOutageFixture {
 
   private final long startMillis;
   private final int feederCount;
+  private final Scale scale;
 
   FleetOutageFixture(int workerCount, int fanIn, int feederCount) {
+    this(workerCount, fanIn, feederCount, Scale.REDUCED);
+  }
+
+  FleetOutageFixture(int workerCount, int fanIn, int feederCount, Scale scale) {
+    this.scale = scale;
     this.feederCount = feederCount;
     cluster = new SimulatedCluster(1);
     scheduler = cluster.getScheduler();
+    brokers = new BrokerFleet(cluster, scale.brokerCount);
     gateway =
         cluster.startProcess("gateway", Role.GATEWAY, "gateway-rack", GatewayNode::new).getAgent();
     IntStream.range(0, workerCount).forEach(index -> workers.add(startWorker(index)));
@@ -98,7 +111,7 @@ final class FleetOutageFixture {
                 + QUERIES.formatted("total", formatWindow("CUMULATE", 10, 86_400)));
     job.getPlan().queries().forEach(_ -> finishTimesMillis.add(new TreeMap<>()));
     startMillis = Math.ceilDiv(scheduler.getEpochMillis(), WINDOW_MILLIS) * WINDOW_MILLIS;
-    IntStream.range(0, PRODUCER_COUNT).forEach(producer -> sendBatches(producer, 0));
+    IntStream.range(0, scale.producerCount).forEach(producer -> sendBatches(producer, 0));
     recordProgress();
   }
 
@@ -123,8 +136,8 @@ final class FleetOutageFixture {
   private SimulatedProcess<WorkerNode> startWorker(int index) {
     SimulatedProcess<WorkerNode> worker =
         cluster.startProcess(
-            "worker-" + index, Role.WORKER, "rack-" + index / RACK_SIZE, WorkerNode::new);
-    worker.setHeapBytes(HEAP_BYTES);
+            "worker-" + index, Role.WORKER, "rack-" + index / scale.rackSize, WorkerNode::new);
+    worker.setHeapBytes(scale.heapBytes);
     return worker;
   }
 
@@ -151,13 +164,13 @@ final class FleetOutageFixture {
    * Sends one producer's batches from {@code sequence} on, and repeats each until it is accepted.
    */
   private void sendBatches(int producer, long sequence) {
-    long endMillis = startMillis + (sequence + 1) * BATCH_MILLIS;
+    long endMillis = startMillis + (sequence + 1) * scale.batchMillis;
     if (endMillis > scheduler.getEpochMillis()) {
       scheduler.scheduleMillis(
           endMillis - scheduler.getEpochMillis(), () -> sendBatches(producer, sequence));
       return;
     }
-    long delayMillis = BATCH_MILLIS / CATCH_UP_FACTOR / (1 + producer);
+    long delayMillis = scale.batchMillis / CATCH_UP_FACTOR / (1 + producer);
     gateway
         .getIngestService()
         .ingestBatch(
@@ -173,18 +186,18 @@ final class FleetOutageFixture {
 
   /** Each meter reports once in each window. */
   private RowBatch createRows(int producer, long sequence) {
-    int batchCount = (int) (WINDOW_MILLIS / BATCH_MILLIS);
-    int rowCount = workers.size() * METERS_PER_WORKER / batchCount / PRODUCER_COUNT;
+    int batchCount = (int) (WINDOW_MILLIS / scale.batchMillis);
+    int rowCount = workers.size() * scale.metersPerWorker / batchCount / scale.producerCount;
     List<ColumnVector> columns =
         job.getPlan().source().columns().stream()
             .map(column -> new ColumnVector(column.type(), rowCount))
             .toList();
     for (int row = 0; row < rowCount; row++) {
-      long meter = (sequence % batchCount * PRODUCER_COUNT + producer) * rowCount + row;
+      long meter = (sequence % batchCount * scale.producerCount + producer) * rowCount + row;
       columns.get(0).appendLong(meter);
       columns.get(1).appendLong(meter % feederCount);
       columns.get(2).appendLong(meter % feederCount / FEEDERS_PER_DISTRICT);
-      columns.get(3).appendLong(startMillis + sequence * BATCH_MILLIS);
+      columns.get(3).appendLong(startMillis + sequence * scale.batchMillis);
       columns.get(4).appendLong(1 + (meter * 7_919 + sequence * 104_729) % 5_003);
     }
     RowBatch rows = new RowBatch(job.getPlan().source(), columns, null);

@@ -108,6 +108,11 @@ final class ObservedBrokerLog extends ForwardingLog {
     }
 
     @Override
+    public boolean isBehind() {
+      return !process.getLog().isReadBlocked(partition, readClass) && super.isBehind();
+    }
+
+    @Override
     public boolean isAwaitingQuorum() {
       return process.getLog().isReadBlocked(partition, readClass) || super.isAwaitingQuorum();
     }

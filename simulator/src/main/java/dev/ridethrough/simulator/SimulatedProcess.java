@@ -11,9 +11,11 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.simulator.SimulatedCluster.LogClient;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -44,6 +46,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private final Map<String, Long> byteCountsByKind = new HashMap<>();
   private final @Nullable LogClient logClient;
   private final A agent;
+  private @Nullable SlowLink uplink;
   private boolean alive = true;
   private boolean stepScheduled;
   private long idleStepMicros = Long.MAX_VALUE;
@@ -143,6 +146,11 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     messageByteNanos = durationNanos;
   }
 
+  /** Limits the total bandwidth of {@link #sendParts}, which carries the block store's messages. */
+  public void limitUplink(long bytesPerMilli) {
+    uplink = new SlowLink(scheduler, bytesPerMilli);
+  }
+
   /** Returns the bytes sent and received since the previous call, by channel or kind of topic. */
   public Map<String, Long> takeByteCounts() {
     Map<String, Long> byteCounts = new TreeMap<>(byteCountsByKind);
@@ -187,6 +195,18 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     chargeMessage(channel, message);
     countBytes(channel.name(), message.length);
     network.sendMessage(this, address, channel, message);
+  }
+
+  @Override
+  public void sendParts(
+      String address, Channel channel, List<ByteBuffer> parts, Runnable releaseListener) {
+    Runnable delivery = () -> Transport.super.sendParts(address, channel, parts, releaseListener);
+    if (uplink == null) {
+      delivery.run();
+    } else {
+      uplink.addMessage(
+          address, channel, parts.stream().mapToLong(ByteBuffer::remaining).sum(), delivery);
+    }
   }
 
   void receiveMessage(String senderAddress, Channel channel, byte[] message) {

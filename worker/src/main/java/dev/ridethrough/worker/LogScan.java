@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * partitions. It seals a pane only in an assembler that holds every block of the pane's manifest.
  * If a block or the manifest is missing, it reads other replicas, and at last skips the pane. That
  * pane is lost if a quorum of replicas has been read, and is otherwise left to replay.
+ *
+ * <p>A cursor that is behind is about to deliver what is missing. Further cursors would only take
+ * its bandwidth, and keep congested stores congested.
  */
 final class LogScan {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogScan.class);
@@ -66,6 +69,7 @@ final class LogScan {
   private boolean isSealCheckDue;
   private boolean isIncomplete;
   private boolean caughtUp;
+  private boolean isBehind;
   private boolean isEndUnknown;
   private boolean hasFoundNoRecord;
   private boolean hasFoundRecord;
@@ -311,7 +315,8 @@ final class LogScan {
         repair != null
             && repair.isExhausted()
             && repair.readsPanes(nextPaneMillis, manifest.getEndMillis())
-            && caughtUp;
+            && caughtUp
+            && !cursor.isBehind();
     if (isLost) {
       LOGGER.warn(
           "job={} logPartition={} lacks records of {} on every replica that answered;"
@@ -359,6 +364,13 @@ final class LogScan {
       isSealCheckDue |= hasResumed;
       return hasResumed;
     }
+    if (isBehind != cursor.isBehind()) {
+      isBehind = !isBehind;
+      isSealCheckDue |= isIncomplete;
+    }
+    if (isBehind && !isIncomplete) {
+      stopRepair();
+    }
     if (repair != null) {
       boolean wasExhausted = repair.isExhausted();
       if (repair.readRecord(filter) || repair.isExhausted() != wasExhausted) {
@@ -392,7 +404,7 @@ final class LogScan {
     }
     long nextPaneMillis = findNextPaneMillis();
     cursor.setDelayTolerant(isDelayTolerant(nextPaneMillis));
-    if (isIncomplete || nextPaneMillis >= job.getClosedTimeMillis()) {
+    if (isIncomplete || isBehind || nextPaneMillis >= job.getClosedTimeMillis()) {
       idleMillisAtClose = cursor.getIdleMillis();
       stopProbe();
     } else if (cursor.getIdleMillis() - idleMillisAtClose >= MANIFEST_TIMEOUT_MILLIS) {

@@ -53,6 +53,10 @@ final class TimedCursor {
     return cursor.hasReachedEnd();
   }
 
+  boolean isBehind() {
+    return cursor.isBehind();
+  }
+
   void setDelayTolerant(boolean isTolerant) {
     cursor.setDelayTolerant(isTolerant);
   }

@@ -18,7 +18,7 @@
  *       90%. A loaded standby, whose takeover would last longer, starts up to 2.5 s before the end.
  *   <li>Answers, but has not sealed a pane after 250 ms and twice the standby's own time for it:
  *       60%, and is itself on time. A primary that is taking over partitions gets 1 s instead of
- *       250 ms, and the reserve hedges as well after 2 s.
+ *       250 ms, and the reserve hedges as well after 2 s, unless the close was over 3 s late.
  * </ul>
  *
  * <p>A primary that has twice in a row answered after 50 to 250 ms gets twice that silence, for 35
@@ -99,7 +99,8 @@
  *   <li>A worker fetches whole log partitions, which can limit its replay. With more {@code
  *       source.log_partitions}, it fetches less of other workers' input.
  *   <li>In a live job, a partition that is more than 30 s behind skips to the newest pane and
- *       leaves the gap to replay.
+ *       leaves the gap to replay. While closes are over 3 s late in log time, as when ingest
+ *       catches up, it must have been so for 30 s.
  * </ul>
  */
 package dev.ridethrough.worker;

@@ -16,8 +16,11 @@ import dev.ridethrough.core.block.Series;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.log.ForwardingCursor;
+import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.ForwardingLog;
 import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity.Role;
@@ -39,6 +42,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two panes. Each batch has another power of two as its row count, so a sum identifies a set. */
 class LogScanTest {
@@ -78,6 +82,8 @@ class LogScanTest {
   private NodeEnvironment environment;
   private ControlClient control;
   private LogScan scan;
+  private boolean isCursorBehind;
+  private int cursorCount;
 
   LogScanTest() {
     Topics.listJobTopics(JOB_ID, 1).forEach(broker::createTopic);
@@ -86,8 +92,8 @@ class LogScanTest {
         Role.WORKER,
         "rack-0",
         processEnvironment -> {
-          environment = processEnvironment;
-          control = new ControlClient(environment);
+          environment = observeCursors(processEnvironment);
+          control = new ControlClient(processEnvironment);
           return () ->
               control.doWork()
                   + (scan == null
@@ -174,6 +180,63 @@ class LogScanTest {
     appendRecords(RECORDS.stream().filter(record -> record != UNNOTICED).toList());
 
     assertSealed(16 + 32, TimeRanges.of(0, PANE_MILLIS));
+  }
+
+  @Test
+  void opensNoFurtherCursorWhileItsCursorIsBehind() {
+    isCursorBehind = true;
+    appendControlRecord(new ControlRecord.JobClosed(JOB_ID, PANE_MILLIS, false, null));
+
+    scheduler.runFor(5_000);
+    assertThat(cursorCount).isOne();
+
+    isCursorBehind = false;
+    scheduler.runFor(1_000);
+    assertThat(cursorCount).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsNoPaneWhileItsCursorIsBehind(boolean doesBlockArrive) {
+    isCursorBehind = true;
+    appendRecords(RECORDS.stream().filter(record -> record != UNNOTICED).toList());
+    scheduler.runFor(30_000);
+    assertThat(scan.getSealedTimeMillis()).isZero();
+
+    if (doesBlockArrive) {
+      appendRecords(List.of(UNNOTICED));
+      scheduler.runFor(100);
+    }
+    isCursorBehind = false;
+
+    assertSealed(
+        doesBlockArrive ? COMMITTED_ROW_COUNT : 16 + 32,
+        doesBlockArrive ? TimeRanges.EMPTY : TimeRanges.of(0, PANE_MILLIS));
+  }
+
+  private NodeEnvironment observeCursors(NodeEnvironment node) {
+    ForwardingLog log =
+        new ForwardingLog(node.log()) {
+          @Override
+          protected LogCursor wrapCursor(
+              LogPartition partition, ReadClass readClass, LogCursor cursor) {
+            cursorCount++;
+            return new ForwardingCursor(cursor) {
+              @Override
+              public boolean isBehind() {
+                return isCursorBehind;
+              }
+            };
+          }
+        };
+    return new NodeEnvironment(
+        node.identity(),
+        node.clock(),
+        node.random(),
+        log,
+        node.transport(),
+        node.tasks(),
+        node.memory());
   }
 
   private void assertSealed(long expectedRowCount, TimeRanges expectedLostPanes) {

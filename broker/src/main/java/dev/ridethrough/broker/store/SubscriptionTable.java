@@ -33,17 +33,23 @@ final class SubscriptionTable implements EntryIndex.Listener {
 
   /**
    * Each read costs two wake-ups, so those of a cursor that is far behind double up to this size.
-   * The first is small, since the cursor replaces a source that is slow to start.
+   * They start small, and halve while the connection or the other readers make the cursor wait,
+   * since it replaces a source that is slow.
    */
   private static final int MAX_READ_BYTES = 2 << 20;
+
+  /** A cursor whose reads finish further apart waits for its turn or its connection. */
+  private static final long MAX_READ_INTERVAL_MILLIS = 60;
 
   private static final int MAX_PENDING_READ_COUNT = 4;
 
   /**
-   * No push starts while this much waits for its connection. A queued push cannot be withdrawn, so
-   * those of abandoned subscriptions would otherwise delay the current ones without a limit.
+   * No push starts while this multiple of its read size waits for the connection. A queued push
+   * cannot be withdrawn, so a change of source sends the whole queue a second time.
    */
-  static final int MAX_QUEUED_BYTES = 2 * MAX_READ_BYTES;
+  private static final int QUEUED_READ_COUNT = 2;
+
+  static final int MAX_QUEUED_BYTES = QUEUED_READ_COUNT * MAX_READ_BYTES;
 
   /** A connection that drains causes no step. */
   private static final long QUEUE_POLL_MILLIS = 2;
@@ -61,6 +67,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
 
     long heldBytes;
     long pushMillis;
+    long readMillis;
     long offerMillis;
     long keepAliveMillis = Long.MIN_VALUE;
     boolean lingers;
@@ -255,8 +262,11 @@ final class SubscriptionTable implements EntryIndex.Listener {
   }
 
   private boolean isQueueFull(Subscription subscription) {
-    return outbox.getQueuedBytes(subscription.address, subscription.getChannel())
-        >= MAX_QUEUED_BYTES;
+    return getQueuedBytes(subscription) >= QUEUED_READ_COUNT * subscription.readBytes;
+  }
+
+  private long getQueuedBytes(Subscription subscription) {
+    return outbox.getQueuedBytes(subscription.address, subscription.getChannel());
   }
 
   /** Returns when the next offer or push may be due. */
@@ -308,14 +318,25 @@ final class SubscriptionTable implements EntryIndex.Listener {
   private void finishRead(Subscription subscription, List<Entry> entries) {
     subscription.isReading = false;
     if (subscription.limitBytes > 0) {
+      adaptReadSize(subscription);
       entries.forEach(entry -> holdEntry(subscription, entry));
       finishPush(subscription);
-      subscription.readBytes =
-          subscription.pendingIds.isEmpty()
-              ? PUSH_BYTES
-              : Math.min(2 * subscription.readBytes, MAX_READ_BYTES);
       changedSubscriptions.add(subscription);
     }
+  }
+
+  private void adaptReadSize(Subscription subscription) {
+    boolean isFast =
+        getQueuedBytes(subscription) == 0
+            && nowMillis - subscription.readMillis <= MAX_READ_INTERVAL_MILLIS;
+    subscription.readMillis = nowMillis;
+    subscription.readBytes =
+        subscription.pendingIds.isEmpty()
+            ? PUSH_BYTES
+            : Math.clamp(
+                isFast ? 2 * subscription.readBytes : subscription.readBytes / 2,
+                PUSH_BYTES,
+                MAX_READ_BYTES);
   }
 
   private List<StoredEntry> takeEntries(

@@ -22,7 +22,7 @@
  * offered entry is 20 ms overdue, a store that holds it takes over, and pushes exactly what the
  * cursor lacks. That one rule covers a dead, frozen, slow, lossy or refilling store, and a broken
  * link. Repeated changes raise the 20 ms to 80, and duplicates raise the timeouts further ({@code
- * CongestionMonitor}). A store queues about 4 MB for one connection.
+ * CongestionMonitor}). A store queues 0.5 MB for a slow connection, and up to 4 MB for a fast one.
  *
  * <p>The tail is pushed from memory before its sync, and older entries are read through the page
  * cache. Live reads and replay have separate threads and connections. An idle cursor only renews

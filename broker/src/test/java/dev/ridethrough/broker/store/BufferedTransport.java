@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedProcess;
+import dev.ridethrough.simulator.SlowLink;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -57,18 +58,21 @@ record BufferedTransport(
           () -> process.sendParts(address, channel, parts, releaseListener));
       return;
     }
-    process.sendParts(address, channel, parts);
     if (parts.stream().noneMatch(ByteBuffer::isDirect)) {
-      releaseListener.run();
+      process.sendParts(address, channel, parts, releaseListener);
       return;
     }
     List<Integer> checksums = computeChecksums(parts);
-    scheduler.scheduleMillis(
-        RELEASE_DELAY_MILLIS,
+    Runnable verifiedRelease =
         () -> {
           assertThat(computeChecksums(parts)).isEqualTo(checksums);
           releaseListener.run();
-        });
+        };
+    process.sendParts(
+        address,
+        channel,
+        parts,
+        () -> scheduler.scheduleMillis(RELEASE_DELAY_MILLIS, verifiedRelease));
   }
 
   private static List<Integer> computeChecksums(List<ByteBuffer> parts) {

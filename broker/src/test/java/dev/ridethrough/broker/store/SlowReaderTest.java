@@ -8,6 +8,7 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.simulator.Scheduler;
 import dev.ridethrough.simulator.SimulatedProcess;
+import dev.ridethrough.simulator.SlowLink;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

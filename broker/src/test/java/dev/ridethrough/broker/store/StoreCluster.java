@@ -19,6 +19,7 @@ import dev.ridethrough.simulator.SimulatedClock;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedDisk;
 import dev.ridethrough.simulator.SimulatedProcess;
+import dev.ridethrough.simulator.SlowLink;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package dev.ridethrough.core.control;
 
-import java.util.List;
 import dev.ridethrough.core.control.NodeState.Status;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,7 +106,9 @@ public final class ClusterMember implements Agent {
     return getControlClient().getState().listNodes().stream()
         .map(
             node ->
-                isOutage && node.hasMembership() && node.identity().role() == NodeIdentity.Role.WORKER
+                isOutage
+                        && node.hasMembership()
+                        && node.identity().role() == NodeIdentity.Role.WORKER
                     ? node.withStatus(NodeState.Status.FAILED)
                     : node)
         .toList();

@@ -235,7 +235,7 @@ public final class ClusterState {
         }
       }
       case JobClosed close ->
-          jobs.updateJob(close.jobId(), job -> job.getProgress().applyClose(close));
+          jobs.updateJob(close.jobId(), job -> job.getProgress().applyClose(close, timeMillis));
       case ControlRecord.PanesLost loss ->
           jobs.updateLayout(
               loss.jobId(), job -> job.getProgress().setLostPanes(loss.panesByPartition()));

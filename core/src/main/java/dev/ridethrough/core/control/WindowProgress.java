@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Which windows of a job are closed, finished, being revised or blocked, and the input they need.
  */
 public final class WindowProgress {
+  /** A close that is later than its watermark delay by this much is overdue. */
+  private static final long MAX_CLOSE_DELAY_MILLIS = 3_000;
+
   private final JobState job;
   private final RevisionState revisions;
   private final OversizedWindows oversizedWindows;
@@ -37,6 +40,9 @@ public final class WindowProgress {
 
   /** Only accelerates results, so a snapshot omits it. */
   private @Nullable PaneDigest lastPane;
+
+  /** Likewise omitted. */
+  private boolean isLastCloseOverdue;
 
   /** Scans ask for it at every record while a pane is incomplete. Empty after a change. */
   private OptionalLong inputFloorMillis = OptionalLong.empty();
@@ -68,6 +74,17 @@ public final class WindowProgress {
   /** Returns the digest of the last closed pane, if its close had one. */
   public @Nullable PaneDigest findLastPaneDigest() {
     return lastPane;
+  }
+
+  /** Returns whether the close of {@code endMillis} is overdue at {@code epochMillis}. */
+  public boolean isCloseOverdue(long endMillis, long epochMillis) {
+    return epochMillis - endMillis - job.getPlan().source().watermarkDelayMillis()
+        > MAX_CLOSE_DELAY_MILLIS;
+  }
+
+  /** Returns whether the last close was overdue in log time, as while ingest catches up. */
+  public boolean isLastCloseOverdue() {
+    return isLastCloseOverdue;
   }
 
   TimeRanges getFinishedEnds(int queryIndex) {
@@ -138,8 +155,11 @@ public final class WindowProgress {
     return panes;
   }
 
-  void applyClose(ControlRecord.JobClosed close) {
-    lastPane = close.closedTimeMillis() > closedTimeMillis ? close.lastPane() : lastPane;
+  void applyClose(ControlRecord.JobClosed close, long logTimeMillis) {
+    if (close.closedTimeMillis() > closedTimeMillis) {
+      lastPane = close.lastPane();
+      isLastCloseOverdue = isCloseOverdue(close.closedTimeMillis(), logTimeMillis);
+    }
     closedTimeMillis = Math.max(closedTimeMillis, close.closedTimeMillis());
     live |= close.live();
     inputFloorMillis = OptionalLong.empty();

@@ -31,6 +31,11 @@ public abstract class ForwardingCursor implements LogCursor {
   }
 
   @Override
+  public boolean isBehind() {
+    return cursor.isBehind();
+  }
+
+  @Override
   public void setDelayTolerant(boolean isTolerant) {
     cursor.setDelayTolerant(isTolerant);
   }

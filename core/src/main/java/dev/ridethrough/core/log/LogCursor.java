@@ -31,6 +31,14 @@ public interface LogCursor {
     return false;
   }
 
+  /**
+   * Returns whether a replica has announced records that are still to be fetched. Another cursor
+   * would then get them no sooner. A log whose cursors read only one replica returns false.
+   */
+  default boolean isBehind() {
+    return false;
+  }
+
   void close();
 
   /** A hint that the reader is in no hurry, so that records may arrive in fewer messages. */

@@ -34,7 +34,12 @@ public final class ClusterApi {
     return caller.callAndRead(
         gateway::readClusterState,
         state ->
-            ClusterView.fromState(config.id(), state, gateway.getMember().listObservedNodes(), describeBrokers(), principal::mayUseJob));
+            ClusterView.fromState(
+                config.id(),
+                state,
+                gateway.getMember().listObservedNodes(),
+                describeBrokers(),
+                principal::mayUseJob));
   }
 
   /** Needs no barrier, so it names the failed brokers while the log has no quorum. */

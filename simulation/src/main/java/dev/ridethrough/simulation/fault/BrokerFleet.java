@@ -4,6 +4,7 @@ import dev.ridethrough.broker.BrokerLog;
 import dev.ridethrough.broker.ordered.FaultTolerance;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedDisk;
+import dev.ridethrough.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -86,6 +87,11 @@ public final class BrokerFleet {
       disk.listFiles().forEach(disk::deleteFile);
     }
     machines.forEach(BrokerMachine::restartIfDead);
+  }
+
+  /** Returns each broker's latest process. */
+  public List<SimulatedProcess<?>> listProcesses() {
+    return machines.stream().<SimulatedProcess<?>>map(BrokerMachine::getProcess).toList();
   }
 
   List<BrokerMachine> listMachines() {

@@ -41,7 +41,11 @@ public record ClusterView(
 
   /** Call it on the event loop. */
   public static ClusterView fromState(
-      String gatewayId, ClusterState state, List<NodeState> nodeStates, BrokerListView brokers, Predicate<String> jobFilter) {
+      String gatewayId,
+      ClusterState state,
+      List<NodeState> nodeStates,
+      BrokerListView brokers,
+      Predicate<String> jobFilter) {
     Map<NodeIdentity, Integer> primaryCounts = new HashMap<>();
     Map<NodeIdentity, Integer> standbyCounts = new HashMap<>();
     for (JobState job : state.listUserJobs()) {

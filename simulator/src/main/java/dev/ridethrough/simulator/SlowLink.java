@@ -1,15 +1,14 @@
-package dev.ridethrough.broker.store;
+package dev.ridethrough.simulator;
 
 import dev.ridethrough.core.node.Transport.Channel;
-import dev.ridethrough.simulator.Scheduler;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 
-/** The link to one node. Its connections share the bandwidth equally, and lose nothing. */
-final class SlowLink {
-  private record Connection(String senderAddress, Channel channel) {}
+/** The link to or from one node. Its connections share the bandwidth equally, and lose nothing. */
+public final class SlowLink {
+  private record Connection(String peerAddress, Channel channel) {}
 
   private static final class Message {
     final Runnable delivery;
@@ -26,24 +25,24 @@ final class SlowLink {
   private long bytesPerMilli;
   private long maxQueuedBytes;
 
-  SlowLink(Scheduler scheduler, long bytesPerMilli) {
+  public SlowLink(Scheduler scheduler, long bytesPerMilli) {
     this.scheduler = scheduler;
     this.bytesPerMilli = bytesPerMilli;
     transmitBytes();
   }
 
-  void setBytesPerMilli(long byteCount) {
+  public void setBytesPerMilli(long byteCount) {
     bytesPerMilli = byteCount;
   }
 
   /** Returns the most bytes that one connection has held. */
-  long getMaxQueuedBytes() {
+  public long getMaxQueuedBytes() {
     return maxQueuedBytes;
   }
 
-  void addMessage(String senderAddress, Channel channel, long byteCount, Runnable delivery) {
+  public void addMessage(String peerAddress, Channel channel, long byteCount, Runnable delivery) {
     Queue<Message> queue =
-        queues.computeIfAbsent(new Connection(senderAddress, channel), _ -> new ArrayDeque<>());
+        queues.computeIfAbsent(new Connection(peerAddress, channel), _ -> new ArrayDeque<>());
     queue.add(new Message(byteCount, delivery));
     maxQueuedBytes =
         Math.max(maxQueuedBytes, queue.stream().mapToLong(message -> message.remainingBytes).sum());
