@@ -189,7 +189,8 @@ public final class LedgerCodec {
               .writeTo(
                   writer
                       .writeByte(COUNT_REJECTIONS_TAG)
-                      .writeOptional(count.batchId(), writer::writeLong));
+                      .writeOptional(count.batchId(), writer::writeLong)
+                      .writeOptional(count.observedCount(), writer::writeVarLong));
       case ReportRefusal(String message) ->
           writer.writeByte(REPORT_REFUSAL_TAG).writeString(message);
       case DeleteProducer(ProducerKey key) -> key.writeTo(writer.writeByte(DELETE_PRODUCER_TAG));
@@ -264,7 +265,9 @@ public final class LedgerCodec {
           new LedgerCommand.HoldWindows(reader.readLong(), reader.readVarLong());
       case COUNT_REJECTIONS_TAG ->
           new CountRejections(
-              reader.readOptional(reader::readLong), BatchRejections.readFrom(reader));
+              reader.readOptional(reader::readLong),
+              version >= 7 ? reader.readOptional(reader::readVarLong) : null,
+              BatchRejections.readFrom(reader));
       case REPORT_REFUSAL_TAG -> new ReportRefusal(reader.readString());
       case DELETE_PRODUCER_TAG -> new DeleteProducer(ProducerKey.readFrom(reader, version));
       case REGISTER_LOAD_TAG ->

@@ -87,8 +87,15 @@ public sealed interface LedgerCommand {
     }
   }
 
-  /** Counts the rejections of a batch's answer. {@code batchId} is as in {@link Commit}. */
-  record CountRejections(@Nullable Long batchId, BatchRejections rejections)
+  /**
+   * Counts the rejections of a batch's answer.
+   *
+   * @param batchId as in {@link Commit}
+   * @param observedCount the {@code RejectionTable.getAddedCount} at which the gateway knew of no
+   *     count of the batch; null before version 7
+   */
+  record CountRejections(
+      @Nullable Long batchId, @Nullable Long observedCount, BatchRejections rejections)
       implements LedgerCommand {}
 
   /** Records that a limit of the job made a gateway refuse a request or pause the Kafka source. */

@@ -91,8 +91,9 @@ final class EntryApplier {
           state.getLoads().registerLoad(load.expectedRegistrationCount(), load.summary());
       case LedgerCommand.ReleasePanes(long timeMillis) -> releasePanes(timeMillis);
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) -> adoptBlocks(blocks);
-      case LedgerCommand.CountRejections count ->
-          state.getRejections().addBatch(count.batchId(), count.rejections());
+      case LedgerCommand.CountRejections count -> {
+        return state.getRejections().applyCount(count);
+      }
       case LedgerCommand.ReportRefusal(String message) ->
           state.getRejections().recordRefusal(message);
       case LedgerCommand.SetEndpointError error ->

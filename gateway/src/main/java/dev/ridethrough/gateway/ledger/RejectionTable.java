@@ -6,6 +6,8 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.gateway.batch.BatchRejections;
 import dev.ridethrough.gateway.batch.LatePanes;
 import dev.ridethrough.gateway.deduplication.ResponseTable;
+import dev.ridethrough.gateway.entry.CommandOutcome;
+import dev.ridethrough.gateway.entry.LedgerCommand.CountRejections;
 import dev.ridethrough.gateway.entry.LedgerTime;
 import java.time.Instant;
 import java.util.Arrays;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Two checks count a repeated batch once. A gateway submits no count for a batch that its {@link
  * ResponseTable} marks as counted; the state machine cannot depend on that table. The state machine
  * ignores a count for a batch in {@code recentBatchIds}, which is in the snapshot and covers
- * concurrent attempts.
+ * concurrent attempts. It also ignores a count that is older than that set, and the gateway then
+ * checks again.
  */
 public final class RejectionTable {
   static final int MAX_RECENT_BATCH_COUNT = 4_096;
@@ -49,12 +52,15 @@ public final class RejectionTable {
   private final ResponseTable responses;
   private @Nullable Refusal lastRefusal;
 
+  /** Omits the removals by entries before version 7, whose snapshots lack this count. */
+  private long removedCount;
+
   RejectionTable(LedgerTime time, ResponseTable responses) {
     this.responses = responses;
     this.time = time;
   }
 
-  void readFrom(ByteReader reader) {
+  void readFrom(ByteReader reader, int version) {
     int reasonCount = reader.readVarInt();
     for (int index = 0; index < reasonCount; index++) {
       recordCounts[index] = reader.readVarLong();
@@ -65,6 +71,7 @@ public final class RejectionTable {
     lastRefusal =
         reader.readOptional(
             () -> new Refusal(reader.readString(), Instant.ofEpochMilli(reader.readVarLong())));
+    removedCount = version >= 7 ? reader.readVarLong() : 0;
   }
 
   void writeTo(ByteWriter writer) {
@@ -78,6 +85,25 @@ public final class RejectionTable {
         lastRefusal,
         refusal ->
             writer.writeString(refusal.message).writeVarLong(refusal.refusedAt.toEpochMilli()));
+    writer.writeVarLong(removedCount);
+  }
+
+  public long getAddedCount() {
+    return removedCount + recentBatchIds.size();
+  }
+
+  /** Returns {@code IGNORED} if the batch's ID may have been added and removed since the check. */
+  CommandOutcome applyCount(CountRejections count) {
+    if (count.batchId() instanceof Long batchId && count.observedCount() instanceof Long observed) {
+      if (observed < removedCount) {
+        return CommandOutcome.IGNORED;
+      }
+      if (recentBatchIds.size() == MAX_RECENT_BATCH_COUNT && !recentBatchIds.contains(batchId)) {
+        removedCount++;
+      }
+    }
+    addBatch(count.batchId(), count.rejections());
+    return CommandOutcome.APPLIED;
   }
 
   /** {@code batchId} is null if the batch is not deduplicated. */

@@ -5,6 +5,7 @@ import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.gateway.batch.AcceptedRange;
 import dev.ridethrough.gateway.batch.BatchRejections;
 import dev.ridethrough.gateway.batch.PreparedBatch;
+import dev.ridethrough.gateway.entry.CommandOutcome;
 import dev.ridethrough.gateway.entry.LedgerCommand;
 import dev.ridethrough.gateway.ledger.CommandSubmitter;
 import dev.ridethrough.gateway.ledger.LedgerReader;
@@ -46,8 +47,15 @@ public final class RejectionReporter {
       callback.handleSuccess(range);
     } else {
       submitter.submitCommand(
-          new LedgerCommand.CountRejections(batchId, rejections),
-          _ -> callback.handleSuccess(range),
+          new LedgerCommand.CountRejections(
+              batchId, reader.getState().getRejections().getAddedCount(), rejections),
+          submission -> {
+            if (submission.getOutcome() == CommandOutcome.IGNORED) {
+              countRejections(batch, range, callback);
+            } else {
+              callback.handleSuccess(range);
+            }
+          },
           callback::handleFailure);
     }
   }

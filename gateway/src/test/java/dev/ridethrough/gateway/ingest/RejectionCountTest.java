@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +117,42 @@ class RejectionCountTest {
     replies.forEach(fixture::awaitResult);
 
     fixture.postBatch(1, batch);
+
+    assertThat(listTotals(fixture, 1)).containsExactly(1L, 0L, 5_000L);
+  }
+
+  @Test
+  void countsARetryOnceIfTheFirstCountArrivesAfterThousandsOfOthers() {
+    IngestFixture fixture = createFixture();
+    var log = fixture.getGateway(0).getLog();
+    LogPartition ledger = Topics.getLedger(IngestFixture.JOB_ID);
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("p", 0), HISTORY_MILLIS);
+    AtomicBoolean isCut = new AtomicBoolean(true);
+    AtomicBoolean isListed = new AtomicBoolean();
+    fixture
+        .cluster
+        .getBroker()
+        .addAppendListener(
+            (partition, _) -> {
+              // The commit follows the rejected list, and the count follows the commit.
+              if (partition.equals(Topics.getRejected(IngestFixture.JOB_ID))) {
+                isListed.set(true);
+              } else if (partition.equals(ledger) && isListed.get()) {
+                log.setBlockedRequestPartitions(each -> each.equals(ledger) && isCut.get());
+              }
+            });
+    var attempt = fixture.sendBatch(0, batch);
+    fixture.scheduler.runFor(500);
+    assertThat(attempt).isNotDone();
+    fixture.postBatch(1, batch);
+    LongStream.rangeClosed(1, 5_000)
+        .mapToObj(sequence -> fixture.createBatch(createHeaders("p", sequence), -1))
+        .map(otherBatch -> fixture.sendBatch(1, otherBatch))
+        .toList()
+        .forEach(fixture::awaitResult);
+
+    isCut.set(false);
+    fixture.scheduler.runFor(20_000);
 
     assertThat(listTotals(fixture, 1)).containsExactly(1L, 0L, 5_000L);
   }
