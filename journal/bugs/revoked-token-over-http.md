@@ -29,7 +29,21 @@ A model that tested the operator's tools stopped one gateway during a revocation
 A gateway noted only the hashes that vanished between two of its own polls. `TokenTable` now keeps the last 10,000 revoked hashes, in version 5 of the control snapshot, and each gateway notes all of them and retries failed writes.
 Noting the valid tokens instead would also cover revocations that 00fc8218 has folded into a snapshot, but only a clock would tell those from tokens created later. The cost is 64 characters in each snapshot for each revocation.
 
-**Still open.** After a restore, a gateway without the note accepts the token until one that has it starts. One that was down ever since cannot know.
-One that cannot write could refuse all named tokens. But if none can write, no revocation takes effect, so that would stop all producers exactly where it protects nothing.
+## Suspension after a restore
 
-**Tests.** `SecureClusterIT`, `RevocationSynchronizerTest`, `JobIdentityTest`.
+After a restore, a gateway without the note still accepted the token until one that had it started. One that was down ever since cannot know.
+
+| option | verdict |
+| --- | --- |
+| A gateway that cannot write refuses all named tokens | If none can write, no revocation takes effect, so that stops all producers where it protects nothing. It also misses a gateway that was down. |
+| After each start, wait until all gateways have compared their notes | One dead gateway would stop all teams after a power loss, and the restored log does not know the gateways that joined later. |
+| **Suspend named tokens after the restore of a marked backup** | **Chosen.** It was rejected above, but the [marker](discarded-disk-undoes-restore.md) now tells a restore from a reboot. |
+
+A leader whose log is still that of a marked copy puts a random restore ID into its first entry, so no crash can separate it from the first new commit. A marked copy that replaces one lost disk has a shorter log, and cannot lead before it has caught up.
+A token is valid only with the latest ID, which it gets at its creation or from `token confirm`. A gateway knows that ID before it reads any token. The notes still remove revoked tokens, so confirming one by mistake lasts only until a gateway with the note runs.
+
+**Cost.** A restore has one more step, and teams get 401 until then. A request compares two numbers more.
+
+**Still open.** Without markers, the brokers' disks and the running gateways' directories equal those after a power loss at the time of the backup, when all tokens must work. Markers can be added to any existing backup.
+
+**Tests.** `RestoredTokenIT`, `BackupMarkerTest`, `TokenTableTest`, `SecureClusterIT`, `RevocationSynchronizerTest`, `JobIdentityTest`.

@@ -537,6 +537,14 @@ paths:
       responses:
         "204": {description: It is revoked. A gateway that cannot write its revocations answers 409 and revokes nothing.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{token}/confirm:
+    parameters: [{name: token, in: path, required: true, description: The token's name., schema: {type: string}}]
+    post:
+      operationId: confirmToken
+      summary: Accept a token again that the restore of a backup has suspended
+      responses:
+        "204": {description: It is not suspended.}
+        default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
       operationId: getMetrics
@@ -600,6 +608,7 @@ components:
         rights: {type: array, items: {type: string, enum: [ingest, read, admin]}}
         job_prefix: {type: string, description: Empty for all jobs.}
         created_at: {type: string, format: date-time, readOnly: true}
+        suspended: {type: boolean, description: True from the restore of a backup until it is confirmed., readOnly: true}
         token: {type: string, description: The secret., readOnly: true}
     Time: {type: string, format: date-time}
     OptionalTime: {type: [string, "null"], format: date-time}

@@ -153,6 +153,11 @@ public class BrokerLog implements Log, Agent {
   }
 
   @Override
+  public long getRestoreId() {
+    return orderedClient.getMetadata().restoreId();
+  }
+
+  @Override
   public int getFetchLimitBytes() {
     return BlockClient.FETCH_LIMIT_BYTES;
   }

@@ -384,7 +384,8 @@ public final class RidethroughClient {
 
   /** Returns the newest window's result, or nothing if the query has none yet. */
   public Optional<QueryResult> findLatestResult(ResultSelection selection) {
-    Response response = sendGet(selection.withFrom(null).formatPath("/latest", Map.of()));
+    String path = selection.withFrom(null).formatPath("/latest", Map.of());
+    Response response = sendRequest(ApiRequest.withoutBody("GET", path));
     if (response.statusCode() == 404) {
       // An empty page fails if the job or the query is what was not found.
       getJson(selection.withFrom(null).formatPath("", Map.of("to", "0")));
@@ -474,6 +475,12 @@ public final class RidethroughClient {
     return getJson("/v1/tokens").path("tokens").valueStream().toList();
   }
 
+  /** Accepts a token again that the restore of a backup has suspended. */
+  public void confirmToken(String name) {
+    String path = "/v1/tokens/" + ApiRequest.encodeComponent(name) + "/confirm";
+    sendRequest(ApiRequest.withoutBody("POST", path)).requireSuccess();
+  }
+
   /** Revokes the token that has the name now. No delayed attempt revokes a later one. */
   public void revokeToken(String name) {
     JsonNode token =
@@ -487,10 +494,7 @@ public final class RidethroughClient {
   }
 
   private JsonNode getJson(String path) {
-    return Json.parseResponse(sendGet(path).requireSuccess().body());
-  }
-
-  private Response sendGet(String path) {
-    return sendRequest(ApiRequest.withoutBody("GET", path));
+    Response response = sendRequest(ApiRequest.withoutBody("GET", path));
+    return Json.parseResponse(response.requireSuccess().body());
   }
 }

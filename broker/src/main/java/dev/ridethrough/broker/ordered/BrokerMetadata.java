@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  *     stores have confirmed that they hold no only copy. That version added voters before it had
  *     copied the first broker's input.
  * @param hasHadThreeVoters stays true when a dead broker loses its vote
+ * @param restoreId see {@link dev.ridethrough.core.node.Log#getRestoreId}
  */
 public record BrokerMetadata(
     long version,
@@ -21,10 +22,11 @@ public record BrokerMetadata(
     List<Topic> topics,
     boolean mayLackSecondCopies,
     FaultTolerance faultTolerance,
-    boolean hasHadThreeVoters) {
+    boolean hasHadThreeVoters,
+    long restoreId) {
   /** What a client knows before a broker has answered. */
   public static final BrokerMetadata EMPTY =
-      new BrokerMetadata(0, List.of(), List.of(), false, FaultTolerance.DEFAULT, false);
+      new BrokerMetadata(0, List.of(), List.of(), false, FaultTolerance.DEFAULT, false, 0);
 
   /** A broker registers as ACTIVE. An operator may then set any state. */
   public enum BrokerState {

@@ -53,7 +53,20 @@ final class MetadataState {
             metadata.topics(),
             true,
             metadata.faultTolerance(),
-            metadata.hasHadThreeVoters());
+            metadata.hasHadThreeVoters(),
+            metadata.restoreId());
+  }
+
+  void recordRestore(long restoreId) {
+    metadata =
+        new BrokerMetadata(
+            metadata.version() + 1,
+            metadata.brokers(),
+            metadata.topics(),
+            metadata.mayLackSecondCopies(),
+            metadata.faultTolerance(),
+            metadata.hasHadThreeVoters(),
+            restoreId);
   }
 
   Outcome applyCommand(Command.MetadataCommand command) {
@@ -73,7 +86,8 @@ final class MetadataState {
                 metadata.topics(),
                 false,
                 metadata.faultTolerance(),
-                metadata.hasHadThreeVoters());
+                metadata.hasHadThreeVoters(),
+                metadata.restoreId());
         yield Outcome.fromValues(metadata.version());
       }
       case Command.RecordThirdVoter _ -> {
@@ -84,7 +98,8 @@ final class MetadataState {
                 metadata.topics(),
                 metadata.mayLackSecondCopies(),
                 metadata.faultTolerance(),
-                true);
+                true,
+                metadata.restoreId());
         yield reassignStores(metadata.brokers(), metadata.topics());
       }
       case Command.RegisterBroker registration -> registerBroker(registration);
@@ -124,7 +139,8 @@ final class MetadataState {
             new FaultTolerance(
                 Math.max(previous.target(), requested.target()),
                 Math.max(previous.confirmed(), requested.confirmed())),
-            metadata.hasHadThreeVoters());
+            metadata.hasHadThreeVoters(),
+            metadata.restoreId());
     return reassignStores(metadata.brokers(), metadata.topics());
   }
 
@@ -137,7 +153,8 @@ final class MetadataState {
               List.copyOf(topics),
               metadata.mayLackSecondCopies(),
               metadata.faultTolerance(),
-              metadata.hasHadThreeVoters());
+              metadata.hasHadThreeVoters(),
+              metadata.restoreId());
     }
     return Outcome.fromValues(metadata.version());
   }

@@ -24,10 +24,12 @@ final class OrderedState implements ReplicatedState {
    *
    * @param timeMillis the append time of its records
    * @param termId is present in a leader's first entry
+   * @param restoreId is present in the first entry after the restore of a marked backup
    */
-  record Entry(long timeMillis, List<Request> requests, Optional<Long> termId) {
+  record Entry(
+      long timeMillis, List<Request> requests, Optional<Long> termId, Optional<Long> restoreId) {
     Entry(long timeMillis, List<Request> requests) {
-      this(timeMillis, requests, Optional.empty());
+      this(timeMillis, requests, Optional.empty(), Optional.empty());
     }
   }
 
@@ -47,7 +49,8 @@ final class OrderedState implements ReplicatedState {
       Optional<Boolean> mayLackSecondCopies,
       Optional<FaultTolerance> faultTolerance,
       Optional<List<String>> suspectedAddresses,
-      Optional<Boolean> hasHadThreeVoters) {}
+      Optional<Boolean> hasHadThreeVoters,
+      Optional<Long> restoreId) {}
 
   /** Observes the state on one broker. It must not call Raft. */
   interface Listener {
@@ -59,7 +62,7 @@ final class OrderedState implements ReplicatedState {
   /**
    * Version 1 has no term IDs and no {@link Command.DrainBroker}, and version 2 no {@link
    * Command.ConfirmRedundancy} and no later command. Version 3 ends before {@link
-   * Command.RecordThirdVoter}.
+   * Command.RecordThirdVoter}, and has no restore IDs.
    */
   private static final int VERSION = 4;
 
@@ -162,8 +165,10 @@ final class OrderedState implements ReplicatedState {
   }
 
   @Override
-  public byte[] encodeTermEntry(long termId) {
-    return encodeEntry(new Entry(0, List.of(), Optional.of(termId)));
+  public byte[] encodeTermEntry(long termId, boolean isRestore) {
+    return encodeEntry(
+        new Entry(
+            0, List.of(), Optional.of(termId), isRestore ? Optional.of(termId) : Optional.empty()));
   }
 
   @Override
@@ -171,6 +176,7 @@ final class OrderedState implements ReplicatedState {
     Entry entry = decodeEntry(bytes);
     entryIndex = index;
     entry.termId().ifPresent(termId -> history.addTerm(new HistoryPosition(termId, index)));
+    entry.restoreId().ifPresent(metadata::recordRestore);
     for (Request request : entry.requests()) {
       Outcome outcome = sessions.findOutcome(request.id());
       if (outcome == null) {
@@ -273,7 +279,8 @@ final class OrderedState implements ReplicatedState {
             Optional.of(getMetadata().mayLackSecondCopies()),
             Optional.of(getMetadata().faultTolerance()),
             Optional.of(listSuspectedAddresses()),
-            Optional.of(getMetadata().hasHadThreeVoters())));
+            Optional.of(getMetadata().hasHadThreeVoters()),
+            Optional.of(getMetadata().restoreId())));
     return writer.toByteArray();
   }
 
@@ -294,7 +301,8 @@ final class OrderedState implements ReplicatedState {
             snapshot.topicMetadata(),
             snapshot.mayLackSecondCopies().orElse(!history.hasFirstTerm()),
             snapshot.faultTolerance().orElse(FaultTolerance.DEFAULT),
-            snapshot.hasHadThreeVoters().orElse(false)),
+            snapshot.hasHadThreeVoters().orElse(false),
+            snapshot.restoreId().orElse(0L)),
         snapshot.absentAddresses(),
         snapshot.suspectedAddresses().orElse(List.of()));
     topics.clear();

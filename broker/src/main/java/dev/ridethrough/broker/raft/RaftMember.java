@@ -26,6 +26,7 @@ import io.microraft.model.message.VoteRequest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -53,7 +54,8 @@ final class RaftMember implements io.microraft.transport.Transport {
       DiskQueue disk,
       JournalFiles files,
       IdentityTracker identity,
-      ReplicatedState state) {}
+      ReplicatedState state,
+      BooleanSupplier isBackupCopy) {}
 
   private final Context context;
   private final RecoveryFence fence;
@@ -87,7 +89,8 @@ final class RaftMember implements io.microraft.transport.Transport {
     heartbeats = new HeartbeatSender(context.link());
     timer = new ElectionTimer(context.peers(), context.random(), restored.term());
     StateMachineAdapter machine =
-        new StateMachineAdapter(context.state(), context.random(), failures);
+        new StateMachineAdapter(
+            context.state(), context.random(), failures, context.isBackupCopy());
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()

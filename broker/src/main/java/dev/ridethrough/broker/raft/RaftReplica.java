@@ -104,7 +104,16 @@ public final class RaftReplica {
     JournalFiles files = new JournalFiles(config.witness());
     context =
         new RaftMember.Context(
-            config.address(), clock, random, peers, link, config.disk(), files, identity, state);
+            config.address(),
+            clock,
+            random,
+            peers,
+            link,
+            config.disk(),
+            files,
+            identity,
+            state,
+            this::isBackupCopy);
     reports = new ReportSender(config.address(), peers, link);
     emptySnapshot = state.encodeSnapshot();
     PeerHandler handler =

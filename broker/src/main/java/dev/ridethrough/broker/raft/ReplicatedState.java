@@ -8,8 +8,12 @@ public interface ReplicatedState {
   /** Applies a committed entry, which is never empty. */
   void applyEntry(long index, byte[] entry);
 
-  /** Returns a leader's first entry. {@code termId} is random and positive. */
-  byte[] encodeTermEntry(long termId);
+  /**
+   * Returns a leader's first entry. {@code termId} is random and positive.
+   *
+   * @param isRestore whether the entry follows the log of a marked copy from a backup
+   */
+  byte[] encodeTermEntry(long termId, boolean isRestore);
 
   /** Returns the {@code termId} of a leader's first entry, and 0 for any other entry. */
   long decodeTermId(byte[] entry);

@@ -2,6 +2,7 @@ package dev.ridethrough.broker.raft;
 
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,15 @@ final class StateMachineAdapter implements StateMachine {
   private final ReplicatedState state;
   private final RandomGenerator random;
   private final FailureLatch failures;
+  private final BooleanSupplier isBackupCopy;
   private boolean hasStarted;
 
-  StateMachineAdapter(ReplicatedState state, RandomGenerator random, FailureLatch failures) {
+  StateMachineAdapter(
+      ReplicatedState state,
+      RandomGenerator random,
+      FailureLatch failures,
+      BooleanSupplier isBackupCopy) {
+    this.isBackupCopy = isBackupCopy;
     this.failures = failures;
     this.state = state;
     this.random = random;
@@ -46,6 +53,8 @@ final class StateMachineAdapter implements StateMachine {
 
   @Override
   public @Nullable Object getNewTermOperation() {
-    return hasStarted ? state.encodeTermEntry(random.nextLong(1, Long.MAX_VALUE)) : null;
+    return hasStarted
+        ? state.encodeTermEntry(random.nextLong(1, Long.MAX_VALUE), isBackupCopy.getAsBoolean())
+        : null;
   }
 }

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.broker.ordered.OrderedCluster.Machine;
 import dev.ridethrough.simulator.SimulatedDisk;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -34,7 +39,34 @@ class BackupMarkerTest extends RestoreScenario {
     cluster.waitUntilHealthy();
     startWriter();
     assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).containsExactly("ledger");
+    assertThat(readRestoreId()).isPositive();
     cluster.readHistory(history);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void eachRestoreHasAnIdThatOutlastsRebootsAndSnapshots(int voterCount) {
+    backUpCluster(1, voterCount);
+    assertThat(readRestoreId()).isZero();
+    Set<Long> restoreIds = new HashSet<>(Set.of(0L));
+    for (int count = 0; count < 2; count++) {
+      stopBrokers();
+      for (int index = 0; index < voterCount; index++) {
+        restoreMarkedCopy(getMachine(index), backups.get(index).copyDisk());
+      }
+      cluster.waitUntilHealthy();
+      startWriter();
+      long restoreId = readRestoreId();
+      assertThat(restoreIds.add(restoreId)).as("restoreId=%d is new", restoreId).isTrue();
+
+      // The second round passes a snapshot.
+      IntStream.range(0, count * 1_100).forEach(_ -> readRestoreId());
+      stopBrokers();
+      cluster.machines.forEach(machine -> restartOnDisk(machine, machine.disk));
+      cluster.waitUntilHealthy();
+      startWriter();
+      assertThat(readRestoreId()).isEqualTo(restoreId);
+    }
   }
 
   @Test

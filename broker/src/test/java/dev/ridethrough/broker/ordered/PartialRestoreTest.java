@@ -271,6 +271,7 @@ class PartialRestoreTest extends RestoreScenario {
     cluster.waitUntilHealthy();
     cluster.scheduler.runFor(1_000);
     assertThat(getMachine(0).disk.listFiles()).doesNotContain(MARKER_FILE_NAME);
+    assertThat(readRestoreId()).isZero();
     assertThat(cluster.<List<String>>awaitCall(getClient()::listTopics)).contains("later");
   }
 

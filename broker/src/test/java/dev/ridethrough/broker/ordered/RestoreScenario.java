@@ -17,6 +17,11 @@ abstract class RestoreScenario extends OrderedScenario {
 
   List<SimulatedDisk> backups;
 
+  long readRestoreId() {
+    cluster.<List<String>>awaitCall(getClient()::listTopics);
+    return getClient().getMetadata().restoreId();
+  }
+
   /** Leaves all brokers stopped. */
   Map<Machine, SimulatedDisk> copyDisksInTurnAndContinue() {
     startCluster(1, 3);

@@ -183,7 +183,8 @@ final class StoreCluster {
             topics,
             false,
             getMetadata().faultTolerance(),
-            false));
+            false,
+            0));
   }
 
   /** Returns an action that discards the Raft commits from now on, as a restore does. */
@@ -306,6 +307,7 @@ final class StoreCluster {
         List.of(new Topic(TOPIC, 1, partitions, 0), new Topic(OTHER_TOPIC, 2, partitions, 0)),
         false,
         FaultTolerance.DEFAULT,
-        false);
+        false,
+        0);
   }
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.job;
 
+import dev.ridethrough.client.RidethroughClient;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -9,7 +10,7 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** The commands that manage named tokens. They need the token in admin.token. */
-@Command(name = "token", description = "Create, list and revoke the tokens of teams.")
+@Command(name = "token", description = "Create, list, confirm and revoke the tokens of teams.")
 public final class TokenCommand {
   @Command(name = "create", description = "Create a token, and print its secret once.")
   void createToken(
@@ -35,7 +36,8 @@ public final class TokenCommand {
   void listTokens(@Mixin GatewayOptions gateways) {
     TextTable table =
         new TextTable(
-            TextTable.openStandardOutput(), List.of("NAME", "RIGHTS", "JOB_PREFIX", "CREATED_AT"));
+            TextTable.openStandardOutput(),
+            List.of("NAME", "RIGHTS", "JOB_PREFIX", "CREATED_AT", "STATE"));
     for (JsonNode token : gateways.createClient().listTokens()) {
       table.addRow(
           List.of(
@@ -46,9 +48,21 @@ public final class TokenCommand {
                   .map(JsonNode::asString)
                   .collect(Collectors.joining(",")),
               token.path("job_prefix").asString(),
-              token.path("created_at").asString()));
+              token.path("created_at").asString(),
+              token.path("suspended").asBoolean(false) ? "suspended" : "valid"));
     }
     table.flushRows();
+  }
+
+  @Command(name = "confirm", description = "Accept tokens again that a restore has suspended.")
+  void confirmTokens(
+      @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names,
+      @Mixin GatewayOptions gateways) {
+    RidethroughClient client = gateways.createClient();
+    for (String name : names) {
+      client.confirmToken(name);
+      System.out.println("Confirmed token " + name + ".");
+    }
   }
 
   @Command(name = "revoke", description = "Revoke a token, and end its streams.")

@@ -264,6 +264,8 @@ public final class ClusterState {
       case NodeSuspected report -> applyReport(report, placement);
       case SuspicionRefuted refutation -> membership.applyRefutation(refutation, offset);
       case ControlRecord.TokenCreated creation -> tokens = getTokens().applyCreation(creation);
+      case ControlRecord.TokenConfirmed confirmation ->
+          tokens = getTokens().applyConfirmation(confirmation);
       case ControlRecord.TokenRevoked revocation ->
           tokens = getTokens().applyRevocation(revocation);
       case Tick tick -> changed = applyTick(tick, offset, placement);

@@ -34,6 +34,7 @@ public final class ControlClient implements Agent {
   private boolean isLogComplete;
   private boolean hasLoggedImport;
   private boolean ready;
+  private volatile long restoreId;
 
   public ControlClient(NodeEnvironment environment) {
     this.environment = environment;
@@ -44,6 +45,14 @@ public final class ControlClient implements Agent {
   /** Returns the cluster state. It is always the same object, which {@link #doWork} updates. */
   public ClusterState getState() {
     return reader.getState();
+  }
+
+  /**
+   * Returns {@link Log#getRestoreId}, which is set before the state has any record. Any thread may
+   * call it.
+   */
+  public long getRestoreId() {
+    return restoreId;
   }
 
   /** Returns whether the state includes every record that was durable when this node started. */
@@ -78,6 +87,9 @@ public final class ControlClient implements Agent {
   public int doWork() {
     if (!ready && startup.isDue()) {
       continueStartup();
+    }
+    if (restoreId != environment.log().getRestoreId()) {
+      restoreId = environment.log().getRestoreId();
     }
     int workCount =
         (isLogComplete ? reader.applyRecords() : 0) + completeWaiters() + startBarrier();

@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlRecord.SuspicionRefuted.class, name = "suspicion_refuted"),
   @JsonSubTypes.Type(value = ControlRecord.TokenCreated.class, name = "token_created"),
   @JsonSubTypes.Type(value = ControlRecord.TokenRevoked.class, name = "token_revoked"),
+  @JsonSubTypes.Type(value = ControlRecord.TokenConfirmed.class, name = "token_confirmed"),
   @JsonSubTypes.Type(value = ControlRecord.Tick.class, name = "tick"),
   @JsonSubTypes.Type(value = ControlRecord.Barrier.class, name = "barrier"),
   @JsonSubTypes.Type(value = ControlRecord.SnapshotChunk.class, name = "snapshot_chunk")
@@ -215,6 +216,9 @@ public sealed interface ControlRecord {
 
   /** Adds a token, unless its name is taken, or the table has another {@code revocationCount}. */
   record TokenCreated(TokenTable.Token token, long revocationCount) implements ControlRecord {}
+
+  /** Makes a token valid until the restore that follows the one with {@code restoreId}. */
+  record TokenConfirmed(String secretHash, long restoreId) implements ControlRecord {}
 
   /** Removes a token, but no later one of the same name. */
   record TokenRevoked(String secretHash) implements ControlRecord {}

@@ -34,13 +34,24 @@ public record TokenTable(List<Token> tokens, long revocationCount, List<String> 
    *
    * @param jobPrefix starts the name of every job that it may use; empty for all jobs
    * @param secretHash the SHA-256 of the secret, in hexadecimal
+   * @param restoreId the latest restore at its creation or confirmation; null before version 5
    */
   public record Token(
       String name,
       List<String> rights,
       String jobPrefix,
       String secretHash,
-      long createdAtMillis) {}
+      long createdAtMillis,
+      @Nullable Long restoreId) {
+    /** Returns whether a restore may have discarded a revocation of this token. */
+    public boolean isSuspended(long latestRestoreId) {
+      return Objects.requireNonNullElse(restoreId, 0L) != latestRestoreId;
+    }
+
+    private Token withRestoreId(long newRestoreId) {
+      return new Token(name, rights, jobPrefix, secretHash, createdAtMillis, newRestoreId);
+    }
+  }
 
   public Optional<Token> findByName(String name) {
     return tokens.stream().filter(token -> token.name.equals(name)).findFirst();
@@ -59,6 +70,19 @@ public record TokenTable(List<Token> tokens, long revocationCount, List<String> 
     return new TokenTable(
         Stream.concat(tokens.stream(), Stream.of(creation.token()))
             .sorted(Comparator.comparing(Token::name))
+            .toList(),
+        revocationCount,
+        revokedHashes);
+  }
+
+  TokenTable applyConfirmation(ControlRecord.TokenConfirmed confirmation) {
+    return new TokenTable(
+        tokens.stream()
+            .map(
+                token ->
+                    token.secretHash.equals(confirmation.secretHash())
+                        ? token.withRestoreId(confirmation.restoreId())
+                        : token)
             .toList(),
         revocationCount,
         revokedHashes);

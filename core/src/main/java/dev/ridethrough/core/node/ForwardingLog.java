@@ -98,6 +98,11 @@ public abstract class ForwardingLog implements Log {
   }
 
   @Override
+  public long getRestoreId() {
+    return log.getRestoreId();
+  }
+
+  @Override
   public int getFetchLimitBytes() {
     return log.getFetchLimitBytes();
   }

@@ -118,6 +118,14 @@ public interface Log {
   }
 
   /**
+   * Returns the random ID of the latest restore of a marked backup, or 0. From the callback of
+   * {@link #listTopics} on, it covers every restore before that call.
+   */
+  default long getRestoreId() {
+    return 0;
+  }
+
+  /**
    * Returns false while the brokers are known to serve {@code topic} to no node, or none answers. A
    * node that cannot read it then has not failed.
    */

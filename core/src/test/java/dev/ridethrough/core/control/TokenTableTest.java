@@ -53,9 +53,26 @@ class TokenTableTest {
         .endsWith("hash-" + TokenTable.MAX_REVOKED_HASH_COUNT);
   }
 
+  @Test
+  void suspendsATokenAfterEachRestoreUntilItIsConfirmed() {
+    applyRecord(state, createToken("first", 0));
+    applyRecord(state, new ControlRecord.TokenConfirmed("other", 7));
+    assertThat(state.getTokens().tokens().getFirst().isSuspended(7)).isTrue();
+
+    applyRecord(state, new ControlRecord.TokenConfirmed("first", 7));
+
+    TokenTable.Token token =
+        ClusterState.decodeSnapshot(state.createSnapshot().encodeSnapshot())
+            .getTokens()
+            .tokens()
+            .getFirst();
+    assertThat(token.isSuspended(7)).isFalse();
+    assertThat(token.isSuspended(8)).isTrue();
+  }
+
   private static ControlRecord createToken(String secretHash, long revocationCount) {
     return new ControlRecord.TokenCreated(
-        new TokenTable.Token("team", List.of("read"), "team-", secretHash, 0), revocationCount);
+        new TokenTable.Token("team", List.of("read"), "team-", secretHash, 0, 0L), revocationCount);
   }
 
   private void applyRecord(ClusterState target, ControlRecord record) {

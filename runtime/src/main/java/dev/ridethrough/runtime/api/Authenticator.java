@@ -10,6 +10,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,21 +18,25 @@ import org.jspecify.annotations.Nullable;
  * Finds the {@link Principal} of a token: one of the credentials directory, or a named one.
  *
  * @param credentials without them a node listens on loopback, and grants every right
+ * @param restoreId suspends the named tokens from before that restore
  * @param barrier blocks until {@code tokens} has every creation and revocation before the call
  */
 public record Authenticator(
-    @Nullable Credentials credentials, Supplier<TokenTable> tokens, Runnable barrier) {
+    @Nullable Credentials credentials,
+    Supplier<TokenTable> tokens,
+    LongSupplier restoreId,
+    Runnable barrier) {
   /** Starts the secret of a named token. */
   static final String SECRET_PREFIX = "rt_";
 
   /** Creates one that knows no named token. */
   public Authenticator(@Nullable Credentials credentials) {
-    this(credentials, () -> TokenTable.EMPTY, () -> {});
+    this(credentials, () -> TokenTable.EMPTY, () -> 0, () -> {});
   }
 
   /**
-   * Also finds a token that another gateway has just created. A known token passes no barrier until
-   * {@link Principal#confirmToken}.
+   * Also finds a token that another gateway has just created or confirmed. A known token passes no
+   * barrier until {@link Principal#confirmToken}.
    */
   public Principal resolvePrincipal(@Nullable String secret) {
     Principal principal = findPrincipal(secret);
@@ -69,7 +74,9 @@ public record Authenticator(
 
   private Principal createPrincipal(TokenTable.Token token) {
     Set<AccessRight> rights = EnumSet.allOf(AccessRight.class);
-    if (!token.rights().contains(AccessRight.ADMIN.formatName())) {
+    if (token.isSuspended(restoreId.getAsLong())) {
+      rights.clear();
+    } else if (!token.rights().contains(AccessRight.ADMIN.formatName())) {
       rights.removeIf(right -> !token.rights().contains(right.formatName()));
     }
     return new Principal(

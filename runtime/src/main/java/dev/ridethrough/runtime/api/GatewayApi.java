@@ -60,6 +60,7 @@ public record GatewayApi(
         new Authenticator(
             config.credentials(),
             tokens.startRevocationSynchronizer(),
+            tokens::getRestoreId,
             () ->
                 caller.callAgent(
                     Duration.ofMillis(ResultService.BARRIER_TIMEOUT_MILLIS),

@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client of a request. It has no rights if its token is missing or unknown.
+ * The client of a request. It has no rights if its token is missing, unknown or suspended.
  *
  * @param tokenName null unless it has a named token
  * @param jobPrefix starts the name of every job that it may use
@@ -38,7 +38,12 @@ public record Principal(
   public void checkRight(AccessRight right) {
     if (rights.isEmpty()) {
       throw new ServingException(
-          ErrorCode.UNAUTHENTICATED, "the request needs the token in " + right.getTokenFileName());
+          ErrorCode.UNAUTHENTICATED,
+          tokenName == null
+              ? "the request needs the token in " + right.getTokenFileName()
+              : ("token=%1$s is suspended since the restore of a backup; unless it was revoked, an"
+                      + " administrator must run `ridethrough token confirm %1$s`")
+                  .formatted(tokenName));
     }
     checkRevocation();
     if (!rights.contains(right)) {

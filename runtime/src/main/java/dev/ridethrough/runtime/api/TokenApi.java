@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Creates, lists and revokes named tokens. See {@link GatewayApi}. */
+/** Creates, lists, confirms and revokes named tokens. See {@link GatewayApi}. */
 public final class TokenApi {
   private static final int SECRET_BYTES = 32;
   private static final int ID_LENGTH = 16;
@@ -34,14 +34,17 @@ public final class TokenApi {
       List<String> rights,
       String jobPrefix,
       Instant createdAt,
+      boolean suspended,
       @Nullable String token) {
-    private static TokenView fromToken(TokenTable.Token token, @Nullable String secret) {
+    private static TokenView fromToken(
+        TokenTable.Token token, long restoreId, @Nullable String secret) {
       return new TokenView(
           token.name(),
           token.secretHash().substring(0, ID_LENGTH),
           token.rights(),
           token.jobPrefix(),
           Instant.ofEpochMilli(token.createdAtMillis()),
+          token.isSuspended(restoreId),
           secret);
     }
   }
@@ -68,14 +71,15 @@ public final class TokenApi {
     byte[] secretBytes = new byte[SECRET_BYTES];
     random.nextBytes(secretBytes);
     String secret = Authenticator.SECRET_PREFIX + HexFormat.of().formatHex(secretBytes);
+    TokenTable table = readTokens();
     TokenTable.Token token =
         new TokenTable.Token(
             name,
             rights.stream().distinct().sorted().toList(),
             jobPrefix,
             Authenticator.hashSecret(secret),
-            System.currentTimeMillis());
-    TokenTable table = readTokens();
+            System.currentTimeMillis(),
+            getRestoreId());
     // A concurrent revocation of another token makes the record ineffective.
     while (table.findByHash(token.secretHash()).isEmpty()) {
       if (table.findByName(name).isPresent()) {
@@ -91,25 +95,20 @@ public final class TokenApi {
       }
       table = appendRecord(new ControlRecord.TokenCreated(token, table.revocationCount()));
     }
-    return TokenView.fromToken(token, secret);
+    return TokenView.fromToken(token, getRestoreId(), secret);
   }
 
   public List<TokenView> listTokens(Principal principal) {
     checkAdministrator(principal);
-    return readTokens().tokens().stream().map(token -> TokenView.fromToken(token, null)).toList();
+    return readTokens().tokens().stream()
+        .map(token -> TokenView.fromToken(token, getRestoreId(), null))
+        .toList();
   }
 
   /** {@code precondition} keeps a delayed request from revoking a later token of that name. */
   public void revokeToken(Principal principal, String name, Predicate<TokenView> precondition) {
     checkAdministrator(principal);
-    TokenTable.Token token =
-        readTokens()
-            .findByName(name)
-            .filter(found -> precondition.test(TokenView.fromToken(found, null)))
-            .orElseThrow(
-                () ->
-                    new ServingException(
-                        ErrorCode.TOKEN_NOT_FOUND, "token=%s does not exist".formatted(name)));
+    TokenTable.Token token = readToken(name, precondition);
     // The file comes first, because a restore would undo a revocation that is only in the log.
     if (revocations != null && revocations.addHash(token.secretHash()) instanceof String failure) {
       throw new ServingException(
@@ -117,6 +116,17 @@ public final class TokenApi {
           "token=%s is not revoked, so use another gateway: %s".formatted(name, failure));
     }
     appendRevocation(token.secretHash());
+  }
+
+  /** Ends the suspension that follows a restore. A token that is not suspended stays valid. */
+  public void confirmToken(Principal principal, String name) {
+    checkAdministrator(principal);
+    String secretHash = readToken(name, _ -> true).secretHash();
+    appendRecord(new ControlRecord.TokenConfirmed(secretHash, getRestoreId()));
+  }
+
+  long getRestoreId() {
+    return gateway.getMember().getControlClient().getRestoreId();
   }
 
   /** Returns the tokens that are valid on this gateway, and keeps them so through a restore. */
@@ -165,6 +175,16 @@ public final class TokenApi {
           ErrorCode.INVALID_ARGUMENT,
           "rights=%s must list one or more of %s".formatted(rights, rightNames));
     }
+  }
+
+  private TokenTable.Token readToken(String name, Predicate<TokenView> precondition) {
+    return readTokens()
+        .findByName(name)
+        .filter(found -> precondition.test(TokenView.fromToken(found, getRestoreId(), null)))
+        .orElseThrow(
+            () ->
+                new ServingException(
+                    ErrorCode.TOKEN_NOT_FOUND, "token=%s does not exist".formatted(name)));
   }
 
   private TokenTable readTokens() {

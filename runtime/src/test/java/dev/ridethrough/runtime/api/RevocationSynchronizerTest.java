@@ -73,7 +73,7 @@ class RevocationSynchronizerTest {
 
   @Test
   @ExpectedToFail(
-      value = "only the gateway that has made the revocation has it outside the log",
+      value = "the restore of an unmarked backup equals a reboot, so it suspends no token",
       withExceptions = AssertionError.class)
   void keepsRevocationOfAnEarlierTokenIfDirectoryIsNotWritable() throws IOException {
     directory = Files.createFile(directory.resolve("file")).resolve("revoked");
@@ -96,6 +96,6 @@ class RevocationSynchronizerTest {
   }
 
   private static TokenTable.Token createToken(String name, String secretHash) {
-    return new TokenTable.Token(name, List.of("read"), "", secretHash, 0);
+    return new TokenTable.Token(name, List.of("read"), "", secretHash, 0, 0L);
   }
 }

@@ -47,7 +47,7 @@ class TokenFormatTest {
     CredentialsGenerator.createCredentials(credentialsDirectory, List.of("localhost"));
     Authenticator authenticator =
         new Authenticator(
-            Credentials.loadCredentials(credentialsDirectory), () -> tokens, () -> {});
+            Credentials.loadCredentials(credentialsDirectory), () -> tokens, () -> 0, () -> {});
 
     Principal principal = authenticator.findPrincipal("rt_sample");
 

@@ -76,6 +76,16 @@ record Machine(Path directory, List<String> joinArguments) implements AutoClosea
     return getNode("gateway").get("postgres_url").asString();
   }
 
+  /** Runs a subcommand of {@code token} as the administrator, and returns its output. */
+  String runTokenCommand(Path credentials, String... arguments) {
+    List<String> command = new ArrayList<>(List.of("token"));
+    command.addAll(List.of(arguments));
+    command.add("--url=" + getUrl("gateway"));
+    command.add("--token-file=" + credentials.resolve("admin.token"));
+    command.add("--ca-file=" + credentials.resolve("ca.pem"));
+    return Commands.runCli(command.toArray(String[]::new)).requireSuccess().stdout();
+  }
+
   void signalNode(String role, String signal) {
     Commands.runChecked("kill", signal, getNode(role).get("pid").asString());
   }

@@ -372,12 +372,7 @@ class SecureClusterIT {
   }
 
   private static String runTokenCommand(String... arguments) {
-    List<String> command = new ArrayList<>(List.of("token"));
-    command.addAll(List.of(arguments));
-    command.add("--url=" + machines.getFirst().getUrl("gateway"));
-    command.add("--token-file=" + credentials.resolve("admin.token"));
-    command.add("--ca-file=" + credentials.resolve("ca.pem"));
-    return Commands.runCli(command.toArray(String[]::new)).requireSuccess().stdout();
+    return machines.getFirst().runTokenCommand(credentials, arguments);
   }
 
   /** Returns standard output and standard error. */

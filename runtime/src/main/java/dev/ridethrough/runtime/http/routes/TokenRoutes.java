@@ -32,6 +32,7 @@ public record TokenRoutes(TokenApi api) {
     router
         .addRoute(POST, "/v1/tokens", this::createToken)
         .addRoute(GET, "/v1/tokens", this::listTokens)
+        .addRoute(POST, "/v1/tokens/{token}/confirm", this::confirmToken)
         .addRoute(DELETE, "/v1/tokens/{token}", this::revokeToken);
   }
 
@@ -53,6 +54,11 @@ public record TokenRoutes(TokenApi api) {
   private void listTokens(ServerRequest request, ServerResponse response) {
     JsonResponses.sendJson(
         response, HttpResponseStatus.OK, Map.of("tokens", api.listTokens(getPrincipal(request))));
+  }
+
+  private void confirmToken(ServerRequest request, ServerResponse response) {
+    api.confirmToken(getPrincipal(request), request.getPathParameter("token"));
+    response.sendNoContent();
   }
 
   private void revokeToken(ServerRequest request, ServerResponse response) {
