@@ -16,7 +16,7 @@ Without the fix, the checkpoints exceeded disks of 1,280 and 4,096 KiB by 240 KB
 | 1,280 | 3.5 s | 15 s |
 | 1,400 to 4,096 | 0.5 s | up to 1 s |
 
-The job thus needs the room of about five checkpoints, so the reserve became two fifths of the disk instead of a third.
+The job thus needs the room of about five checkpoints, so the reserve became two fifths of the disk instead of a third. Smaller disks have [their own fix](small-disk-stops-checkpoints.md).
 
 **What failed.** The first version kept that share for every job. In one run with 600 workers, running totals and 12 brokers of 7.8 GB, all ingest was refused for over 60 s after a pause of the workers, when the disks were half full.
 The reserve is inferred to be the cause: it computes to the free space, but no status was sampled, and a second run had no refusal.

@@ -203,6 +203,10 @@ final class PressureFixture {
     }
   }
 
+  void assertWindowsAreExactBefore(long endMillis) {
+    assertThat(readExactCounts(0, endMillis)).isEqualTo(computeCounts(0, endMillis));
+  }
+
   private String findSuspensionReason() {
     return CountingJob.<JobStatusReport>waitForResult(
             scheduler, callback -> gateway.getStatusClient().fetchStatus(job.getId(), callback))

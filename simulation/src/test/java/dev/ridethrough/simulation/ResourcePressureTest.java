@@ -93,6 +93,26 @@ final class ResourcePressureTest {
     fixture.assertWindowsBecomeExact(DEADLINE_MILLIS);
   }
 
+  /** The disk holds four checkpoints, and less input than the size of one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_024, 1_150})
+  void releasesInputThatIsSmallerThanItsCheckpointOnAFullDisk(int diskKibibytes) {
+    PressureFixture fixture =
+        new PressureFixture(
+            1, 1, List.of("partitions: 2"), List.of(formatWindow("CUMULATE", 10, 86_400)));
+    Producer producer = fixture.new Producer("large", 1_000, 30_000);
+    limitDisk(fixture, diskKibibytes << 10);
+    fixture.scheduler.runFor(200_000);
+
+    for (int count = 0; count < 3; count++) {
+      long lagMillis = producer.getLagMillis();
+      fixture.scheduler.runFor(100_000);
+      assertThat(producer.getLagMillis() - lagMillis).as("added lag in 100 s").isLessThan(80_000);
+    }
+    fixture.assertWindowsAreExactBefore(
+        fixture.scheduler.getEpochMillis() - producer.getLagMillis() - 30_000);
+  }
+
   @Test
   void reservesLittleInAnOutageIfEarlierCheckpointsWereSmall() {
     PressureFixture fixture =
@@ -113,7 +133,7 @@ final class ResourcePressureTest {
 
   @Test
   @ExpectedToFail(
-      value = "a release needs room for two checkpoints beside the two that are stored",
+      value = "the input of an outage leaves no room for two checkpoints of a quarter of the disk",
       withExceptions = AssertionError.class)
   void runsOnADiskOfFourCheckpoints() {
     keepsDiskSpaceForFirstCheckpoints(1_024);

@@ -107,12 +107,17 @@ public final class LogCapacity {
     long byteCount = 0;
     for (JobState job : cluster.listLayouts()) {
       for (OperatorCheckpoints operator : job.getCheckpoints().listOperators()) {
-        long stateBytes = sumLatestCosts(job, operator, Checkpoint.Cost::rewrittenBytes);
-        // A state that is larger than all of its input gets no further checkpoint.
-        byteCount += stateBytes <= operator.inputBytes() ? stateBytes : 0;
+        byteCount += computeReservedStateBytes(job, operator);
       }
     }
     return CHECKPOINTS_PER_RELEASE * byteCount;
+  }
+
+  /** Returns the size of the operator's next checkpoint, or 0 if no room is kept for it. */
+  public static long computeReservedStateBytes(JobState job, OperatorCheckpoints operator) {
+    long stateBytes = sumLatestCosts(job, operator, Checkpoint.Cost::rewrittenBytes);
+    // A state that is larger than all of its input gets no further checkpoint.
+    return stateBytes <= operator.inputBytes() ? stateBytes : 0;
   }
 
   /**

@@ -103,7 +103,8 @@ final class CheckpointSchedule {
 
     boolean holdsLog = holdsLog(chain);
     long neededMillis = Math.max(chain.findReleasedMillis(), target.findNeededStartMillis());
-    if (holdsLog && pressure.requiresCheckpoint(neededMillis, stateBytes)) {
+    if (holdsLog
+        && pressure.requiresCheckpoint(neededMillis, stateBytes, target.getCheckpoints())) {
       retainedBytes = Long.MAX_VALUE;
     }
     return new CheckpointPolicy.Inputs(

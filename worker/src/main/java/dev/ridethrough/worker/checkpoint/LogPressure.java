@@ -1,5 +1,6 @@
 package dev.ridethrough.worker.checkpoint;
 
+import dev.ridethrough.core.checkpoint.OperatorCheckpoints;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.LogCapacity;
@@ -26,12 +27,16 @@ final class LogPressure {
   /** Lower, because the estimate omits late rows and the restarts of gateways. */
   private static final double FULL_MANIFEST_SHARE = 0.5;
 
+  /** Bounds the checkpoints that a trickle of input causes on full disks. */
+  private static final int MAX_STATE_PER_INPUT_BYTE = 32;
+
   private final CheckpointContext context;
   private final JobState job;
   private long nextPollMillis = Long.MIN_VALUE;
   private long recoveryEndMillis = Long.MIN_VALUE;
   private long fullUntilMillis;
   private long releasableBytes;
+  private boolean hasFullDisks;
 
   LogPressure(CheckpointContext context, JobState job) {
     this.context = context;
@@ -40,11 +45,16 @@ final class LogPressure {
 
   /**
    * Returns whether the log was last found nearly full with input from {@code neededMillis} on, and
-   * that input is worth a checkpoint of {@code stateBytes} in every partition.
+   * that input is worth a checkpoint of {@code stateBytes} in every partition. On full disks no
+   * further input comes, so less of it suffices if the gateways keep the room for that checkpoint.
    */
-  boolean requiresCheckpoint(long neededMillis, long stateBytes) {
+  boolean requiresCheckpoint(long neededMillis, long stateBytes, OperatorCheckpoints operator) {
+    long minInputBytes = stateBytes * job.getPlan().layout().partitionCount();
     return neededMillis < fullUntilMillis
-        && stateBytes <= releasableBytes / job.getPlan().layout().partitionCount();
+        && (minInputBytes <= releasableBytes
+            || (hasFullDisks
+                && minInputBytes / MAX_STATE_PER_INPUT_BYTE <= releasableBytes
+                && LogCapacity.computeReservedStateBytes(job, operator) > 0));
   }
 
   void pollIfDue() {
@@ -75,6 +85,7 @@ final class LogPressure {
     long logBytes = inputBytes + LogCapacity.computeClosedWindowBytes(job);
     long freeBytes =
         usableBytes - LogCapacity.DISK_RESERVE_BYTES - LogCapacity.computeReleaseBytes(cluster);
+    hasFullDisks = freeBytes <= 0;
     boolean hasFullManifests =
         estimateManifestEntryCount(cluster)
             >= FULL_MANIFEST_SHARE * LogCapacity.MAX_MANIFEST_ENTRY_COUNT;
