@@ -6,8 +6,9 @@
 
 **Cause.** A restore was detected only by a position in Kafka above the log's reservation. The later backup's reservation was higher, but belonged to the deleted topic.
 
-**Fix.** The log records a topic's ID before Kafka gets a position in it. So a consumer group's position in a topic with another ID stops the sink. A session that finds its position in a mirror's messages now records the ID first.
+**Fix.** The log records a topic's ID before Kafka gets a position in it. So a consumer group's position in a topic with an unknown ID stops the sink.
+The first version knew only the last ID of each name, and a model that tested it found a false stop when `job update` moved a sink to a second Kafka and back. When the ID changes, both now get a progress record of their own, in the existing format.
 
-**Limits.** Once Kafka has expired that group, the topic looks like a mirror. A former owner's delayed record of a deleted topic can stop the next session needlessly. Neither was reproduced.
+**Limits.** Once Kafka has expired that group, the topic looks like a mirror. A sink that an earlier release has moved to another Kafka stops if it returns to its former topic of the same name. Neither was run.
 
-**Tests.** `SinkFeedTest.stopsAtAPositionInATopicThatTheLogHasNotRecorded` failed before; `continuesInAMirrorOfTheTopicAfterASessionWithoutATransaction`.
+**Tests.** `SinkFeedTest.stopsAtAPositionInATopicThatTheLogHasNotRecorded` failed before; `continuesInATopicToWhichItReturns`, `continuesInAMirrorOfTheTopicAfterASessionWithoutATransaction`.

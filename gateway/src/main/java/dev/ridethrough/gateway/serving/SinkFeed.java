@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Supplies the versions of one job to its sink, and keeps the sink's progress in the results topic.
@@ -79,6 +80,7 @@ public final class SinkFeed {
           boolean isSameTopic = progress.topicId().equals(topicState.topicId());
           if (topicState.reservedPosition().isAfter(progress.reserved())
               || (!isSameTopic
+                  && !isRecordedTopicId(topic, topicState.topicId())
                   && topicState.groupPosition() != null
                   && position.isAfter(SinkPosition.START))
               || (progress.reserved().equals(SinkPosition.START)
@@ -111,7 +113,8 @@ public final class SinkFeed {
                     topicState.legacyPositions(),
                     Map.of(),
                     isSameTopic && progress.committed().isAfter(position)),
-                isSameTopic,
+                topic,
+                progress,
                 callback);
           }
         });
@@ -162,23 +165,38 @@ public final class SinkFeed {
   }
 
   /**
-   * The log records a topic's ID before Kafka gets a position in it, also one that was found in a
-   * mirror's messages. So a position with an unknown ID comes from a discarded history.
+   * The progress of a name has only its last topic ID. When that changes, the log first records
+   * both IDs, so a position in a topic with an unknown ID comes from a discarded history.
    */
   private void reportTarget(
       SinkSubscription.Target target,
-      boolean isIdRecorded,
+      String topic,
+      ResultRecord.SinkProgress progress,
       Callback<SinkSubscription.Target> callback) {
-    SinkPosition position = target.startPosition();
-    if (isIdRecorded || !position.isAfter(SinkPosition.START)) {
+    if (progress.topicId().equals(target.topicId())
+        || progress.reserved().equals(SinkPosition.START)) {
       callback.handleSuccess(target);
       return;
     }
     appendProgress(
-        List.of(target),
-        position,
-        position,
+        Stream.of(progress.topicId(), target.topicId())
+            .map(
+                id ->
+                    new SinkSubscription.Target(
+                        computeIdKey(topic, id), id, SinkPosition.START, Map.of(), Map.of(), false))
+            .toList(),
+        SinkPosition.START,
+        SinkPosition.START,
         Callback.of(_ -> callback.handleSuccess(target), callback::handleFailure));
+  }
+
+  private boolean isRecordedTopicId(String topic, UUID topicId) {
+    return job.getIndex().getSinkProgress(computeIdKey(topic, topicId)).topicId().equals(topicId);
+  }
+
+  /** No topic's name has a slash. */
+  private static UUID computeIdKey(String topic, UUID topicId) {
+    return computeTopicKey(topic + "/" + topicId);
   }
 
   /** A group position below the committed one means that Kafka has lost the later transactions. */

@@ -101,6 +101,24 @@ class SinkFeedTest {
         .hasMessageContaining("a restore from a backup has discarded");
   }
 
+  /** Two Kafka clusters have a topic of one name. */
+  @Test
+  void continuesInATopicToWhichItReturns() {
+    publishWindow(1);
+    topic.copyResults(fixture);
+    SimulatedSinkTopic other = new SimulatedSinkTopic(topic.name);
+    other.topicId = new UUID(7, 2);
+    publishWindow(2);
+    other.copyResults(fixture);
+    publishWindow(3);
+
+    topic.copyResults(fixture);
+    other.copyResults(fixture);
+
+    assertThat(topic.listWindowNumbers()).containsExactly(1, 2, 3);
+    assertThat(other.listWindowNumbers()).containsExactly(1, 2, 3);
+  }
+
   /** A session stores the position that it has found in a mirror's messages. */
   @Test
   void continuesInAMirrorOfTheTopicAfterASessionWithoutATransaction() {
