@@ -6,7 +6,8 @@
 
 **Cause.** A branch without the field added no type, so the field seemed to have one, and the record was never matched with the branches.
 
-**Fix.** Such a branch now makes the parser match the record. If both branches may match, the one that declares the field still decides. Patterns and conditions count as branches, and a value that they read differently is invalid.
+**Fix.** Such a branch now makes the parser match the record. If both branches may match, the one that declares the field still decides. A pattern is matched with the name in the record. `then` and `else` count as branches, and a value that they read differently is invalid.
+The first version assumed that any pattern may match, and a model that tested it found valid records rejected.
 
 **Cost.** A record with a typed value that only some branches declare is also parsed as a tree. A nullable field or struct is not affected. It was not timed.
 

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
@@ -288,16 +290,41 @@ public final class ConnectTypes {
     }
   }
 
-  /** A path is normalized, so any pattern may match the name that the record has, or none. */
+  /** A path is normalized, so only the record has the name that selects a pattern. */
   private static List<Candidate> listPatternChildren(Candidate parent) {
-    List<JsonNode> schemas = new ArrayList<>(parent.schema.path("patternProperties").values());
+    List<String> names =
+        parent.value.propertyNames().stream().filter(name -> startsPath(name, parent)).toList();
+    List<JsonNode> schemas = new ArrayList<>();
+    boolean hasMatch = false;
+    for (var entry : parent.schema.path("patternProperties").properties()) {
+      Boolean isMatch = names.size() == 1 ? matchPattern(entry.getKey(), names.getFirst()) : null;
+      if (isMatch == null || isMatch) {
+        schemas.add(entry.getValue());
+        hasMatch |= isMatch != null;
+      }
+    }
     JsonNode additional = parent.schema.path("additionalProperties");
-    if (!additional.equals(BooleanNode.FALSE)) {
+    if (!hasMatch && !additional.equals(BooleanNode.FALSE)) {
       schemas.add(additional.isObject() ? additional : EMPTY_SCHEMA);
     }
     List<Candidate> children = new ArrayList<>();
     schemas.forEach(schema -> addItem(schema, parent, parent.segments.size(), children));
     return children;
+  }
+
+  /** Returns null if that is unknown. The name is a column's, apart from its case and padding. */
+  private static @Nullable Boolean matchPattern(String pattern, String name) {
+    try {
+      return name.equals(name.strip()) ? Pattern.compile(pattern).matcher(name).find() : null;
+    } catch (PatternSyntaxException _) {
+      return null;
+    }
+  }
+
+  private static boolean startsPath(String name, Candidate parent) {
+    List<String> prefix = splitName(name);
+    return prefix.size() <= parent.segments.size()
+        && prefix.equals(parent.segments.subList(0, prefix.size()));
   }
 
   private static boolean mayHaveChildren(JsonNode schema) {
@@ -307,10 +334,8 @@ public final class ConnectTypes {
 
   private static void addField(
       String name, JsonNode schema, Candidate parent, List<Candidate> candidates) {
-    List<String> prefix = splitName(name);
-    if (prefix.size() <= parent.segments.size()
-        && prefix.equals(parent.segments.subList(0, prefix.size()))) {
-      candidates.add(parent.selectChild(schema, name, prefix.size()));
+    if (startsPath(name, parent)) {
+      candidates.add(parent.selectChild(schema, name, splitName(name).size()));
     }
   }
 

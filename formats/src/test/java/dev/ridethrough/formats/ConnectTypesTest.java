@@ -190,12 +190,25 @@ class ConnectTypesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "{'patternProperties':{'^v':%s}}",
-        "{'patternProperties':{'^v':{}},'additionalProperties':%s}",
+        "{'patternProperties':{'(':%s}}",
         "{'if':{'properties':{'kind':{'const':'a'}}},'then':{'properties':{'v':%s}}}"
       })
-  void rejectsAValueWhoseTypeDependsOnAPatternOrACondition(String schema) {
+  void rejectsAValueWhoseTypeDependsOnAnInvalidPatternOrACondition(String schema) {
     assertRejection(parseDecimalText(schema.formatted(DECIMAL_SCHEMA), "a", "1234"), "branches");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'patternProperties':{'^v':%s}} | BNI= | 1234",
+        "{'patternProperties':{'^V':%s}} | 1234 | 123400",
+        "{'patternProperties':{'^v':{}},'additionalProperties':%s} | 1234 | 123400",
+        "{'patternProperties':{'^w':{}},'additionalProperties':%s} | BNI= | 1234"
+      })
+  void takesTheTypeOfThePatternThatMatchesTheName(String schema, String text, long expected) {
+    assertValue(parseDecimalText(schema.formatted(DECIMAL_SCHEMA), "a", text), expected);
   }
 
   @Test
