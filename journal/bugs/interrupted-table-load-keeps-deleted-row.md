@@ -1,6 +1,6 @@
 # An interrupted load of a table kept a deleted row
 
-**Found by** a model that read the load's proof while it fixed [another bug](table-loads-deleted-row-from-follower.md). A test on a real Kafka then showed it.
+**Found by** a model that read the load's proof while it fixed [another bug](table-loads-deleted-row-from-follower.md). A model that tested the connectors found it too, on real processes.
 
 **Symptom.** Kafka removed a row and its tombstone during a first load, and the reader was replaced before its second pass. The table kept the row, without an error.
 

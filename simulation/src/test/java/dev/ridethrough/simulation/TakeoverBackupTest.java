@@ -67,5 +67,12 @@ class TakeoverBackupTest {
     assertThat(sessions.stream().collect(groupingBy(List::getFirst, counting())))
         .hasSize(12)
         .allSatisfy((_, sessionCount) -> assertThat(sessionCount).isGreaterThan(2));
+
+    // No partition then stalls, or has more than one backup in an interval.
+    sessions.clear();
+    scheduler.runFor(1_000);
+    assertThat(sessions.stream().collect(groupingBy(List::getFirst, counting())))
+        .hasSize(12)
+        .allSatisfy((_, sessionCount) -> assertThat(sessionCount).isBetween(4L, 10L));
   }
 }

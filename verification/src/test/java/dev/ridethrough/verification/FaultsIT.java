@@ -12,6 +12,9 @@ import org.junit.jupiter.api.Test;
 class FaultsIT {
   @Test
   void keepsPromisesThroughFaultsOfEveryRole() throws Exception {
+    assertThat(Sandbox.supportsNetworkFaults() || System.getenv("CI") == null)
+        .as("CI needs a network namespace and tc for partition:gateway")
+        .isTrue();
     assertNoViolation(
         "--faults=^(kill:rack|pause:rack-workers|partition:gateway|old-disk:broker|wrong-clock:gateway)$",
         "--meters=20000",

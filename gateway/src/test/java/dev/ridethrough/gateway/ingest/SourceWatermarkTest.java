@@ -262,7 +262,7 @@ class SourceWatermarkTest {
     topic.readTopic();
     topic.writeMessages(0, pauseMillis, topic.getClockMillis(), 100);
     topic.readTopic();
-    assertThat(topic.getRejectedCount()).isZero();
+    assertThat(topic.getLateCount()).isZero();
   }
 
   /** No two messages of the fast meter are adjacent until the backlog puts them in one read. */

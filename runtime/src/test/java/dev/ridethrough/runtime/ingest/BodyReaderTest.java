@@ -57,6 +57,21 @@ class BodyReaderTest {
     assertThat(findRefusalCode(1 << 20)).isEqualTo(413);
   }
 
+  @Test
+  void refusesAChunkedBodyThatThePoolCannotHold() {
+    byte[] body = new byte[BodyReader.MAX_BODY_BYTES + 1];
+    var input = new ByteArrayInputStream(body);
+
+    ProblemException refusal =
+        assertThrows(
+            ProblemException.class,
+            () ->
+                BodyReader.readBody(() -> input, OptionalLong.empty(), budget.createReservation()));
+
+    assertThat(refusal.getStatus().code()).isEqualTo(413);
+    assertThat(body.length - input.available()).as("bytes read").isLessThanOrEqualTo(1 << 20);
+  }
+
   private int findRefusalCode(long contentLength) {
     Supplier<InputStream> input =
         () -> {

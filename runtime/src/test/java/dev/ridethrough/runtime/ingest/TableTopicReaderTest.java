@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -233,7 +232,7 @@ class TableTopicReaderTest extends TableTopicFixture {
     assertThat(table.getRows()).isEqualTo(Map.of(2L, 1L));
   }
 
-  /** An open transaction holds the load. Large rows put the update beyond the next fetch. */
+  /** An open transaction holds the load. Large rows put the update beyond the next batch. */
   @Test
   void loadsAKeyWhoseRowIsReplacedAndRemovedDuringTheLoad() throws Exception {
     Map<String, String> configs = new HashMap<>(EAGER_COMPACTION);
@@ -251,7 +250,7 @@ class TableTopicReaderTest extends TableTopicFixture {
     }
     byte[] padding = new byte[600_000];
     new SplittableRandom(1).nextBytes(padding);
-    for (long meterId = 10; meterId < 13; meterId++) {
+    for (long meterId = 10; meterId < 25; meterId++) {
       sendValue(
           0,
           meterId,
@@ -261,12 +260,6 @@ class TableTopicReaderTest extends TableTopicFixture {
     sendRow(0, 1, 2);
     compactBetween(replacedOffset, replacedOffset);
 
-    // A batch takes further fetches for up to a second, so the reader must be slow.
-    table.readUntil(
-        () -> {
-          LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
-          return table.topic.offsets().getFirst().offset() > replacedOffset;
-        });
     table.readUntil(() -> table.topic.isLoaded());
 
     assertThat(table.getRows()).containsEntry(1L, 2L);
