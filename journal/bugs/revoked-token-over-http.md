@@ -42,6 +42,8 @@ After a restore, a gateway without the note still accepted the token until one t
 A leader whose log is still that of a marked copy puts a random restore ID into its first entry, so no crash can separate it from the first new commit. A marked copy that replaces one lost disk has a shorter log, and cannot lead before it has caught up.
 A token is valid only with the latest ID, which it gets at its creation or from `token confirm`. A gateway knows that ID before it reads any token. The notes still remove revoked tokens, so confirming one by mistake lasts only until a gateway with the note runs.
 
+A model that tested this fix took a volume snapshot, which leaves the marker in the running directory, and the next start suspended all tokens. A marked disk that its witness proves current now starts no restore, and the manual deletes that marker.
+
 **Cost.** A restore has one more step, and teams get 401 until then. A request compares two numbers more.
 
 **Still open.** Without markers, the brokers' disks and the running gateways' directories equal those after a power loss at the time of the backup, when all tokens must work. Markers can be added to any existing backup.

@@ -20,7 +20,13 @@ final class JournalFiles {
   record Recovery(
       @Nullable JournalFrame state,
       PeerReport.DiskState diskState,
-      PeerReport.BackupState backupState) {}
+      PeerReport.BackupState backupState) {
+    /** A marker may also be left in the directory of which a snapshot was taken. */
+    boolean isMarkedOriginal() {
+      return backupState == PeerReport.BackupState.MARKED
+          && diskState == PeerReport.DiskState.CURRENT;
+    }
+  }
 
   private final @Nullable Disk witness;
   private final BackupMarker marker = new BackupMarker();

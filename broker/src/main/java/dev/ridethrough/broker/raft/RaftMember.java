@@ -55,7 +55,7 @@ final class RaftMember implements io.microraft.transport.Transport {
       JournalFiles files,
       IdentityTracker identity,
       ReplicatedState state,
-      BooleanSupplier isBackupCopy) {}
+      BooleanSupplier isRestored) {}
 
   private final Context context;
   private final RecoveryFence fence;
@@ -89,8 +89,7 @@ final class RaftMember implements io.microraft.transport.Transport {
     heartbeats = new HeartbeatSender(context.link());
     timer = new ElectionTimer(context.peers(), context.random(), restored.term());
     StateMachineAdapter machine =
-        new StateMachineAdapter(
-            context.state(), context.random(), failures, context.isBackupCopy());
+        new StateMachineAdapter(context.state(), context.random(), failures, context.isRestored());
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()

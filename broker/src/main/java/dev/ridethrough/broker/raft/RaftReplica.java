@@ -77,6 +77,7 @@ public final class RaftReplica {
 
   private BackupState restoredBackupState = BackupState.NONE;
 
+  private boolean isMarkedOriginal;
   private long reportSequence;
   private long discoveryMillis = Long.MIN_VALUE;
   private boolean wasLeader;
@@ -113,7 +114,7 @@ public final class RaftReplica {
             files,
             identity,
             state,
-            this::isBackupCopy);
+            () -> isBackupCopy() && !isMarkedOriginal);
     reports = new ReportSender(config.address(), peers, link);
     emptySnapshot = state.encodeSnapshot();
     PeerHandler handler =
@@ -143,6 +144,7 @@ public final class RaftReplica {
       member = restored.hasEmptyLog() ? null : new RaftMember(context, fence, restored);
       restoredIndex = getLastIndex();
       restoredBackupState = recovery.backupState();
+      isMarkedOriginal = recovery.isMarkedOriginal();
       backupPosition =
           restoredBackupState != BackupState.NONE && member != null ? getPosition() : null;
       if (member != null

@@ -14,15 +14,15 @@ final class StateMachineAdapter implements StateMachine {
   private final ReplicatedState state;
   private final RandomGenerator random;
   private final FailureLatch failures;
-  private final BooleanSupplier isBackupCopy;
+  private final BooleanSupplier isRestored;
   private boolean hasStarted;
 
   StateMachineAdapter(
       ReplicatedState state,
       RandomGenerator random,
       FailureLatch failures,
-      BooleanSupplier isBackupCopy) {
-    this.isBackupCopy = isBackupCopy;
+      BooleanSupplier isRestored) {
+    this.isRestored = isRestored;
     this.failures = failures;
     this.state = state;
     this.random = random;
@@ -54,7 +54,7 @@ final class StateMachineAdapter implements StateMachine {
   @Override
   public @Nullable Object getNewTermOperation() {
     return hasStarted
-        ? state.encodeTermEntry(random.nextLong(1, Long.MAX_VALUE), isBackupCopy.getAsBoolean())
+        ? state.encodeTermEntry(random.nextLong(1, Long.MAX_VALUE), isRestored.getAsBoolean())
         : null;
   }
 }

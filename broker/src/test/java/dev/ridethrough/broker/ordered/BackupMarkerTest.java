@@ -70,6 +70,18 @@ class BackupMarkerTest extends RestoreScenario {
   }
 
   @Test
+  void markersThatASnapshotHasLeftInCurrentDisksAreNoRestore() {
+    startCluster(1, 3);
+    stopBrokers();
+    cluster.machines.forEach(machine -> markCopy(machine.disk));
+    cluster.machines.forEach(cluster::startBroker);
+    cluster.waitUntilHealthy();
+    startWriter();
+
+    assertThat(readRestoreId()).isZero();
+  }
+
+  @Test
   void diskOfACompletedRestoreDoesNotUndoTheNextRestore() {
     Map<Machine, SimulatedDisk> copies = copyDisksInTurnAndContinue();
     copies.forEach((machine, copy) -> restoreMarkedCopy(machine, copy.copyDisk()));
