@@ -10,4 +10,4 @@
 
 **Cost.** Such a load now restarts also if no gap lies ahead.
 
-**Test.** `TableTopicReaderTest.repeatsAnInterruptedLoadOfACompactedTopic` failed before.
+**Test.** `CompactedTableLoadTest.repeatsAnInterruptedLoadOfACompactedTopic` failed before.

@@ -10,4 +10,4 @@
 
 **Cost.** A load of a compacted topic also reads what was written until its last gap.
 
-**Test.** `TableTopicReaderTest.loadsAKeyWhoseRowIsReplacedAndRemovedDuringTheLoad`, which fails without that rule.
+**Test.** `CompactedTableLoadTest.loadsAKeyWhoseRowIsReplacedAndRemovedDuringTheLoad`, which fails without that rule.

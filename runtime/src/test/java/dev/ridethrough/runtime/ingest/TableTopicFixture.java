@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -78,6 +79,13 @@ abstract class TableTopicFixture {
   void closeClients() {
     table.close();
     producer.close();
+  }
+
+  void createTopic(int partitionCount, Map<String, String> configs) throws Exception {
+    admin
+        .createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(configs)))
+        .all()
+        .get();
   }
 
   /** Writes meter 2 until the topic has no message of meter 1. */

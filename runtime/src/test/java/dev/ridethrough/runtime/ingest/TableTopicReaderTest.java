@@ -9,15 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
@@ -207,62 +204,6 @@ class TableTopicReaderTest extends TableTopicFixture {
     table.readUntil(() -> table.topic.isLoaded());
 
     assertThat(table.getRows()).isEqualTo(Map.of(2L, 1L));
-  }
-
-  /** The reader is replaced between the load and the pass that would find the missed deletion. */
-  @Test
-  void repeatsAnInterruptedLoadOfACompactedTopic() throws Exception {
-    createTopic(1, EAGER_COMPACTION);
-    table.updateSettings("compacted: true");
-    sendRow(0, 1, 1);
-    try (var open = openTransaction(2, null)) {
-      table.readUntil(() -> table.getRows().containsKey(1L));
-      open.commitTransaction();
-    }
-    long tombstoneOffset = sendValue(0, 1, null);
-    compactUpTo(tombstoneOffset);
-    table.readUntil(
-        () ->
-            table.topic.offsets().getFirst().offset() > tombstoneOffset
-                && table.topic.countOffsetsBefore(table.topic.endOffsets()) == 0);
-
-    table.restartReader();
-    table.readUntil(() -> table.topic.isLoaded());
-
-    assertThat(table.getRows()).isEqualTo(Map.of(2L, 1L));
-  }
-
-  /** An open transaction holds the load. Large rows put the update beyond the next batch. */
-  @Test
-  void loadsAKeyWhoseRowIsReplacedAndRemovedDuringTheLoad() throws Exception {
-    Map<String, String> configs = new HashMap<>(EAGER_COMPACTION);
-    configs.put("segment.bytes", "1048576");
-    createTopic(1, configs);
-    table.updateSettings("compacted: true");
-    sendRow(0, 5, 1);
-    long replacedOffset;
-    try (var open = openTransaction(6, formatRow(6, 1))) {
-      // A fetch that is in flight at the commit ends with the transaction's segment.
-      timestamp += 10;
-      replacedOffset = sendValue(0, 1, formatRow(1, 1));
-      table.readUntil(() -> table.getRows().containsKey(5L));
-      open.commitTransaction();
-    }
-    byte[] padding = new byte[600_000];
-    new SplittableRandom(1).nextBytes(padding);
-    for (long meterId = 10; meterId < 25; meterId++) {
-      sendValue(
-          0,
-          meterId,
-          "{\"meter_id\": %d, \"feeder_id\": 1, \"padding\": \"%s\"}"
-              .formatted(meterId, Base64.getEncoder().encodeToString(padding)));
-    }
-    sendRow(0, 1, 2);
-    compactBetween(replacedOffset, replacedOffset);
-
-    table.readUntil(() -> table.topic.isLoaded());
-
-    assertThat(table.getRows()).containsEntry(1L, 2L);
   }
 
   /** An open transaction holds the load after its first row. */
@@ -537,12 +478,5 @@ class TableTopicReaderTest extends TableTopicFixture {
     configs.put("cleanup.policy", "compact,delete");
     createTopic(1, configs);
     table.updateSettings("compacted: true");
-  }
-
-  private void createTopic(int partitionCount, Map<String, String> configs) throws Exception {
-    admin
-        .createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(configs)))
-        .all()
-        .get();
   }
 }
