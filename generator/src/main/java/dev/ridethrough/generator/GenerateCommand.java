@@ -34,7 +34,7 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "Event time to generate (default: until interrupted).")
   private @Nullable Duration duration;
 
-  @Option(names = "--quiet", description = "Print no progress.")
+  @Option(names = "--quiet", fallbackValue = "true", description = "Print no progress.")
   private boolean quiet;
 
   private final LongAdder acceptedCount = new LongAdder();

@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
 /**
  * Supplies the options that the command line omits. The precedence is: the flag {@code --data-dir},
  * the variable {@code RIDETHROUGH_DATA_DIR}, the file's key {@code data-dir}, the built-in default.
+ * A boolean flag needs {@code fallbackValue = "true"}, or picocli sets the opposite of its default.
  */
 public final class OptionDefaults implements IDefaultValueProvider {
   private static final String CONFIG_OPTION = "--config";

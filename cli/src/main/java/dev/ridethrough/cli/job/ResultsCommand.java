@@ -43,10 +43,10 @@ public final class ResultsCommand implements Runnable {
 
   @Option(
       names = {"-f", "--follow"},
-      description = "Keep printing new windows, and new versions of earlier ones.")
+      fallbackValue = "true", description = "Keep printing new windows, and new versions of earlier ones.")
   private boolean follow;
 
-  @Option(names = "--latest", description = "Start at the newest window.")
+  @Option(names = "--latest", fallbackValue = "true", description = "Start at the newest window.")
   private boolean latest;
 
   @Option(

@@ -40,7 +40,7 @@ public final class BrokerCommand implements Callable<Integer> {
    * old disk could then overwrite acknowledged records. Set it once, for a disk that is known to be
    * current. See journal/broker-process.md.
    */
-  @Option(names = TRUST_DISK_OPTION, description = TRUST_DISK_DESCRIPTION)
+  @Option(names = TRUST_DISK_OPTION, fallbackValue = "true", description = TRUST_DISK_DESCRIPTION)
   private boolean trustsDisk;
 
   @Override

@@ -3,15 +3,19 @@ package dev.ridethrough.cli.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.cli.RidethroughCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 class OptionDefaultsTest {
@@ -44,6 +48,29 @@ class OptionDefaultsTest {
     assertThat(command.dataDirectory).isEqualTo("variable");
     assertThat(command.servers).containsExactly("a", "b");
     assertThat(command.rack).isEqualTo("default");
+  }
+
+  @Test
+  void setsEveryFlagThatItsDefaultAlsoSets() {
+    CommandLine root = RidethroughCommand.createCommandLine();
+
+    List<OptionSpec> flags = listFlags(root).toList();
+
+    assertThat(flags).isNotEmpty();
+    for (OptionSpec flag : flags) {
+      CommandSpec command = CommandSpec.create().addOption(flag.toBuilder().build());
+      String name = flag.longestName();
+      new CommandLine(command).setDefaultValueProvider(_ -> "true").parseArgs(name);
+      assertThat(command.findOption(name).<Boolean>getValue()).as(name).isTrue();
+    }
+  }
+
+  private static Stream<OptionSpec> listFlags(CommandLine command) {
+    return Stream.concat(
+        command.getCommandSpec().options().stream()
+            .filter(option -> option.arity().max() == 0)
+            .filter(option -> !option.usageHelp() && !option.versionHelp()),
+        command.getSubcommands().values().stream().flatMap(OptionDefaultsTest::listFlags));
   }
 
   @Test
