@@ -20,15 +20,22 @@ public final class WorkloadOptions {
   @Option(names = "--districts", description = "Number of districts.")
   public int districtCount = 200;
 
-  @Option(names = "--string-ids", fallbackValue = "true", description = "Send meter_id as VARCHAR instead of BIGINT.")
+  @Option(
+      names = "--string-ids",
+      fallbackValue = "true",
+      description = "Send meter_id as VARCHAR instead of BIGINT.")
   public boolean stringIds;
 
-  @Option(names = "--real-schema", fallbackValue = "true", description = "Send three string IDs and five decimals.")
+  @Option(
+      names = "--real-schema",
+      fallbackValue = "true",
+      description = "Send three string IDs and five decimals.")
   public boolean usesRealSchema;
 
   @Option(
       names = "--topology",
-      fallbackValue = "true", description = "Send feeder and district to the job's table `meters`, not in the readings.")
+      fallbackValue = "true",
+      description = "Send feeder and district to the job's table `meters`, not in the readings.")
   public boolean usesTopology;
 
   @Option(names = "--solar-percent", description = "Share of meters that can export.")

@@ -28,7 +28,8 @@ public final class ClusterCommand {
       @Parameters(paramLabel = "ID") String nodeId,
       @Option(
               names = BrokerCommand.TRUST_DISK_OPTION,
-              fallbackValue = "true", description = BrokerCommand.TRUST_DISK_DESCRIPTION)
+              fallbackValue = "true",
+              description = BrokerCommand.TRUST_DISK_DESCRIPTION)
           boolean trustsDisk)
       throws InterruptedException {
     ClusterDirectory directory = directoryOption.openDirectory();
@@ -154,7 +155,10 @@ public final class ClusterCommand {
   @Command(name = "status", description = "Lists the nodes and their states.")
   int printStatus(
       @Mixin DirectoryOption directoryOption,
-      @Option(names = "--check", fallbackValue = "true", description = "Exits with 1 unless every node is ready.")
+      @Option(
+              names = "--check",
+              fallbackValue = "true",
+              description = "Exits with 1 unless every node is ready.")
           boolean check)
       throws InterruptedException {
     ClusterDescriptor cluster = directoryOption.openDirectory().readDescriptor();

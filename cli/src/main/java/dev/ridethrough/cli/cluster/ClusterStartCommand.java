@@ -49,7 +49,8 @@ final class ClusterStartCommand implements Callable<Integer> {
    */
   @Option(
       names = "--skip-warm-up",
-      fallbackValue = "true", description = "Returns sooner, but the first results may be late.")
+      fallbackValue = "true",
+      description = "Returns sooner, but the first results may be late.")
   private boolean skipsWarmUp;
 
   @Override

@@ -59,7 +59,8 @@ public final class BrokersCommand {
       @Parameters(paramLabel = "ID") String id,
       @Option(
               names = "--accept-data-loss",
-              fallbackValue = "true", description =
+              fallbackValue = "true",
+              description =
                   "Skip the drain of a broker that is down. Records that only it holds are lost.")
           boolean acceptsDataLoss,
       @Mixin GatewayOptions gateways)

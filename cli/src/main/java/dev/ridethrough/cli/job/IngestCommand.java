@@ -63,7 +63,8 @@ public final class IngestCommand implements Callable<Integer> {
 
   @Option(
       names = "--close-windows",
-      fallbackValue = "true", description =
+      fallbackValue = "true",
+      description =
           "Afterwards, close every window that holds a loaded record and wait for its result."
               + " Records sent later for those windows are late, unless the job has an"
               + " allowed_lateness.")
@@ -71,17 +72,22 @@ public final class IngestCommand implements Callable<Integer> {
 
   @Option(
       names = "--trust-times",
-      fallbackValue = "true", description =
+      fallbackValue = "true",
+      description =
           "Close windows during the load, although the job has source.mode: backfill."
               + " --close-windows implies it.")
   private boolean trustsTimes;
 
-  @Option(names = "--dry-run", fallbackValue = "true", description = "Report the invalid records, and send nothing.")
+  @Option(
+      names = "--dry-run",
+      fallbackValue = "true",
+      description = "Report the invalid records, and send nothing.")
   private boolean dryRun;
 
   @Option(
       names = "--allow-overlap",
-      fallbackValue = "true", description = "Load the input although some of its records may be counted twice.")
+      fallbackValue = "true",
+      description = "Load the input although some of its records may be counted twice.")
   private boolean allowOverlap;
 
   @Option(

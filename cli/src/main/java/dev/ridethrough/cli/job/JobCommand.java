@@ -125,7 +125,11 @@ public final class JobCommand {
   @Command(name = "status", description = "Show a job's progress, recoveries and backup policies.")
   void showStatus(
       @Parameters(paramLabel = "NAME") String name,
-      @Option(names = "--json", fallbackValue = "true", description = "Print the gateway's whole reply.") boolean json,
+      @Option(
+              names = "--json",
+              fallbackValue = "true",
+              description = "Print the gateway's whole reply.")
+          boolean json,
       @Mixin GatewayOptions gateways) {
     JsonNode status = gateways.createClient().getJobStatus(name);
     if (json) {

@@ -43,7 +43,8 @@ public final class ResultsCommand implements Runnable {
 
   @Option(
       names = {"-f", "--follow"},
-      fallbackValue = "true", description = "Keep printing new windows, and new versions of earlier ones.")
+      fallbackValue = "true",
+      description = "Keep printing new windows, and new versions of earlier ones.")
   private boolean follow;
 
   @Option(names = "--latest", fallbackValue = "true", description = "Start at the newest window.")

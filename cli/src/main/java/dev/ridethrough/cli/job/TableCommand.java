@@ -41,7 +41,8 @@ public final class TableCommand {
           @Nullable InputFormat format,
       @Option(
               names = "--delete",
-              fallbackValue = "true", description = "Delete the files' keys. They need only the key column.")
+              fallbackValue = "true",
+              description = "Delete the files' keys. They need only the key column.")
           boolean deletes,
       @Mixin GatewayOptions gateways) {
     List<InputFile> files = paths.stream().map(path -> InputFile.fromPath(path, format)).toList();
