@@ -49,6 +49,8 @@ Voters A, B and C stop, and the disks of A and B start at new addresses as A' an
 A', B' and C have the same disks and messages in both runs. In the second, A and B are a majority too, so two leaders would acknowledge different records. Naming voters by their IDs does not change that: the address is
 what keeps two processes from sharing one vote. One voter can move, because the other two commit the change.
 
+The only voter is the same case: its disk at a new address may be a copy, and the original may still lead at the old one, with the same cluster ID.
+
 One or two voters that wait for their learner are in the same position as [two rebooted voters of three](bugs/two-voter-limits.md): its promotion may have been committed on it and on a disk that is now old.
 
 ## A restore that misses most of a grown cluster

@@ -11,7 +11,8 @@ Unless both disks are known to be current, a report counts only once it has been
 
 **Test.** `ClusterIdentityTest.diskFromBeforeARestoreOverwritesNothing`, whose four cases fail without the fix.
 
-**Cost.** A start may take one more report interval. If the other two reboot meanwhile, they wait until that directory is deleted.
+**Cost.** A start may take one more report interval. If the other two reboot meanwhile, they wait until that directory is deleted (`DiscardedDiskTest.resumesAfterRebootsBesideADiscardedDisk`, expected to fail).
+Counting the ignored broker as an empty disk would end that wait, and was not built. A log that cannot be compared is ignored in the same way, and may be the only one with the latest commits.
 
 ## The rest of the log
 

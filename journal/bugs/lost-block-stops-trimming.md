@@ -32,3 +32,8 @@ A fourth review read the code for two more options, and built neither:
 - Deleting only the later blocks from the stores changes no result. But the ledger's manifests would still fill, so it only postpones the stall.
 
 The job's state is `degraded`, and `missing_input` names the window.
+
+A fifth review looked for a proof of the loss in the brokers' status, such as all stores being live and current while the worker repeats its report. The report still comes from read timeouts, so intact input could be deleted.
+Trimming around the window would not suffice either: a daily total needs all of that day's input for its exact result, since no checkpoint can pass the lost block.
+The operator can already take the decision without a new job. `job update --discard` with a changed query releases the input and ends `missing_input`, and deletes that query's results
+(`trimsOnceTheQueryOfTheLostBlockIsDiscarded`). The stall itself stays open.

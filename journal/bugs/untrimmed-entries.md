@@ -10,3 +10,6 @@ Found by an independent tester of the brokers' storage.
 in the store's index. So an unordered backfill fills the index, and gets 429, sooner (`indexHoldsAsManyBatchesOverSeveralPanesAsOverOne`, expected to fail).
 
 **Test.** `StoreCapacityTest.recordOfALaterWindowDoesNotRetainItsBatch`.
+
+**Why that stays open.** One entry for each batch is the cause above. Sharing an entry among panes that are trimmed together needs their trim times, which depend on results that do not exist yet.
+A smaller index entry, or an index on disk, would only move the limit, and changes the stores' read path. None of these was built.

@@ -11,6 +11,7 @@ import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.gateway.GatewayNode;
@@ -21,6 +22,7 @@ import dev.ridethrough.simulator.SimulatedBroker;
 import dev.ridethrough.simulator.SimulatedCluster;
 import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.simulator.StoredPartition;
+import dev.ridethrough.sql.UpdatePlanner;
 import dev.ridethrough.worker.WorkerNode;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -102,6 +104,16 @@ final class InputFaultFixture {
     SimulatedProcess<WorkerNode> first = worker;
     worker = cluster.startProcess("second-worker", Role.WORKER, "rack-2", WorkerNode::new);
     return first;
+  }
+
+  /** Discards the query, and defines it again with another column name. */
+  void redefineQuery() {
+    String jobFile = job.getSourceText();
+    JobUpdate update =
+        UpdatePlanner.planUpdate(
+            jobFile, job.getPlan(), jobFile.replace("row_count", "total"), Set.of("counts"));
+    CountingJob.<JobState>waitForResult(
+        scheduler, callback -> gateway.updateJob(job.getId(), update, callback));
   }
 
   boolean hasLostPanes() {

@@ -9,12 +9,33 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job must keep running within its log's limit after one block has been lost for good. */
 final class LostInputTrimmingTest {
+  private final InputFaultFixture fixture = new InputFaultFixture(InputFaultFixture.Mode.BACKFILL);
+
   @Test
   @ExpectedToFail(
       value = "the log is trimmed only as a prefix, which ends at a window with a lost block",
       withExceptions = AssertionError.class)
   void trimsFinishedWindowsAfterALostBlock() {
-    InputFaultFixture fixture = new InputFaultFixture(InputFaultFixture.Mode.BACKFILL);
+    long laterOffset = loseBlockAndContinue();
+    fixture.runFor(60_000);
+
+    assertThat(fixture.getInput().getOffsetRange().startOffset()).isGreaterThan(laterOffset);
+  }
+
+  @Test
+  void trimsOnceTheQueryOfTheLostBlockIsDiscarded() {
+    long laterOffset = loseBlockAndContinue();
+
+    fixture.redefineQuery();
+    fixture.postAndCloseWindows(5);
+    fixture.runFor(60_000);
+
+    assertThat(fixture.getInput().getOffsetRange().startOffset()).isGreaterThan(laterOffset);
+    assertThat(fixture.hasLostPanes()).isFalse();
+  }
+
+  /** Returns the offset of a block of the next window. */
+  private long loseBlockAndContinue() {
     fixture.setReadsBlocked(true);
     long lostOffset = fixture.postWindow().getFirst().offset();
     long lostEndMillis = fixture.getLastWindowEnd();
@@ -25,8 +46,6 @@ final class LostInputTrimmingTest {
     long laterOffset = fixture.postWindow().getLast().offset();
     fixture.postAndCloseWindows(20);
     fixture.assertExactWithin(60_000, lostEndMillis);
-    fixture.runFor(60_000);
-
-    assertThat(fixture.getInput().getOffsetRange().startOffset()).isGreaterThan(laterOffset);
+    return laterOffset;
   }
 }

@@ -132,6 +132,21 @@ class AppendTimeTest extends OrderedScenario {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,15000", "1,15000", "0,-15000"})
+  void ignoresTwoWrongClocksOfFiveAfterASimultaneousRestart(int firstWrongIndex, long skewMillis) {
+    startCluster(new OrderedCluster(1, 5, 5, 2));
+    cluster.machines.subList(3, 5).forEach(cluster::cutPower);
+    List<OrderedCluster.Machine> running = cluster.machines.subList(0, 3);
+    running.forEach(machine -> machine.process.killProcess());
+    running.forEach(cluster::startBroker);
+    running
+        .subList(firstWrongIndex, firstWrongIndex + 2)
+        .forEach(machine -> machine.process.getClock().setSkewMillis(skewMillis));
+    cluster.scheduler.runFor(2_000);
+    checkAppendTime();
+  }
+
   /** A suspension stops both clocks of a machine, so its record confirms its wrong time. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})

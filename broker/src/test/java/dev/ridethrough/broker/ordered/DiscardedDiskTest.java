@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk that a restore discarded returns, and its committed entries show no difference. */
 class DiscardedDiskTest extends OrderedScenario {
@@ -74,6 +75,23 @@ class DiscardedDiskTest extends OrderedScenario {
     restartOnDisk(getMachine(0), new SimulatedDisk(cluster.scheduler));
     cluster.waitUntilHealthy();
     cluster.readHistory(history);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the others ignore the discarded disk's reports, which their admission requires",
+      withExceptions = AssertionError.class)
+  void resumesAfterRebootsBesideADiscardedDisk() {
+    startCluster(5, 3);
+    List<SimulatedDisk> backups = stopAndBackUpBrokers();
+    cluster.machines.forEach(cluster::startBroker);
+    cluster.waitUntilHealthy();
+    SimulatedDisk discardedDisk = stopAndBackUpBrokers().getFirst();
+    restoreAndAppend(backups);
+
+    rebootAllWithDisk(getMachine(0), discardedDisk);
+
+    assertThat(cluster.findLeader()).isPresent();
   }
 
   private List<SimulatedDisk> stopAndBackUpBrokers() {

@@ -264,6 +264,20 @@ class VoterChangeTest extends OrderedScenario {
     appendRecord();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the disk may be a copy, and no other voter can commit the change",
+      withExceptions = AssertionError.class)
+  void resumesAfterTheOnlyVoterMoves() {
+    startCluster(13, 1);
+    writer.cutPower();
+    getMachine(0).process.killProcess();
+    cluster.changeAddress(getMachine(0));
+    cluster.startBroker(getMachine(0));
+
+    assertThat(cluster.scheduler.runUntil(() -> cluster.findLeader().isPresent(), 20_000)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"14,3,false", "15,3,true", "16,5,false", "17,5,true"})
   void spareBrokerReplacesAVoterWhoseDiskHasFailed(long seed, int voterCount, boolean isLeader) {
