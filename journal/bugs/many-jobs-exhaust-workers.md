@@ -34,4 +34,6 @@ The version's own record releases its reservation. So does a failure of the requ
 Snapshots omit the reservations, so a gateway that starts from a snapshot written during a request does not count that request.
 
 **Cost.** One small control record. There is none while a gateway's pending requests take at most 128 KiB and all jobs at most 2 MiB, so each gateway can exceed the limit by 128 KiB.
-A request can be refused because of an earlier, concurrent one that then fails.
+
+**A regression of the first version**, found by a model that tested this fix: a retry counted the reservation of its own paused attempt and got 400, and that attempt then created the job.
+The attempts of one `Submission-Id` now share a reservation, and a request that only other reservations keep out gets 503.

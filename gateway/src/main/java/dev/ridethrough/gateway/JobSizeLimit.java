@@ -80,10 +80,9 @@ final class JobSizeLimit {
               controlClient.appendRecord(release, Callback.ignoreOutcome());
               callback.handleFailure(cause);
             });
-    Consumer<String> refusal =
-        message -> {
+    Consumer<ServingException> refusal =
+        cause -> {
           // The client's next request, to any gateway, must not count this reservation.
-          Exception cause = new ServingException(ErrorCode.INVALID_JOB_DEFINITION, message);
           controlClient.appendRecord(
               release,
               Callback.of(_ -> callback.handleFailure(cause), _ -> callback.handleFailure(cause)));
@@ -97,13 +96,13 @@ final class JobSizeLimit {
             cause -> releasingCallback.handleFailure(ServingException.fromCause(cause))));
   }
 
-  /** Runs {@code admission}, or passes an error message to {@code refusal}. */
+  /** Runs {@code admission}, or passes an error to {@code refusal}. */
   private void checkReservation(
       JobSizeReserved reservation,
       long offset,
       JobPlan plan,
       Runnable admission,
-      Consumer<String> refusal) {
+      Consumer<ServingException> refusal) {
     LongSupplier totalBytes =
         () ->
             computeTotalBytes()
@@ -122,10 +121,17 @@ final class JobSizeLimit {
           boolean isNameTaken =
               reservation.planVersion() == 0
                   && controlClient.getState().findJob(plan.name()) != null;
-          if (!isNameTaken && findRefusal(totalBytes.getAsLong()) instanceof String message) {
-            refusal.accept(message);
-          } else {
+          if (isNameTaken || findRefusal(totalBytes.getAsLong()) == null) {
             admission.run();
+          } else if (findRefusal(computeTotalBytes() + reservation.byteCount())
+              instanceof String message) {
+            refusal.accept(new ServingException(ErrorCode.INVALID_JOB_DEFINITION, message));
+          } else {
+            refusal.accept(
+                new ServingException(
+                    ErrorCode.UNAVAILABLE,
+                    "pending submissions or updates have reserved the room that job=%s needs; retry"
+                        .formatted(plan.name())));
           }
         });
   }

@@ -13,7 +13,12 @@ public final class JobSizeReservations {
   /** Releases the reservations of a gateway that has failed during its request. */
   private static final long TIMEOUT_MILLIS = 60_000;
 
-  private record Key(UUID jobId, int planVersion) {}
+  /** The attempts at one submission share the upper half of their IDs, and one reservation. */
+  private record Key(long idPrefix, int planVersion) {
+    Key(UUID jobId, int planVersion) {
+      this(jobId.getMostSignificantBits(), planVersion);
+    }
+  }
 
   private record Reservation(long byteCount, long offset, long timeMillis) {}
 

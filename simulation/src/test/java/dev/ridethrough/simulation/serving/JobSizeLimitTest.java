@@ -9,6 +9,8 @@ import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.serving.ErrorCode;
+import dev.ridethrough.gateway.serving.ServingException;
 import dev.ridethrough.simulator.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
@@ -98,18 +100,38 @@ class JobSizeLimitTest extends GatewayFixture {
   @Test
   void releasesTheReservationOfAFailedGatewayAfterOneMinute() {
     IntStream.range(1, MAX_JOB_COUNT).forEach(index -> awaitOutcome(submitLargeJob(index)));
-    ControlRecord reservation = new ControlRecord.JobSizeReserved(new UUID(1, 1), 0, 500_000);
+    appendReservation(new UUID(1, 1));
+    assertThatThrownBy(() -> awaitOutcome(submitLargeJob(0)))
+        .cause()
+        .isInstanceOfSatisfying(
+            ServingException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+
+    cluster.getScheduler().runFor(61_000);
+
+    assertThat(awaitOutcome(submitLargeJob(0))).isNotNull();
+  }
+
+  @Test
+  void countsTheAttemptsAtOneSubmissionOnce() {
+    IntStream.range(1, MAX_JOB_COUNT).forEach(index -> awaitOutcome(submitLargeJob(index)));
+    appendReservation(new UUID(1, 1));
+
+    CompletableFuture<UUID> retry =
+        startCall(
+            first,
+            (gateway, callback) -> gateway.submitJob(SOURCE_TEXT + PADDING, PLAN, 1, callback));
+
+    assertThat(awaitOutcome(retry)).isNotNull();
+  }
+
+  private void appendReservation(UUID jobId) {
+    ControlRecord reservation = new ControlRecord.JobSizeReserved(jobId, 0, 500_000);
     awaitOutcome(
         this.<Long>startCall(
             second,
             (gateway, callback) ->
                 gateway.getMember().getControlClient().appendRecord(reservation, callback)));
-    assertThatThrownBy(() -> awaitOutcome(submitLargeJob(0)))
-        .hasMessageContaining("node=small has 38 MiB");
-
-    cluster.getScheduler().runFor(61_000);
-
-    assertThat(awaitOutcome(submitLargeJob(0))).isNotNull();
   }
 
   private void assertConcurrentSubmissionsAreLimited(SimulatedProcess<GatewayNode> other) {
