@@ -6,10 +6,14 @@ import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.status.StatusRelay;
 import dev.ridethrough.worker.memory.MemoryShortageException;
+import dev.ridethrough.worker.merge.FinishedWindows;
+import dev.ridethrough.worker.merge.OperatorPlan;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +34,9 @@ final class JobHost {
 
   /** Less than the age at which a report expires. */
   private static final long MAX_STATUS_INTERVAL_MILLIS = 3_500;
+
+  private static final long MIN_STALL_MILLIS = 20_000;
+  private static final long MIN_IDLE_MILLIS = 3_000;
 
   private final NodeEnvironment environment;
   private final StatusRelay statusRelay;
@@ -53,6 +60,15 @@ final class JobHost {
 
   /** The start of the oldest unfinished window at the last suspension. */
   private long unfinishedStartMillis;
+
+  /** The end of the oldest closed window without an exact result, or Long.MAX_VALUE. */
+  private long overdueEndMillis = Long.MAX_VALUE;
+
+  /** The monotonic time of the last change of {@link #overdueEndMillis}. */
+  private long overdueSinceMillis;
+
+  /** The most that a {@link PassPolicy#MINIMAL} attempt has required since that change. */
+  private long minimalRequiredBytes;
 
   JobHost(
       NodeEnvironment environment,
@@ -91,6 +107,36 @@ final class JobHost {
 
   long getReservedBytes() {
     return runner == null ? 0 : runner.getMemory().getReservedBytes();
+  }
+
+  UUID getLayoutId() {
+    return job.getLayoutId();
+  }
+
+  /** Returns whether one closed window has long been the oldest without an exact result. */
+  boolean isStalled() {
+    return overdueEndMillis != Long.MAX_VALUE
+        && environment.clock().getMonotonicMillis() - overdueSinceMillis >= MIN_STALL_MILLIS;
+  }
+
+  /** Returns whether the job has a runner that neither reads input nor builds a result. */
+  boolean holdsIdleState() {
+    return runner != null
+        && !hasBackgroundBuild()
+        && runner.getMillisSinceRead() >= MIN_IDLE_MILLIS;
+  }
+
+  /** An idle backfill may never need the keys of its finished windows. Returns whether it had any. */
+  boolean dropIdleKeys() {
+    return runner != null
+        && !job.isLive()
+        && holdsIdleState()
+        && latch.computeValue(runner::dropWorkingSet, false);
+  }
+
+  boolean mayFitAlone() {
+    return JobSuspension.fitsWithMargin(
+        minimalRequiredBytes, environment.memory().getCapacityBytes());
   }
 
   long takeDeniedBytes() {
@@ -132,7 +178,7 @@ final class JobHost {
     }
   }
 
-  void runTimers(long nowMillis, int jobCount) {
+  void runTimers(long nowMillis, int jobCount, Supplier<StalledJobs> stalledJobs) {
     suspendIfFailed();
     if (nowMillis < nextStatusMillis || (runner != null && runner.isSealing())) {
       return;
@@ -146,6 +192,7 @@ final class JobHost {
     if (runner != null) {
       callRunner(
           current -> {
+            updateOverdueWindow(current.getFirstUnfinishedEndMillis(), nowMillis);
             String reason = findDelayReason(current);
             // A reason expires sooner than the statuses.
             nextStatusMillis =
@@ -156,7 +203,14 @@ final class JobHost {
     }
     JobSuspension suspension = Objects.requireNonNull(lastSuspension);
     statusRelay.reportStatuses(job, List.of(), describeReason(suspension));
-    if (suspension.canResume(getAvailableBytes(), countAssignments(), nowMillis)) {
+    updateOverdueWindow(
+        suspension.failure() == null
+            ? FinishedWindows.fromJob(job, OperatorPlan.listOperators(job.getPlan()))
+                .findFirstUnfinishedEndMillis()
+            : Long.MAX_VALUE,
+        nowMillis);
+    long releasableBytes = isStalled() ? stalledJobs.get().prepareRetry(this) : 0;
+    if (suspension.canResume(getAvailableBytes() + releasableBytes, countAssignments(), nowMillis)) {
       resumeJob();
     }
   }
@@ -174,6 +228,18 @@ final class JobHost {
     if (runner != null) {
       runner.close();
       runner = null;
+    }
+  }
+
+  private void updateOverdueWindow(long firstUnfinishedEndMillis, long nowMillis) {
+    long endMillis =
+        firstUnfinishedEndMillis <= job.getClosedTimeMillis()
+            ? firstUnfinishedEndMillis
+            : Long.MAX_VALUE;
+    if (endMillis != overdueEndMillis) {
+      overdueEndMillis = endMillis;
+      overdueSinceMillis = nowMillis;
+      minimalRequiredBytes = 0;
     }
   }
 
@@ -221,6 +287,9 @@ final class JobHost {
             && policy.selectSmallerPolicy() != policy
             && runner != null
             && runner.hasOverdueWindow();
+    if (policy == PassPolicy.MINIMAL) {
+      minimalRequiredBytes = Math.max(minimalRequiredBytes, requiredBytes);
+    }
     latch = new FailureLatch();
     close();
     lastSuspension =

@@ -10,6 +10,7 @@ import dev.ridethrough.worker.backup.BackupMessage;
 import dev.ridethrough.worker.backup.WorkerSpeed;
 import dev.ridethrough.worker.memory.JobMemory;
 import dev.ridethrough.worker.memory.MemoryUsage;
+import dev.ridethrough.worker.state.partition.PartitionState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +52,8 @@ final class JobRunner {
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextTimerMillis = Long.MIN_VALUE;
   private long workedAtMillis;
+  private long readAtMillis;
+  private long readRowCount;
   private boolean isIdle;
   private boolean wasClosing;
 
@@ -61,6 +64,7 @@ final class JobRunner {
       FailureLatch latch,
       JobState job) {
     clock = worker.environment().clock();
+    readAtMillis = clock.getMonotonicMillis();
     context = JobContext.createContext(worker, speed, counters, job);
     applied = context.applied();
     measurements = new MeasurementSchedule(context.memory());
@@ -209,6 +213,16 @@ final class JobRunner {
     return hasDropped;
   }
 
+  /** Frees the keys of finished windows, or returns false if it holds none. */
+  boolean dropWorkingSet() {
+    if (context.host().listPartitions().stream().filter(PartitionState::dropWorkingSet).count() == 0) {
+      return false;
+    }
+    measureMemory();
+    wakeUp();
+    return true;
+  }
+
   /**
    * Makes a window that does not fit beside the job's state oversized, or returns false. The job is
    * first retried with less state, unless that has already failed for an earlier window.
@@ -240,6 +254,15 @@ final class JobRunner {
     return endMillis <= applied.getJob().getClosedTimeMillis()
         || context.host().listPartitions().stream()
             .anyMatch(state -> endMillis <= state.getLiveAssembler().getSealedTimeMillis());
+  }
+
+  long getFirstUnfinishedEndMillis() {
+    return applied.getFirstUnfinishedEndMillis();
+  }
+
+  /** Returns the time since its start or its last row. Repeating a partial reads none. */
+  long getMillisSinceRead() {
+    return clock.getMonotonicMillis() - readAtMillis;
   }
 
   PassPolicy getPassPolicy() {
@@ -341,6 +364,10 @@ final class JobRunner {
     if (workCount > 0) {
       context.pollingRate().recordWork(workNanos);
       workedAtMillis = clock.getMonotonicMillis();
+      long rowCount =
+          context.live().getCounters().getRowCount() + context.replay().getCounters().getRowCount();
+      readAtMillis = rowCount == readRowCount ? readAtMillis : workedAtMillis;
+      readRowCount = rowCount;
       wakeUp();
     }
     if (measurements.recordWork(workNanos)) {

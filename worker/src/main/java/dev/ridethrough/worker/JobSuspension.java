@@ -101,7 +101,11 @@ record JobSuspension(
         currentLoad.partitionCount < load.partitionCount
             ? (double) requiredBytes * currentLoad.partitionCount / load.partitionCount
             : requiredBytes;
-    return RESUME_MARGIN * expectedBytes <= availableBytes;
+    return fitsWithMargin(expectedBytes, availableBytes);
+  }
+
+  static boolean fitsWithMargin(double requiredBytes, long availableBytes) {
+    return RESUME_MARGIN * requiredBytes <= availableBytes;
   }
 
   String describeReason(String workerId, long availableBytes, long heapBytes) {

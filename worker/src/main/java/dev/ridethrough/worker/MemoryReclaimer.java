@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Takes memory from the largest jobs of a worker until the pool holds what the others require. */
 final class MemoryReclaimer {
@@ -22,9 +23,11 @@ final class MemoryReclaimer {
 
   private final MemoryPool pool;
   private final HeapGuard heapGuard;
+  private final Supplier<StalledJobs> stalledJobs;
 
-  MemoryReclaimer(MemoryPool pool, HeapMonitor heap) {
+  MemoryReclaimer(MemoryPool pool, HeapMonitor heap, Supplier<StalledJobs> stalledJobs) {
     this.pool = pool;
+    this.stalledJobs = stalledJobs;
     heapGuard = new HeapGuard(pool, heap);
   }
 
@@ -51,7 +54,8 @@ final class MemoryReclaimer {
       if (largest == null || largest.getRequiredBytes() == 0) {
         return;
       }
-      if (largest.job.dropExpendableState()) {
+      if (largest.job.dropExpendableState()
+          || jobs.stream().anyMatch(JobHost::dropIdleKeys)) {
         continue;
       }
       if (largest.deniedBytes > 0 && largest.job.refuseDeniedBuild()) {
@@ -59,9 +63,18 @@ final class MemoryReclaimer {
       } else if (fitsAfterBuilds()) {
         return;
       } else {
-        suspendJob(largest);
+        suspendJob(selectSuspendedDemand(largest));
       }
     }
+  }
+
+  /** A stalled job's idle state gives way first, since that job may be suspended elsewhere. */
+  private Demand selectSuspendedDemand(Demand largest) {
+    StalledJobs stalled = stalledJobs.get();
+    long excessBytes = pool.getReservedBytes() + largest.deniedBytes - pool.getCapacityBytes();
+    return stalled.sumReleasableBytes(largest.job) > Math.max(0, excessBytes)
+        ? new Demand(stalled.releasableJobs().getFirst(), 0)
+        : largest;
   }
 
   /**

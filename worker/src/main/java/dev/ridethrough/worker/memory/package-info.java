@@ -21,6 +21,8 @@
  *       gets its exact result.
  * </ol>
  *
+ * <p>Jobs that are suspended on different workers take turns; see {@code StalledJobs}.
+ *
  * <p>A job reserves its state and 1.25 to 2.5 times its largest partition again, so more {@code
  * source.partitions} make more keys fit. State counts with the whole G1 regions that its large
  * arrays occupy, which can be twice their size. Even without keys, each partition takes about 6 kB

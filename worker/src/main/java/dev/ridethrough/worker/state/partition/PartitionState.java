@@ -316,6 +316,12 @@ public final class PartitionState {
     return hasRenumbered;
   }
 
+  /** As {@link #dropUnusedKeys}, including those that are kept for the next window. */
+  public boolean dropWorkingSet() {
+    aggregations.forEach(AggregationState::resetWorkingSet);
+    return dropUnusedKeys();
+  }
+
   /** Merges the slices of the cumulative steps that it has emitted, or returns false if none. */
   public boolean mergeEmittedSteps() {
     return operators.stream()
