@@ -18,7 +18,7 @@ A finished backfill also kept the keys of its last window, which only the larges
 | A job is idle if none of its steps has work | Built, and nothing changed on real processes, probably because a sender repeats its partials to a suspended merger. |
 | Only the first three rules | Built. In the simulation, finished jobs still kept the last ones suspended. |
 
-**Test.** `CompetingBacklogsTest`. Without the fix, two of six jobs were unfinished after 5 minutes at both heap sizes. With it, all finished in 28 and 38 s.
+**Test.** `CompetingBacklogsTest`. Without the fix, two of six jobs were unfinished after 5 minutes at both heap sizes. With it, all finished in 28 and 38 s. On real processes, the six backfills were exact about 3 minutes after the workers returned, in one run.
 
 **Left.** Jobs that need 89% of the pool each get no turn: in one simulation two of six finished in 5 minutes, and without the fix all six happened to.
 A shortage inside one step still suspends that step's job. Workers whose clocks differ by much of 30 s share less of each turn.

@@ -126,7 +126,9 @@ final class JobHost {
         && runner.getMillisSinceRead() >= MIN_IDLE_MILLIS;
   }
 
-  /** An idle backfill may never need the keys of its finished windows. Returns whether it had any. */
+  /**
+   * An idle backfill may never need the keys of its finished windows. Returns whether it had any.
+   */
   boolean dropIdleKeys() {
     return runner != null
         && !job.isLive()
@@ -210,7 +212,8 @@ final class JobHost {
             : Long.MAX_VALUE,
         nowMillis);
     long releasableBytes = isStalled() ? stalledJobs.get().prepareRetry(this) : 0;
-    if (suspension.canResume(getAvailableBytes() + releasableBytes, countAssignments(), nowMillis)) {
+    if (suspension.canResume(
+        getAvailableBytes() + releasableBytes, countAssignments(), nowMillis)) {
       resumeJob();
     }
   }

@@ -215,7 +215,8 @@ final class JobRunner {
 
   /** Frees the keys of finished windows, or returns false if it holds none. */
   boolean dropWorkingSet() {
-    if (context.host().listPartitions().stream().filter(PartitionState::dropWorkingSet).count() == 0) {
+    if (context.host().listPartitions().stream().filter(PartitionState::dropWorkingSet).count()
+        == 0) {
       return false;
     }
     measureMemory();

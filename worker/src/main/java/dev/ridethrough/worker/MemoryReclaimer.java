@@ -54,8 +54,7 @@ final class MemoryReclaimer {
       if (largest == null || largest.getRequiredBytes() == 0) {
         return;
       }
-      if (largest.job.dropExpendableState()
-          || jobs.stream().anyMatch(JobHost::dropIdleKeys)) {
+      if (largest.job.dropExpendableState() || jobs.stream().anyMatch(JobHost::dropIdleKeys)) {
         continue;
       }
       if (largest.deniedBytes > 0 && largest.job.refuseDeniedBuild()) {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param preferredJob null if no job is stalled
  * @param releasableJobs largest first
  */
-record StalledJobs(Collection<JobHost> allJobs, @Nullable JobHost preferredJob, List<JobHost> releasableJobs) {
+record StalledJobs(
+    Collection<JobHost> allJobs, @Nullable JobHost preferredJob, List<JobHost> releasableJobs) {
   private static final long INTERVAL_MILLIS = 30_000;
 
   static StalledJobs fromJobs(Collection<JobHost> jobs, Clock clock) {
