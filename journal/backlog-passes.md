@@ -41,4 +41,18 @@ The machine was shared, and each figure is from one run.
 - Each pass fetches the log from its first pane to its manifest, so the fetched bytes grow with the square of a backlog that has only one manifest. 800 windows of 100,000 keys on heaps of 128 MB took at most 11 s.
 - In a sequential retry, live windows have no result until the backlog is read. With 5M meters, 75 of 104 MiB in use and an outage of 30 s, all windows were exact about 20 s after the workers' return.
 - A job that fits with room to spare runs none of this, except a sum over its open panes when it opens one.
-- The main job at 8M readings/s was not run.
+
+## The main job on full heaps
+
+The job ran scaled down: 1.5M readings/s, long windows of 60 s, and three workers of 128 MB, whose pools have 104 MiB. It was not run at 8M readings/s.
+An extra producer held the watermark for 70 s, and later all workers were killed for about 75 s. Each row is one run at 936cae88, at a load of 55 to 120 on 32 cores.
+
+| meters | steady state | exact again after the lag | after the outage | suspensions, on all workers |
+| --- | --- | --- | --- | --- |
+| 3M | 64 MiB | 82 s | 33 s | 12 |
+| 3.5M | 70 MiB | 59 s | 27 s | 9 |
+| 4M | never reached: suspended from the start, also under `MINIMAL` | | | |
+
+In the first two, no node exited, the job ended as `running`, and the checker found no violation in 1.3 billion readings. Live windows were `unavailable` meanwhile.
+The first showed that [cursors exceeded their budget](bugs/cursors-exceed-read-budget.md). With 48 log partitions and long windows of 30 s, the outage took 54 s and one suspension before that fix, and 32 s and none after it, in one run each.
+No run reached an `OutOfMemoryError`, although the live heap was once 120 of 124 MiB.

@@ -54,3 +54,15 @@ That fetch was not measured. Delay comes before bytes, so the evidence rule stay
 - **That omitting would cost half of an exact backup.** The comparison takes 0.5 ns a key, but the rest does not vanish. For 1M keys: the heavy members'
   first scores 0.85 ms, selecting groups 0.57, packing 0.56, and bitmap operations 0.6. Omitting saves bytes, and no encoding time.
 - **That one pass would take 1 to 2 ns.** The packing loop takes 1.1 to 1.8 ns alone and in the cache, and the whole exact backup 4.3.
+
+## The size limit of a ranking's backup
+
+An attempt to meet the earlier limits of `AvailabilityBenchmarkTest`, which are 45,000 bytes, and 11,250 where values are omitted:
+
+| encoding | largest backup | largest with omitted values |
+| --- | --- | --- |
+| as chosen above | 47,746 | 13,308 |
+| values in the entropy coder | 43,126 | 13,105 |
+| the gaps between kept keys too | 43,132 | 10,472 |
+
+The last row meets both. It was not kept: it brings back the three passes that this design removed from every backup, to save a tenth of the bytes. Its time was not measured.

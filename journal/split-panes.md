@@ -30,3 +30,15 @@ A quarter of the simulation's jobs have panes of 250 or 700 ms.
 Only the watermark closes a pane. Unsorted input holds it at the window's start, or moves it to the last pane at once. A ledger command that closes the next pane by the log's size would cover that,
 but the watermark must then leave it some panes.
 `ForceClose` to the next pane's end could be that command, since it closes no window. It would not help input that spans several windows, whose later blocks no close releases, nor a watermark in the last pane. So it was not built.
+
+That command was later tried from outside, with a `POST /watermark` of one further second after each batch. The job had a daily window and a `max_log_size` of 64 MiB, and each batch 200,000 rows in random order. One run each:
+
+| input | accepted rows |
+| --- | --- |
+| one day, without these closes | 6.8M of 10M, then 429 |
+| one day | all 30M |
+| one day, with the watermark in the last pane | 3.2M of 10M, then 429 |
+| three days | all 30M, about 600 MB |
+
+So it helps only while the watermark has panes left. In the last case, no close can release the blocks of the later days. They probably passed because each release renews the holder's allowance beyond the limit, which would leave the limit without effect; the log's size was not read.
+Every accepted row was counted. A complete fix needs the second option above, a checkpoint of an open pane, so none was made.
