@@ -11,3 +11,6 @@
 **Test:** `CommitFilterTest`.
 
 **Cost:** very small blocks are read again sooner.
+
+**Still open:** such requests delay other jobs. Beside two requests of 1M panes each, a live job's acknowledgement once took 2.4 s, and its results 2.6 s instead of 0.8 s, in one run at a load of 125 on 32 cores.
+With 100,000 panes, the worst was 1.0 s. The step that takes this time was not found, and no fix was tried.
