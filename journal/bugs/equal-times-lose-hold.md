@@ -13,6 +13,7 @@
 | **Stored rows are progress until the job has current records, for at most 60 timeouts** | Chosen. A backfill has no deadline, so the delay is the smaller harm. A job with current records behaves as before. |
 
 **Fix.** `ProducerState.mayShareOneTime`. A batch after a missing sequence does not count, so a gap still ends after one timeout.
+At first, records counted as current for only a minute. A model that tested this sent them every 80 s, and the job did not turn live. They now count until a batch contradicts them.
 
 **Cost.** A stopped clock delays a backfill's closes by 10 minutes instead of 10 s.
 

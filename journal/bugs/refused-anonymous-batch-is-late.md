@@ -21,6 +21,11 @@
 **A regression.** A model that tested the core found that this hold kept a real-time job from turning live. Every job starts as a backfill, so one 429 at the start, and another every 5 s, left it without any result.
 The hold no longer counts for the mode. A live job does not renew it, and ends it at once if the job has no records that are over a minute old.
 
+**A slow refusal.** The same tester found that a batch waits 3 s for memory before its 429, while `ArrivalOrder` lets the next one pass after 2 s. Five of six such retries were late.
+A longer wait would not cover a slow upload, and a hold for every slow request would stop the closes of a backfill with large batches. A first fix took the shared hold when a batch passed another. A model that tested it sent one upload of 3 s every 8 s, and no window closed.
+Now each overtaken request gets a hold of its own, as in the next section, which ends with its response unless that asks for a retry
+(`IngestOverloadIT.acceptsASlowAnonymousBatchAfterALaterOneHasPassedIt`).
+
 ## A full job
 
 That hold cannot serve a job at its own limits: only a close frees its room, and every retry would renew the hold.

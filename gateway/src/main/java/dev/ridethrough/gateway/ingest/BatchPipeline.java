@@ -112,8 +112,8 @@ final class BatchPipeline {
     return rejectionReporter.reportRefusal(refusal);
   }
 
-  boolean requiresRetryHold() {
-    return retryHolds.isRequired();
+  RetryHolds getRetryHolds() {
+    return retryHolds;
   }
 
   void holdOpenWindows() {

@@ -175,12 +175,12 @@ public final class IngestService implements Agent {
     return findJob(jobId).map(job -> job.getPipeline().registerRequest(producer, hasRecords));
   }
 
-  /**
-   * Returns whether an anonymous request that {@link #registerRequest} has refused must still be
-   * parsed, and passed to {@link #refuseIfFull}.
-   */
+  public Optional<RetryHolds> findRetryHolds(UUID jobId) {
+    return findJob(jobId).map(job -> job.getPipeline().getRetryHolds());
+  }
+
   public boolean requiresRetryHold(UUID jobId) {
-    return findJob(jobId).filter(job -> job.getPipeline().requiresRetryHold()).isPresent();
+    return findRetryHolds(jobId).filter(RetryHolds::isRequired).isPresent();
   }
 
   /**

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the limits like a named holder, so the job can still free its room. A request that was not parsed
  * holds all open windows instead. See journal/bugs/refused-anonymous-batch-is-late.md.
  */
-final class RetryHolds {
+public final class RetryHolds {
   /** Leaves half of the table to named producers. */
   private static final int MAX_ACTIVE_PRODUCER_COUNT = ProducerTable.MAX_PRODUCER_COUNT / 2;
 
@@ -28,8 +28,11 @@ final class RetryHolds {
     this.ledger = ledger;
   }
 
-  /** Returns whether the event times of anonymous batches close the job's windows. */
-  boolean isRequired() {
+  /**
+   * Returns whether the event times of anonymous batches close the job's windows. A refused one
+   * must then still be parsed, and passed to {@link IngestService#refuseIfFull}.
+   */
+  public boolean isRequired() {
     return !ledger.getPolicy().getWatermark().isLive()
         && ledger.getState().getPlan().source().mode() == null;
   }
@@ -52,8 +55,7 @@ final class RetryHolds {
   void holdBatchWindows(BatchRequest request, BatchExtent extent, Runnable continuation) {
     if (!isRequired() || extent.minTimeMillis() > extent.maxTimeMillis()) {
       continuation.run();
-    } else if (getProducers().getActiveCount() < MAX_ACTIVE_PRODUCER_COUNT
-        || findHold(request) != null) {
+    } else if (hasRoomForHold(request.contentHash())) {
       submitCommand(
           new LedgerCommand.HoldWindows(request.contentHash(), extent.minTimeMillis()),
           continuation);
@@ -61,6 +63,26 @@ final class RetryHolds {
       holdOpenWindows(true);
       continuation.run();
     }
+  }
+
+  /**
+   * Keeps the watermark where it is for a request in progress that a later one is about to pass, or
+   * renews that hold. {@code requestId} is random.
+   */
+  public void holdOvertakenRequest(long requestId) {
+    if (isRequired() && hasRoomForHold(requestId)) {
+      submitCommand(new LedgerCommand.HoldWindows(requestId, 0), () -> {});
+    }
+  }
+
+  public void releaseOvertakenRequest(long requestId) {
+    submitCommand(
+        new LedgerCommand.DeleteProducer(ProducerKey.fromRefusedBatch(requestId)), () -> {});
+  }
+
+  private boolean hasRoomForHold(long contentHash) {
+    return getProducers().getActiveCount() < MAX_ACTIVE_PRODUCER_COUNT
+        || findHold(contentHash) != null;
   }
 
   /** No retry ends this hold, so a full job renews it only while it delays no close. */
@@ -81,7 +103,7 @@ final class RetryHolds {
   void releaseHold(BatchRequest request, Runnable continuation) {
     if (request.producer() == null
         && getProducers().findOldestRefusedBatch() != null
-        && findHold(request) instanceof ProducerState hold) {
+        && findHold(request.contentHash()) instanceof ProducerState hold) {
       submitCommand(new LedgerCommand.DeleteProducer(hold.getKey()), continuation);
     } else {
       continuation.run();
@@ -93,8 +115,8 @@ final class RetryHolds {
     ledger.submitCommand(command, _ -> continuation.run(), _ -> continuation.run());
   }
 
-  private @Nullable ProducerState findHold(BatchRequest request) {
-    return getProducers().findProducer(ProducerKey.fromRefusedBatch(request.contentHash()));
+  private @Nullable ProducerState findHold(long contentHash) {
+    return getProducers().findProducer(ProducerKey.fromRefusedBatch(contentHash));
   }
 
   private ProducerTable getProducers() {

@@ -34,6 +34,10 @@ public final class JobWatermark {
   private final SourceState source;
   private long recordActiveMillis;
   private long forcedMillis;
+
+  /** The latest input time that was current on arrival. Not stored: the next such input sets it. */
+  private long currentInputMillis = Long.MAX_VALUE;
+
   private boolean isLive;
 
   JobWatermark(
@@ -127,6 +131,9 @@ public final class JobWatermark {
       progress.getTracker().acceptLeadingTime();
     }
     progress.updateConfirmedTime();
+    if (!isLive && isInputCurrent()) {
+      currentInputMillis = computeInputMillis();
+    }
     isLive |= isLoggedLive || isNearTime(time.getAppendTimeMillis(), clockMillis);
   }
 
@@ -141,12 +148,20 @@ public final class JobWatermark {
     return Math.max(forcedMillis, unclampedMillis) >= timeMillis - getLiveLagMillis();
   }
 
-  /** Returns whether the job is live, or only holds or an unconfirmed jump keep it from that. */
+  /** Returns whether the input has reached the clock at some time, and was not contradicted. */
   boolean hasCurrentInput() {
-    long clockMillis = time.getAppendTimeMillis();
-    long reachedMillis = progress.getTracker().getReachedMillis() - getDelayMillis();
-    return Math.max(computeProgress(clockMillis), reachedMillis)
-        >= clockMillis - getLiveLagMillis();
+    return isInputCurrent() || computeInputMillis() >= currentInputMillis;
+  }
+
+  private boolean isInputCurrent() {
+    return computeInputMillis() >= time.getAppendTimeMillis() - getLiveLagMillis();
+  }
+
+  /** Returns the watermark without any hold, if all jumps were confirmed. */
+  private long computeInputMillis() {
+    return Math.max(
+        computeProgress(time.getAppendTimeMillis()),
+        progress.getTracker().getReachedMillis() - getDelayMillis());
   }
 
   private long getLiveLagMillis() {

@@ -12,7 +12,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A named producer without {@code Producer-Watermark}, whose batches share one event time. */
 class EqualTimesTest {
-  private final IngestFixture fixture = new IngestFixture();
+  private IngestFixture fixture = new IngestFixture();
   private long nextSequence;
 
   @Test
@@ -48,6 +48,19 @@ class EqualTimesTest {
   @Test
   void turnsLiveBesideStoppedClockOnceOtherRecordsAreCurrent() {
     sendEqualTimesBesideCurrentRows();
+
+    assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
+  }
+
+  @Test
+  void turnsLiveBesideStoppedClockIfCurrentRecordsAreMinutesApart() {
+    fixture = new IngestFixture(1, IngestFixture.planJob("producer_timeout: 90s", 10));
+    sendEqualTimes(3);
+    for (int index = 0; index < 3; index++) {
+      fixture.postRows(
+          null, LongStream.generate(fixture.scheduler::getEpochMillis).limit(4).toArray());
+      sendEqualTimes(80);
+    }
 
     assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
   }

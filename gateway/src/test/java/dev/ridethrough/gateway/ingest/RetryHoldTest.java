@@ -119,6 +119,22 @@ class RetryHoldTest {
   }
 
   @Test
+  void closesWindowsWhileOvertakenRequestsOverlap() {
+    RetryHolds holds =
+        fixture.getGateway(0).getAgent().service().findRetryHolds(JOB_ID).orElseThrow();
+    fixture.postHistory(null, 1, 2);
+    for (int index = 1; index < 5; index++) {
+      long requestId = index;
+      fixture.callGateway(0, (_, _) -> holds.holdOvertakenRequest(requestId));
+      fixture.postHistory(null, 10 * index + 1, 10 * index + 2);
+      fixture.callGateway(0, (_, _) -> holds.releaseOvertakenRequest(requestId - 1));
+      fixture.scheduler.runFor(1_000);
+    }
+
+    assertThat(fixture.runAndGetSealed(0)).isEqualTo(HISTORY_MILLIS + 30_000);
+  }
+
+  @Test
   void holdsNoWindowOfLiveJob() {
     long nowMillis = fixture.scheduler.getEpochMillis();
     fixture.postRows(null, nowMillis, nowMillis);

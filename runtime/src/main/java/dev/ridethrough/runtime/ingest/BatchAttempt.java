@@ -109,15 +109,21 @@ final class BatchAttempt {
     turn.awaitStart();
     Admitted admitted =
         client.callService(
-            (service, callback) ->
-                service.admitBatch(
-                    jobId,
-                    plan,
-                    request,
-                    extent,
-                    Callback.of(
-                        admission -> commitIfPredicted(service, admission, predicted, callback),
-                        callback::handleFailure)));
+            (service, callback) -> {
+              for (long requestId : turn.overtakeEarlierTurns()) {
+                service
+                    .findRetryHolds(jobId)
+                    .ifPresent(holds -> holds.holdOvertakenRequest(requestId));
+              }
+              service.admitBatch(
+                  jobId,
+                  plan,
+                  request,
+                  extent,
+                  Callback.of(
+                      admission -> commitIfPredicted(service, admission, predicted, callback),
+                      callback::handleFailure));
+            });
     turn.endTurn();
     Admission admission = admitted.admission;
     return new Outcome(

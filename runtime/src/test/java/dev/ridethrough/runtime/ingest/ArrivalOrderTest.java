@@ -15,10 +15,27 @@ class ArrivalOrderTest {
     ArrivalOrder.Turn first = order.takeTurn(JOB_ID, true);
     order.takeTurn(JOB_ID, true).endTurn();
     ArrivalOrder.Turn third = order.takeTurn(JOB_ID, true);
-    assertThat(third.start()).isNotDone();
-    assertThat(order.takeTurn(JOB_ID, false).start()).isDone();
-    assertThat(order.takeTurn(new UUID(2, 2), true).start()).isDone();
+    assertThat(third.hasStarted()).isFalse();
+    assertThat(order.takeTurn(JOB_ID, false).hasStarted()).isTrue();
+    assertThat(order.takeTurn(new UUID(2, 2), true).hasStarted()).isTrue();
     first.endTurn();
-    assertThat(third.start()).isDone();
+    assertThat(third.hasStarted()).isTrue();
+  }
+
+  @Test
+  void marksOnlyUnfinishedEarlierTurnsAsOvertaken() {
+    ArrivalOrder.Turn first = order.takeTurn(JOB_ID, true);
+    ArrivalOrder.Turn second = order.takeTurn(JOB_ID, true);
+    ArrivalOrder.Turn third = order.takeTurn(JOB_ID, true);
+    assertThat(first.overtakeEarlierTurns()).isEmpty();
+    assertThat(order.takeTurn(JOB_ID, false).overtakeEarlierTurns()).isEmpty();
+
+    assertThat(second.overtakeEarlierTurns()).containsExactly(first.getRequestId());
+    second.endTurn();
+    first.endTurn();
+
+    assertThat(first.isOvertaken()).isTrue();
+    assertThat(third.overtakeEarlierTurns()).isEmpty();
+    assertThat(second.isOvertaken()).isFalse();
   }
 }

@@ -12,8 +12,10 @@ import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.faults.StalledSubscribers;
 import dev.ridethrough.verification.http.ApiResponse;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -128,6 +130,33 @@ class IngestOverloadIT {
 
       job.closeWindows(HISTORY_MILLIS + 12_000);
       assertThat(job.listRejected()).isEmpty();
+      assertThat(job.waitForRowCount(HISTORY_MILLIS + 10_000)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void acceptsASlowAnonymousBatchAfterALaterOneHasPassedIt() throws IOException {
+    URI url = cluster.getGateway(0).getBaseUrl();
+    byte[] body = formatHistory(10_000, 10_001).getBytes(StandardCharsets.US_ASCII);
+    try (CountingJob job =
+            CountingJob.submitJob(cluster.getGateway(0), "overtaken", "producer_timeout: 5m");
+        Socket socket = new Socket(url.getHost(), url.getPort())) {
+      job.postCsv(formatHistory(0, 1)).requireStatus(200);
+      String head =
+          ("POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: text/csv\r\nContent-Length: %d\r\n"
+                  + "Expect: 100-continue\r\n\r\n")
+              .formatted(job.getPath("/records"), url.getAuthority(), body.length);
+      socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+      var reader =
+          new BufferedReader(
+              new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+      assertThat(reader.readLine()).startsWith("HTTP/1.1 100");
+      job.postCsv(formatHistory(20_000, 20_001)).requireStatus(200);
+
+      socket.getOutputStream().write(body);
+
+      assertThat(reader.lines().filter(line -> line.startsWith("HTTP/")).findFirst().orElseThrow())
+          .startsWith("HTTP/1.1 200");
       assertThat(job.waitForRowCount(HISTORY_MILLIS + 10_000)).isEqualTo(2);
     }
   }
