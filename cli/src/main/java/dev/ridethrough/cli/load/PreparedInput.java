@@ -69,6 +69,7 @@ public final class PreparedInput implements Closeable {
   private byte[] header = new byte[0];
   private BatchSize batchSize = BatchSize.REGULAR;
   private long textByteCount;
+  private int minRecordByteCount = Integer.MAX_VALUE;
   private boolean keepsRecords = true;
   private String contentId = "";
   private LoadIdentity identity = new LoadIdentity("", List.of(), List.of());
@@ -222,10 +223,14 @@ public final class PreparedInput implements Closeable {
     return contentId;
   }
 
-  /** Returns whether regular batches may get 413, as short records of many columns would. */
+  /**
+   * Returns whether regular batches may get 413, as short records of many columns would. The
+   * shortest record decides, because all short ones may be in one batch.
+   */
   boolean hasOversizedBatches() {
-    double batchShare = Math.min(1, (double) BatchSize.REGULAR.getByteCount() / textByteCount);
-    return batchShare * eventTimes.getCount() * plan.countBatchColumns() > MAX_BATCH_VALUE_COUNT;
+    long maxRecordCount =
+        Math.min(eventTimes.getCount(), BatchSize.REGULAR.getByteCount() / minRecordByteCount + 1);
+    return maxRecordCount * plan.countBatchColumns() > MAX_BATCH_VALUE_COUNT;
   }
 
   long getTextByteCount() {
@@ -371,6 +376,7 @@ public final class PreparedInput implements Closeable {
       eventTimes.accept(record.timeMillis());
       watermark.addRecord(record.timeMillis(), record.textLength());
       textByteCount += record.textLength() + 1;
+      minRecordByteCount = Math.min(minRecordByteCount, record.textLength() + 1);
       order.addRecord(record);
       if (keepsRecords) {
         hashes.addRecord(record, batch, row);

@@ -65,6 +65,24 @@ class PreparedInputTest {
     }
   }
 
+  @Test
+  void findsOversizedBatchOfShortRecordsBeforeLongOnes() throws IOException {
+    String columns =
+        String.join("", IntStream.range(0, 250).mapToObj(", c%d: INT"::formatted).toList());
+    JobPlan plan = TestPlans.planJob(JOB_FILE.replace("note: VARCHAR", "note: VARCHAR" + columns));
+    String longRecord =
+        "{\"id\":1,\"ts\":1767225700000,\"note\":\"%s\"}\n".formatted("a".repeat(900));
+    Path path = directory.resolve("input.ndjson");
+    Files.writeString(
+        path, "{\"id\":1,\"ts\":1767225600000}\n".repeat(40_000) + longRecord.repeat(10_000));
+
+    try (PreparedInput input = new PreparedInput(plan, plan, directory)) {
+      input.readFiles(List.of(InputFile.fromPath(path, null)));
+
+      assertThat(input.hasOversizedBatches()).isTrue();
+    }
+  }
+
   /** Each ID is the record's line number. The file spans three chunks. */
   @ParameterizedTest
   @ValueSource(strings = {"\n", "\r\n", "\r"})
