@@ -82,7 +82,7 @@ A step is at most half of the room, and less beside other backlogs, because anot
 starting gateway is empty. `unavailable` versions now stop at 80% of what other indexes leave: they cannot expire, and with the exact results they could have taken 1.6 times the pool.
 
 Since forecasts no longer protect the heap, they could be made less strict: a backfill's holder ignores other jobs' open windows, and a `watermark_delay` that fits the job's share is no backlog.
-Revisions are not paced, so late records can still create too many windows.
+Revisions are not paced, so [late records are refused instead](bugs/late-windows-end-gateways.md).
 
 In one run of the reported case, the job paused at 734,000 windows after a minute, and stayed there after its gateway was killed and restarted. Beside it, another job took 1M records from `ingest`, and became exact.
 A shorter retention resumed it; the run ended at about 1.46M of the 4.2M windows. With every step forced down to one window for each query, 100 seeds of the simulation had 3,672 limited steps and no violation.

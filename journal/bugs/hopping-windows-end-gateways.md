@@ -11,4 +11,6 @@ Found by a model that tested limits.
 
 **Test.** `PacedSealingTest`, and three cases of `ResultIndexMemoryTest` that were expected to fail.
 
-**Cost.** A sparse batch's empty windows count too, so the pacer steps through them. In a later test, 100 bursts over five years with `HOP(1 s, 1 min)` became exact after 47 s, against 11 s.
+**A regression.** A commit named 16 ranges of panes, and then only the span of the rest, so the pacer stepped through a sparse batch's empty time.
+100 bursts over five years with `HOP(1 s, 1 min)` became exact after 47 s, against 11 s. A commit now names up to 256 ranges, if each follows a gap of 1,000 panes: the same case took 16 s in one run, at a load average near 100.
+Other input writes the same commits as before. More ranges would displace other batches' from the 1,024 that the ledger keeps, so beyond that the steps remain.

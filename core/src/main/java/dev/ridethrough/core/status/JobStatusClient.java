@@ -30,7 +30,7 @@ public final class JobStatusClient implements Agent {
   public JobStatusClient(NodeEnvironment environment, ControlClient controlClient) {
     this.environment = environment;
     this.controlClient = controlClient;
-    environment.transport().setHandler(Transport.Channel.STATUS, (_, bytes) -> complete(bytes));
+    environment.transport().setHandler(Transport.Channel.STATUS, this::handleMessage);
   }
 
   /** Fails after one second if no worker answers. */
@@ -71,15 +71,15 @@ public final class JobStatusClient implements Agent {
     }
   }
 
-  /** Fails after one second if the worker does not answer. */
-  public void fetchHeapBytes(NodeIdentity worker, Callback<Long> callback) {
+  /** Fails after one second if the worker or gateway does not answer. */
+  public void fetchHeapBytes(NodeIdentity node, Callback<Long> callback) {
     long requestId =
         addRequest(
             Callback.of(
                 response -> callback.handleSuccess(response.decodeStatuses(Long.class).getFirst()),
                 callback::handleFailure));
     sendMessage(
-        worker,
+        node.address(),
         new StatusMessage(
             StatusMessage.Kind.HEAP_REQUEST,
             new UUID(0, 0),
@@ -112,21 +112,23 @@ public final class JobStatusClient implements Agent {
     NodeIdentity worker = job.getMergerAssignment(merger).primary();
     if (worker != null) {
       sendMessage(
-          worker, new StatusMessage(kind, job.getLayoutId(), requestId, merger, Map.of(), null));
+          worker.address(),
+          new StatusMessage(kind, job.getLayoutId(), requestId, merger, Map.of(), null));
     }
   }
 
-  private void sendMessage(NodeIdentity worker, StatusMessage request) {
-    environment
-        .transport()
-        .sendMessage(worker.address(), Transport.Channel.STATUS, request.encodeMessage());
+  private void sendMessage(String address, StatusMessage message) {
+    environment.transport().sendMessage(address, Transport.Channel.STATUS, message.encodeMessage());
   }
 
-  private void complete(byte[] bytes) {
+  private void handleMessage(String senderAddress, byte[] bytes) {
     if (!StatusMessage.hasCurrentVersion(bytes)) {
       return;
     }
     StatusMessage message = StatusMessage.decodeMessage(bytes);
+    if (message.kind() == StatusMessage.Kind.HEAP_REQUEST) {
+      sendMessage(senderAddress, message.createHeapResponse(environment.tasks().getHeapBytes()));
+    }
     Request request =
         message.kind() == StatusMessage.Kind.RESPONSE ? requests.remove(message.requestId()) : null;
     if (request != null) {

@@ -34,7 +34,7 @@ record StatusMessage(
     PARTITIONS_REQUEST,
     RESPONSE,
     SUMMARY_REQUEST,
-    /** Concerns no job. The response has the size of the worker's heap. */
+    /** Concerns no job. The response has the size of the node's heap. */
     HEAP_REQUEST
   }
 
@@ -56,6 +56,14 @@ record StatusMessage(
     }
     String suspensionReason = reader.getRemainingBytes() > 0 ? reader.readString() : null;
     return new StatusMessage(kind, jobId, requestId, target, statuses, suspensionReason);
+  }
+
+  StatusMessage createResponse(Map<Integer, byte[]> responseStatuses) {
+    return new StatusMessage(Kind.RESPONSE, jobId, requestId, target, responseStatuses, null);
+  }
+
+  StatusMessage createHeapResponse(long heapBytes) {
+    return createResponse(Map.of(0, JsonCodec.encodeValue(VERSION, heapBytes)));
   }
 
   <T> List<T> decodeStatuses(Class<T> type) {

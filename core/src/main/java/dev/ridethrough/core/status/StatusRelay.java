@@ -100,11 +100,7 @@ public final class StatusRelay {
     } else if (message.kind() == StatusMessage.Kind.SUMMARY_REQUEST) {
       sendResponse(senderAddress, message, Map.of(origin.merger().index(), encodeSummary(origin)));
     } else if (message.kind() == StatusMessage.Kind.HEAP_REQUEST) {
-      long heapBytes = environment.tasks().getHeapBytes();
-      sendResponse(
-          senderAddress,
-          message,
-          Map.of(0, JsonCodec.encodeValue(StatusMessage.VERSION, heapBytes)));
+      sendMessage(senderAddress, message.createHeapResponse(environment.tasks().getHeapBytes()));
     } else if (message.kind() == StatusMessage.Kind.REPORT) {
       long nowMillis = environment.clock().getMonotonicMillis();
       Map<Integer, Entry<byte[]>> collected = entries.computeIfAbsent(origin, _ -> new TreeMap<>());
@@ -145,15 +141,7 @@ public final class StatusRelay {
   }
 
   private void sendResponse(String address, StatusMessage request, Map<Integer, byte[]> statuses) {
-    sendMessage(
-        address,
-        new StatusMessage(
-            StatusMessage.Kind.RESPONSE,
-            request.jobId(),
-            request.requestId(),
-            request.target(),
-            statuses,
-            null));
+    sendMessage(address, request.createResponse(statuses));
   }
 
   private void removeExpiredEntries() {

@@ -12,6 +12,8 @@ public final class IngestRefusedException extends RuntimeException {
     JOB_UPDATED,
     /** The change would give a table more keys than its limit. */
     TABLE_FULL,
+    /** The batch's late records would create more result windows than there is room for. */
+    TOO_MANY_WINDOWS,
     /** An earlier attempt has decided the batch, and its response cannot be rebuilt. */
     RESPONSE_UNAVAILABLE
   }

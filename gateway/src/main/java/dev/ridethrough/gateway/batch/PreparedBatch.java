@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reply the response if the ledger acknowledges the admitted range
  * @param rejections the counts for {@code reply}; null if it rejects nothing
- * @param latePanes a superset of the panes of the rows in late blocks
+ * @param latePanes the panes of the rows in late blocks
  * @param validity that of {@code reply}
  * @param rows kept only if another attempt can change which are late, future or invalid
  */
@@ -37,8 +37,14 @@ public record PreparedBatch(
     RowValidity validity,
     @Nullable BatchRejections rejections,
     @Nullable RowBatch rows) {
-  /** With more ranges, a commit names only the span of its panes. */
+  /** With more ranges, a commit names a superset of its panes. */
   private static final int MAX_PANE_RANGE_COUNT = 16;
+
+  /** The limit for stored panes that follow a long gap. The ledger keeps four times as many. */
+  private static final int MAX_SPARSE_RANGE_COUNT = 256;
+
+  /** The empty windows of a gap this long would slow the sealing if they seemed to have rows. */
+  private static final long LONG_GAP_PANE_COUNT = 1_000;
 
   /**
    * Encodes the body of a request. A repeat is parsed again, by {@code parser}, if an update has
@@ -234,7 +240,9 @@ public record PreparedBatch(
   /** Returns null if no block is late. */
   public @Nullable LateArrival computeLateArrival() {
     LateRange late = admission.late();
-    return late != null && latePanes.hasAny() ? new LateArrival(late.position(), latePanes) : null;
+    return late != null && latePanes.hasAny()
+        ? new LateArrival(late.position(), latePanes.limitRangeCount(MAX_PANE_RANGE_COUNT))
+        : null;
   }
 
   private static TimeRanges findLatePanes(Admission admission, RowBatch rows) {
@@ -254,7 +262,7 @@ public record PreparedBatch(
             .longStream()
             .mapToObj(start -> new TimeRange(start, panes.getPaneEnd(start)))
             .toList();
-    return TimeRanges.EMPTY.addRanges(new TimeRanges(ranges)).limitRangeCount(MAX_PANE_RANGE_COUNT);
+    return TimeRanges.EMPTY.addRanges(new TimeRanges(ranges));
   }
 
   /** A range extends to the end of an unsplit pane, since a block has rows up to there. */
@@ -264,12 +272,16 @@ public record PreparedBatch(
     for (EncodedBlock block : blocks) {
       long startMillis = block.paneStartMillis();
       if (!ranges.isEmpty()
-          && (ranges.getLast().endMillis() >= startMillis
-              || ranges.size() == MAX_PANE_RANGE_COUNT)) {
+          && !keepsGap(startMillis - ranges.getLast().endMillis(), ranges.size())) {
         startMillis = ranges.removeLast().startMillis();
       }
       ranges.add(new TimeRange(startMillis, panes.getPaneEnd(block.paneStartMillis())));
     }
     return new TimeRanges(ranges);
+  }
+
+  private boolean keepsGap(long gapMillis, int rangeCount) {
+    boolean isLong = gapMillis / admission.plan().paneMillis() >= LONG_GAP_PANE_COUNT;
+    return gapMillis > 0 && rangeCount < (isLong ? MAX_SPARSE_RANGE_COUNT : MAX_PANE_RANGE_COUNT);
   }
 }

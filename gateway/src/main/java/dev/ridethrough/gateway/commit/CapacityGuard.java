@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.commit;
 
+import dev.ridethrough.core.block.LateRange;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.LogCapacity;
@@ -9,6 +10,8 @@ import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.core.table.TableChange;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
+import dev.ridethrough.gateway.batch.PreparedBatch;
 import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.deduplication.ResponseTable;
 import dev.ridethrough.gateway.ledger.LedgerState;
@@ -276,6 +279,13 @@ public final class CapacityGuard {
       usage.addTableBytes(shard, shards.get(shard).stream().mapToLong(each -> each.length).sum());
     }
     return null;
+  }
+
+  /** See {@link ResultIndexLimit#admitLatePanes}. */
+  @Nullable IngestRefusedException admitLateRows(LedgerState state, PreparedBatch batch) {
+    return batch.admission().late() instanceof LateRange late && batch.latePanes().hasAny()
+        ? indexLimit.admitLatePanes(state, late.position(), batch.latePanes())
+        : null;
   }
 
   private @Nullable String findIndexRefusal(

@@ -1,5 +1,9 @@
 package dev.ridethrough.gateway.commit;
 
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
+import dev.ridethrough.gateway.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a job's result index has room for the results of further input. */
@@ -14,4 +18,13 @@ public interface ResultIndexLimit {
 
   /** Returns null if the index has room beyond the results of {@code input}. */
   @Nullable Refusal findRefusal(UnreleasedInput input);
+
+  /**
+   * Counts the windows that late rows in {@code panes} create and returns null, or returns why they
+   * must be refused. Every position before {@code position} is sealed.
+   */
+  default @Nullable IngestRefusedException admitLatePanes(
+      LedgerState state, LatePosition position, TimeRanges panes) {
+    return null;
+  }
 }

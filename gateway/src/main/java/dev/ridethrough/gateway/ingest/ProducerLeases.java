@@ -114,7 +114,8 @@ final class ProducerLeases {
           // repeated.
           boolean isDefinite =
               cause instanceof IngestRefusedException refusal
-                  && refusal.getReason() == IngestRefusedException.Reason.RESPONSE_UNAVAILABLE;
+                  && (refusal.getReason() == IngestRefusedException.Reason.RESPONSE_UNAVAILABLE
+                      || refusal.getReason() == IngestRefusedException.Reason.TOO_MANY_WINDOWS);
           if (request.producer() != null && !isDefinite) {
             renewProducer(request.producer().getKey());
           }

@@ -56,6 +56,8 @@ final class IndexAdmission {
   private final MemoryPool pool;
   private final Collection<JobResults> jobs;
   private long totalIndexBytes;
+  private long minPeerPoolBytes = Long.MAX_VALUE;
+  private int gatewayCount = 1;
 
   /** {@code jobs} is a view of the gateway's open jobs. */
   IndexAdmission(MemoryPool pool, Collection<JobResults> jobs) {
@@ -66,6 +68,12 @@ final class IndexAdmission {
   /** Must be called when a job's index changes its size; {@code deltaBytes} may be negative. */
   void addIndexBytes(long deltaBytes) {
     totalIndexBytes += deltaBytes;
+  }
+
+  /** See {@link ResultService#setGateways}. */
+  void setGateways(int count, long minPoolBytes) {
+    gatewayCount = count;
+    minPeerPoolBytes = minPoolBytes;
   }
 
   /** See {@link ResultService#findIndexRefusal}. */
@@ -150,7 +158,12 @@ final class IndexAdmission {
 
   /** Returns whether {@code pendingBytes} of windows are more than a close normally adds. */
   boolean isBacklog(long pendingBytes) {
-    return pendingBytes > pool.getCapacityBytes() * MIN_BACKLOG_POOL_SHARE;
+    return pendingBytes > getMinPoolBytes() * MIN_BACKLOG_POOL_SHARE;
+  }
+
+  /** Every gateway indexes the results that any of them causes, so the smallest pool limits all. */
+  private long getMinPoolBytes() {
+    return Math.min(pool.getCapacityBytes(), minPeerPoolBytes);
   }
 
   boolean hasRoomForOverdueWindows(JobResults job) {
@@ -177,12 +190,22 @@ final class IndexAdmission {
         / (otherBacklogCount + 2);
   }
 
+  /**
+   * Returns the index size of the new windows that this gateway's late rows may await. Less than a
+   * backlog always fits, because the forecast refuses further input in time.
+   */
+  long computeLateRoomBytes(JobResults job, long otherLateBytes) {
+    return Math.max(
+        computeSealRoomBytes(job) * 2 / Math.max(2, gatewayCount) - otherLateBytes / 2,
+        (long) (getMinPoolBytes() * MIN_BACKLOG_POOL_SHARE));
+  }
+
   private static double getSealedShare(JobResults job) {
     return job.isLive() ? MAX_LIVE_SEALED_SHARE : MAX_BACKFILL_SEALED_SHARE;
   }
 
   private long computeRemainingBytes(JobResults job) {
-    return Math.max(0, pool.getCapacityBytes() - sumOtherIndexBytes(job));
+    return Math.max(0, getMinPoolBytes() - sumOtherIndexBytes(job));
   }
 
   /** Counts no job beyond the size at which its sealing pauses. */

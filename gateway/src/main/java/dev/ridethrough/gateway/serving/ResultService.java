@@ -1,5 +1,6 @@
 package dev.ridethrough.gateway.serving;
 
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
@@ -8,9 +9,12 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.result.codec.ResultRecord;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.commit.ResultIndexLimit;
 import dev.ridethrough.gateway.commit.UnreleasedInput;
+import dev.ridethrough.gateway.ledger.LedgerState;
 import dev.ridethrough.gateway.sealing.SealLimit;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +76,7 @@ public final class ResultService implements Agent {
   private final IndexAdmission admission;
   private final SortedMap<UUID, UnavailablePublisher> publishers = new TreeMap<>();
   private final SortedMap<UUID, SealPacer> pacers = new TreeMap<>();
+  private final SortedMap<UUID, LateWindowBudget> lateBudgets = new TreeMap<>();
   private final SortedMap<UUID, FinalizationPublisher> finalizers = new TreeMap<>();
 
   public ResultService(NodeEnvironment environment) {
@@ -90,6 +95,7 @@ public final class ResultService implements Agent {
     publishers.put(jobId, new UnavailablePublisher(environment.clock(), job));
     pacers.put(
         jobId, new SealPacer(environment.clock(), job, admission, () -> poller.wakeJob(jobId)));
+    lateBudgets.put(jobId, new LateWindowBudget(job, admission, lateBudgets.values()));
     finalizers.put(jobId, new FinalizationPublisher(environment.clock(), job));
   }
 
@@ -102,6 +108,7 @@ public final class ResultService implements Agent {
   public void closeJob(UUID jobId) {
     publishers.remove(jobId);
     pacers.remove(jobId);
+    lateBudgets.remove(jobId);
     finalizers.remove(jobId);
     JobResults job = jobs.remove(jobId);
     if (job != null) {
@@ -292,6 +299,28 @@ public final class ResultService implements Agent {
       UUID jobId, boolean isLive, UnreleasedInput input) {
     JobResults job = jobs.get(jobId);
     return job == null ? null : admission.findRefusal(job, isLive, input);
+  }
+
+  /** Limits the job's input to the room in its index. It permits all before the job is open. */
+  public ResultIndexLimit createIndexLimit(JobState job) {
+    return new ResultIndexLimit() {
+      @Override
+      public @Nullable Refusal findRefusal(UnreleasedInput input) {
+        return findIndexRefusal(job.getId(), job.isLive(), input);
+      }
+
+      @Override
+      public @Nullable IngestRefusedException admitLatePanes(
+          LedgerState state, LatePosition position, TimeRanges panes) {
+        LateWindowBudget budget = lateBudgets.get(job.getId());
+        return budget == null ? null : budget.admitPanes(job, state, position, panes);
+      }
+    };
+  }
+
+  /** Sets the number of the cluster's gateways, and the smallest memory pool of the others. */
+  public void setGateways(int count, long minPoolBytes) {
+    admission.setGateways(count, minPoolBytes);
   }
 
   /**

@@ -126,6 +126,7 @@ final class IngestClient {
       return new ProblemException(
           switch (refusal.getReason()) {
             case RESPONSE_UNAVAILABLE, TABLE_FULL -> HttpResponseStatus.CONFLICT;
+            case TOO_MANY_WINDOWS -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case JOB_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case OVERLOADED, JOB_UPDATED -> HttpResponseStatus.TOO_MANY_REQUESTS;
           },

@@ -2,15 +2,21 @@ package dev.ridethrough.simulation.serving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.batch.IngestRefusedException;
+import dev.ridethrough.gateway.batch.IngestRefusedException.Reason;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultPage;
 import dev.ridethrough.simulator.SimulatedProcess;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,16 +113,100 @@ class PacedSealingTest extends HeldJobFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "revisions are not paced", withExceptions = AssertionError.class)
-  void boundsTheIndexWhenLateRecordsCreateTheWindows() {
-    submitJobFile(HOPPING_JOB.replace("clicks", "late"), "mode: backfill, allowed_lateness: 1h");
-    postRows(HOLDER, IntStream.of(2_000), 1_500);
-    cluster.getScheduler().runFor(5_000);
+  void sealsOnlyWhatTheSmallestGatewayCanIndex() {
+    first.getMemoryPool().setCapacityBytes(1_000 * POOL_BYTES);
+    SimulatedProcess<GatewayNode> small = startSmallPeer();
+    closeHoppingJob("hopping", "mode: backfill", "24h");
+    cluster.getScheduler().runFor(30_000);
 
-    postRows(HOLDER, IntStream.range(0, 10).map(index -> 100 * index), 1_500);
+    assertThat(sumIndexBytes(small)).isBetween(POOL_BYTES * 4 / 10, POOL_BYTES / 2);
+    assertThat(findProblem(first)).isNotNull();
+  }
+
+  @Test
+  void keepsTheLimitOfASmallGatewayForFiveMinutesAfterItsExit() {
+    first.getMemoryPool().setCapacityBytes(1_000 * POOL_BYTES);
+    startSmallPeer().killProcess();
+    closeHoppingJob("hopping", "mode: backfill", "24h");
+    cluster.getScheduler().runFor(240_000);
+    assertThat(sumIndexBytes(first)).isLessThanOrEqualTo(POOL_BYTES / 2);
+
+    cluster.getScheduler().runFor(120_000);
+
+    assertThat(summarizeQuery().windowCount()).isEqualTo(WINDOW_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a gateway applies the whole results topic, whatever its heap",
+      withExceptions = AssertionError.class)
+  void boundsTheIndexOfASmallGatewayThatJoinsLater() {
+    first.getMemoryPool().setCapacityBytes(1_000 * POOL_BYTES);
+    closeHoppingJob("hopping", "mode: backfill", "24h");
+    cluster.getScheduler().runFor(30_000);
+
+    SimulatedProcess<GatewayNode> small = startGateway("small");
+    small.getMemoryPool().setCapacityBytes(POOL_BYTES);
+    cluster.getScheduler().runFor(20_000);
+
+    assertThat(sumIndexBytes(small)).isLessThanOrEqualTo(POOL_BYTES);
+  }
+
+  @Test
+  void boundsTheIndexWhenLateRecordsCreateTheWindows() {
+    submitLateJob("late");
+
+    assertThat(postLateRows(IntStream.range(0, 10).map(index -> 100 * index)))
+        .isEqualTo(Reason.TOO_MANY_WINDOWS);
     cluster.getScheduler().runFor(60_000);
 
     assertThat(sumIndexBytes(first)).isLessThanOrEqualTo(POOL_BYTES);
+  }
+
+  /** The gateway has room for 150 new windows at once, and each record has 100. */
+  @Test
+  void refusesLateRecordsUntilTheWindowsOfEarlierOnesAreRevised() {
+    first.getMemoryPool().setCapacityBytes(POOL_BYTES * 154 / 100);
+    submitLateJob("late");
+    assertThat(postLateRows(IntStream.of(0))).isNull();
+
+    assertThat(postLateRows(IntStream.of(60))).isEqualTo(Reason.OVERLOADED);
+    assertThat(postLateRows(IntStream.of(0, 1))).isNull();
+    cluster.getScheduler().runFor(60_000);
+    assertThat(postLateRows(IntStream.of(60))).isNull();
+    cluster.getScheduler().runFor(60_000);
+
+    assertThat(summarizeQuery().windowCount()).isEqualTo(160);
+  }
+
+  @Test
+  void countsThePendingLateWindowsOfOtherJobs() {
+    first.getMemoryPool().setCapacityBytes(POOL_BYTES * 120 / 100);
+    submitLateJob("late");
+    UUID firstJobId = heldJobId;
+    JobPlan firstPlan = heldPlan;
+    submitLateJob("other");
+    worker.killProcess();
+    assertThat(postLateRows(IntStream.of(0))).isNull();
+    heldJobId = firstJobId;
+    heldPlan = firstPlan;
+
+    assertThat(postLateRows(IntStream.of(0))).isEqualTo(Reason.TOO_MANY_WINDOWS);
+  }
+
+  @Test
+  void admitsScatteredLateRecordsWhoseSpanExceedsTheIndex() {
+    submitJobFile(SOURCE_TEXT.replace("clicks", "late"), "mode: backfill, allowed_lateness: 2h");
+    postRows(HOLDER, IntStream.of(7_000), 7_000);
+    cluster.getScheduler().runFor(5_000);
+
+    for (int second = 0; second < 2; second++) {
+      int offset = second;
+      assertThat(postLateRows(IntStream.range(0, 40).map(index -> 150 * index + offset))).isNull();
+    }
+    cluster.getScheduler().runFor(120_000);
+
+    assertThat(summarizeQuery().windowCount()).isEqualTo(80);
   }
 
   @Test
@@ -127,11 +217,25 @@ class PacedSealingTest extends HeldJobFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the empty windows between a batch's bursts count against the index",
-      withExceptions = AssertionError.class)
   void sealsASparseBatchInOneStepIfItsWindowsFit() {
     assertSparseBatchIsSealedInOneStep();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the empty windows after a batch's first 256 bursts count against the index",
+      withExceptions = AssertionError.class)
+  void sealsABatchOf600BurstsInFewStepsIfItsWindowsFit() {
+    first.getMemoryPool().setCapacityBytes(20 * POOL_BYTES);
+    startMillis -= 30 * 86_400_000L;
+    submitJobFile(
+        HOPPING_JOB.replace("clicks", "sparse").replace("'100' SECOND", "'3' SECOND"),
+        "mode: backfill");
+    postRows(
+        HOLDER, IntStream.range(0, 1_800).map(index -> index / 3 * 2_500 + index % 3), 1_600_000);
+    cluster.getScheduler().runFor(10_000);
+
+    assertThat(summarizeQuery().windowCount()).isEqualTo(3_000);
   }
 
   /** 30 bursts of 3 s have 150 windows. */
@@ -144,6 +248,29 @@ class PacedSealingTest extends HeldJobFixture {
 
     assertThat(summarizeQuery().windowCount()).isEqualTo(150);
     assertThat(summarizeQuery().inexactWindowCount()).isZero();
+  }
+
+  private SimulatedProcess<GatewayNode> startSmallPeer() {
+    SimulatedProcess<GatewayNode> small = startGateway("small");
+    small.setHeapBytes(MemoryPool.computeHeapBytes(POOL_BYTES));
+    cluster.getScheduler().runFor(3_000);
+    return small;
+  }
+
+  private void submitLateJob(String name) {
+    submitJobFile(HOPPING_JOB.replace("clicks", name), "mode: backfill, allowed_lateness: 1h");
+    postRows(HOLDER, IntStream.of(2_000), 1_500);
+    cluster.getScheduler().runFor(5_000);
+  }
+
+  /** Returns why the batch was refused, or null if it was acknowledged. */
+  private @Nullable Reason postLateRows(IntStream seconds) {
+    try {
+      assertThat(postRows(HOLDER, seconds, 1_500)).isTrue();
+      return null;
+    } catch (CompletionException cause) {
+      return ((IngestRefusedException) cause.getCause()).getReason();
+    }
   }
 
   private void closeHoppingJob(String name, String sourceSetting, String retention) {
