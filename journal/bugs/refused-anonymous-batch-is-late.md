@@ -23,7 +23,7 @@ The hold no longer counts for the mode. A live job does not renew it, and ends i
 
 **A slow refusal.** The same tester found that a batch waits 3 s for memory before its 429, while `ArrivalOrder` lets the next one pass after 2 s. Five of six such retries were late.
 A longer wait would not cover a slow upload, and a hold for every slow request would stop the closes of a backfill with large batches. A first fix took the shared hold when a batch passed another. A model that tested it sent one upload of 3 s every 8 s, and no window closed.
-Now each overtaken request gets a hold of its own, as in the next section, which ends with its response unless that asks for a retry
+Now each overtaken request gets a hold of its own, as in the next section, which ends with its response unless that asks for a retry. It does not count for the mode either, or overlapping slow uploads would keep a job from turning live, as the same model showed
 (`IngestOverloadIT.acceptsASlowAnonymousBatchAfterALaterOneHasPassedIt`).
 
 ## A full job

@@ -15,6 +15,10 @@ public record ProducerKey(String id, @Nullable Long instanceHash) {
   public static final ProducerKey REFUSED_REQUESTS =
       new ProducerKey("(refused requests without Producer-Id)");
 
+  /** Includes the hold of each anonymous request that a later one has passed, as an instance. */
+  public static final ProducerKey OVERTAKEN_REQUESTS =
+      new ProducerKey("(slow request without Producer-Id)");
+
   private static final String REFUSED_BATCH_PREFIX = "(refused batch without Producer-Id, hash ";
 
   public ProducerKey(String id) {
@@ -24,6 +28,14 @@ public record ProducerKey(String id, @Nullable Long instanceHash) {
   /** Returns the key of the hold for the retry of one refused anonymous batch. */
   public static ProducerKey fromRefusedBatch(long contentHash) {
     return new ProducerKey(REFUSED_BATCH_PREFIX + Long.toHexString(contentHash) + ")");
+  }
+
+  public static ProducerKey fromOvertakenRequest(long requestId) {
+    return new ProducerKey(OVERTAKEN_REQUESTS.id, requestId);
+  }
+
+  public boolean isOvertakenRequest() {
+    return OVERTAKEN_REQUESTS.includesKey(this);
   }
 
   public boolean isRefusedBatch() {

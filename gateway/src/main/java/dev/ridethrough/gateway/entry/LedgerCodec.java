@@ -181,8 +181,8 @@ public final class LedgerCodec {
       case RenewProducer(ProducerKey key) -> key.writeTo(writer.writeByte(RENEW_PRODUCER_TAG));
       case AnnounceSequence(ProducerKey key, long sequence) ->
           key.writeTo(writer.writeByte(ANNOUNCE_SEQUENCE_TAG)).writeVarLong(sequence);
-      case LedgerCommand.HoldWindows(long contentHash, long timeMillis) ->
-          writer.writeByte(HOLD_WINDOWS_TAG).writeLong(contentHash).writeVarLong(timeMillis);
+      case LedgerCommand.HoldWindows(ProducerKey key, long timeMillis) ->
+          key.writeTo(writer.writeByte(HOLD_WINDOWS_TAG)).writeVarLong(timeMillis);
       case CountRejections count ->
           count
               .rejections()
@@ -262,7 +262,8 @@ public final class LedgerCodec {
       case ANNOUNCE_SEQUENCE_TAG ->
           new AnnounceSequence(ProducerKey.readFrom(reader, version), reader.readVarLong());
       case HOLD_WINDOWS_TAG ->
-          new LedgerCommand.HoldWindows(reader.readLong(), reader.readVarLong());
+          new LedgerCommand.HoldWindows(
+              ProducerKey.readFrom(reader, version), reader.readVarLong());
       case COUNT_REJECTIONS_TAG ->
           new CountRejections(
               reader.readOptional(reader::readLong),

@@ -131,10 +131,10 @@ public sealed interface LedgerCommand {
   record AnnounceSequence(ProducerKey producer, long sequence) implements ProducerEvent {}
 
   /**
-   * Holds the windows from {@code timeMillis} on for the retry of a refused anonymous batch, or
+   * Holds the windows from {@code timeMillis} on for a refused or overtaken anonymous request, or
    * restarts the timeout of that hold.
    */
-  record HoldWindows(long contentHash, long timeMillis) implements ProducerEvent {}
+  record HoldWindows(ProducerKey producer, long timeMillis) implements ProducerEvent {}
 
   /** Ends the holds that {@code producer} {@linkplain ProducerKey#includesKey includes}. */
   record DeleteProducer(ProducerKey producer) implements ProducerEvent {}

@@ -53,12 +53,11 @@ public final class RetryHolds {
 
   /** Runs {@code continuation} once the ledger has the hold or has failed, or none is needed. */
   void holdBatchWindows(BatchRequest request, BatchExtent extent, Runnable continuation) {
+    ProducerKey key = ProducerKey.fromRefusedBatch(request.contentHash());
     if (!isRequired() || extent.minTimeMillis() > extent.maxTimeMillis()) {
       continuation.run();
-    } else if (hasRoomForHold(request.contentHash())) {
-      submitCommand(
-          new LedgerCommand.HoldWindows(request.contentHash(), extent.minTimeMillis()),
-          continuation);
+    } else if (hasRoomForHold(key)) {
+      submitCommand(new LedgerCommand.HoldWindows(key, extent.minTimeMillis()), continuation);
     } else {
       holdOpenWindows(true);
       continuation.run();
@@ -70,19 +69,20 @@ public final class RetryHolds {
    * renews that hold. {@code requestId} is random.
    */
   public void holdOvertakenRequest(long requestId) {
-    if (isRequired() && hasRoomForHold(requestId)) {
-      submitCommand(new LedgerCommand.HoldWindows(requestId, 0), () -> {});
+    ProducerKey key = ProducerKey.fromOvertakenRequest(requestId);
+    if (isRequired() && hasRoomForHold(key)) {
+      submitCommand(new LedgerCommand.HoldWindows(key, 0), () -> {});
     }
   }
 
   public void releaseOvertakenRequest(long requestId) {
     submitCommand(
-        new LedgerCommand.DeleteProducer(ProducerKey.fromRefusedBatch(requestId)), () -> {});
+        new LedgerCommand.DeleteProducer(ProducerKey.fromOvertakenRequest(requestId)), () -> {});
   }
 
-  private boolean hasRoomForHold(long contentHash) {
+  private boolean hasRoomForHold(ProducerKey key) {
     return getProducers().getActiveCount() < MAX_ACTIVE_PRODUCER_COUNT
-        || findHold(contentHash) != null;
+        || getProducers().findProducer(key) != null;
   }
 
   /** No retry ends this hold, so a full job renews it only while it delays no close. */
@@ -103,7 +103,7 @@ public final class RetryHolds {
   void releaseHold(BatchRequest request, Runnable continuation) {
     if (request.producer() == null
         && getProducers().findOldestRefusedBatch() != null
-        && findHold(request.contentHash()) instanceof ProducerState hold) {
+        && findHold(request) instanceof ProducerState hold) {
       submitCommand(new LedgerCommand.DeleteProducer(hold.getKey()), continuation);
     } else {
       continuation.run();
@@ -115,8 +115,8 @@ public final class RetryHolds {
     ledger.submitCommand(command, _ -> continuation.run(), _ -> continuation.run());
   }
 
-  private @Nullable ProducerState findHold(long contentHash) {
-    return getProducers().findProducer(ProducerKey.fromRefusedBatch(contentHash));
+  private @Nullable ProducerState findHold(BatchRequest request) {
+    return getProducers().findProducer(ProducerKey.fromRefusedBatch(request.contentHash()));
   }
 
   private ProducerTable getProducers() {

@@ -11,6 +11,7 @@ import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.gateway.batch.EventTimeSummary;
 import dev.ridethrough.gateway.batch.EventTimeTracker;
 import dev.ridethrough.gateway.batch.ProducerHeaders;
+import dev.ridethrough.gateway.batch.ProducerKey;
 import dev.ridethrough.gateway.entry.LedgerTime;
 import dev.ridethrough.gateway.entry.SourceStatus;
 import dev.ridethrough.gateway.source.SourceState;
@@ -142,7 +143,7 @@ public final class JobWatermark {
     return !isLive && isNearTime(clockMillis, clockMillis);
   }
 
-  /** Omits the hold of unparsed refused requests, which a real-time job could renew for ever. */
+  /** Omits the holds of unparsed requests, which a real-time job could renew for ever. */
   private boolean isNearTime(long timeMillis, long clockMillis) {
     long unclampedMillis = Math.min(computeProgress(clockMillis), getEventTimeHoldMillis());
     return Math.max(forcedMillis, unclampedMillis) >= timeMillis - getLiveLagMillis();
@@ -199,9 +200,14 @@ public final class JobWatermark {
     return Math.max(forcedMillis, Math.min(computeUnheldWatermark(clockMillis), getHoldMillis()));
   }
 
-  /** Returns the watermark as if no single refused batch had a hold. */
-  long computeWithoutRefusedBatches(long clockMillis) {
-    return limitByHold(computeWithoutRefusals(clockMillis), producers.findRefusedRequests());
+  /**
+   * Returns the lowest watermark for a new hold of a refused or overtaken request. It omits the
+   * holds of the same kind, or requests with old records would pass one hold on for ever.
+   */
+  long computeMinHold(ProducerKey key, long clockMillis) {
+    return limitByHold(
+        limitByHold(computeWithoutRefusals(clockMillis), producers.findRefusedRequests()),
+        key.isOvertakenRequest() ? null : producers.findOldestOvertakenRequest());
   }
 
   private long computeWithoutRefusals(long clockMillis) {
@@ -276,7 +282,9 @@ public final class JobWatermark {
   }
 
   private long getHoldMillis() {
-    return limitByHold(getEventTimeHoldMillis(), producers.findRefusedRequests());
+    return limitByHold(
+        limitByHold(getEventTimeHoldMillis(), producers.findRefusedRequests()),
+        producers.findOldestOvertakenRequest());
   }
 
   /** Of the holds that follow from known event times. */

@@ -21,10 +21,11 @@ public final class ProducerTable {
   private final LedgerTime time;
   private final Map<ProducerKey, ProducerState> producers = new LinkedHashMap<>();
 
-  // The lowest hold of a named producer, that of a refused batch, and REFUSED_REQUESTS if it holds.
+  // The lowest hold of each kind; holder is that of the named producers.
   private @Nullable ProducerState holder;
   private @Nullable ProducerState refusedBatch;
   private @Nullable ProducerState refusedRequests;
+  private @Nullable ProducerState overtakenRequest;
 
   /** Never decreases, so it includes the producers that have been removed. */
   private long maxDeclaredWatermarkMillis;
@@ -117,7 +118,8 @@ public final class ProducerTable {
             producer ->
                 producer.isTimedOut()
                     && (producer.getRenewalActiveMillis() < removalMillis
-                        || producer.getKey().isRefusedBatch()));
+                        || producer.getKey().isRefusedBatch()
+                        || producer.getKey().isOvertakenRequest()));
   }
 
   /** Recomputes the values that the getters return. */
@@ -125,6 +127,7 @@ public final class ProducerTable {
     holder = null;
     refusedBatch = null;
     refusedRequests = null;
+    overtakenRequest = null;
     activeCount = 0;
     hasUndecidedRunStart = false;
     hasPendingTime = false;
@@ -144,6 +147,8 @@ public final class ProducerTable {
   private void addHold(ProducerState producer) {
     if (producer.getKey().equals(ProducerKey.REFUSED_REQUESTS)) {
       refusedRequests = producer;
+    } else if (producer.getKey().isOvertakenRequest()) {
+      overtakenRequest = selectLowerHold(overtakenRequest, producer);
     } else if (producer.getKey().isRefusedBatch()) {
       refusedBatch = selectLowerHold(refusedBatch, producer);
     } else {
@@ -171,6 +176,10 @@ public final class ProducerTable {
   /** Returns the hold of {@link ProducerKey#REFUSED_REQUESTS}, unless it has ended. */
   @Nullable ProducerState findRefusedRequests() {
     return refusedRequests;
+  }
+
+  @Nullable ProducerState findOldestOvertakenRequest() {
+    return overtakenRequest;
   }
 
   long getMaxDeclaredWatermarkMillis() {

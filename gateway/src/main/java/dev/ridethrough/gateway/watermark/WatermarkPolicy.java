@@ -156,9 +156,11 @@ public final class WatermarkPolicy {
   /** A job that turns live without any history was no backfill, so its refusals need no hold. */
   private void endHoldOfRealTimeJob(TimeRanges panes) {
     if (watermark.isLive()
-        && producers.findRefusedRequests() != null
+        && (producers.findRefusedRequests() != null
+            || producers.findOldestOvertakenRequest() != null)
         && !(panes.hasAny() && watermark.hasOverduePane(panes))) {
       producers.deleteProducer(ProducerKey.REFUSED_REQUESTS);
+      producers.deleteProducer(ProducerKey.OVERTAKEN_REQUESTS);
       producers.updateHolder(closingMillis);
     }
   }
@@ -192,17 +194,12 @@ public final class WatermarkPolicy {
     }
   }
 
-  /**
-   * A new hold omits the windows that only other refused batches keep open. Otherwise batches with
-   * old records would pass one hold on for ever.
-   */
   private void holdWindows(LedgerCommand.HoldWindows hold, long clockMillis) {
     // The preceding commands of the entry may have added or ended holds.
     producers.updateHolder(closingMillis);
-    long minMillis = Math.max(closingMillis, watermark.computeWithoutRefusedBatches(clockMillis));
-    if (producers.registerProducer(
-            ProducerKey.fromRefusedBatch(hold.contentHash()),
-            Math.max(minMillis, hold.timeMillis()))
+    long minMillis =
+        Math.max(closingMillis, watermark.computeMinHold(hold.producer(), clockMillis));
+    if (producers.registerProducer(hold.producer(), Math.max(minMillis, hold.timeMillis()))
         instanceof ProducerState producer) {
       producer.renewHold(closingMillis);
     }

@@ -175,7 +175,10 @@ class RetryHoldTest {
   }
 
   private void sendCurrentRowsBetweenRefusals(int secondCount) {
+    RetryHolds holds =
+        fixture.getGateway(0).getAgent().service().findRetryHolds(JOB_ID).orElseThrow();
     for (int second = 0; second < secondCount; second++) {
+      fixture.callGateway(0, (_, _) -> holds.holdOvertakenRequest(1));
       fixture.callGateway(0, (gateway, _) -> gateway.service().holdOpenWindows(JOB_ID));
       fixture.postRows(
           null, LongStream.generate(fixture.scheduler::getEpochMillis).limit(4).toArray());
