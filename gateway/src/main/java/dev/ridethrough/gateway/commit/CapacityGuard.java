@@ -283,7 +283,10 @@ public final class CapacityGuard {
 
   /** See {@link ResultIndexLimit#admitLatePanes}. */
   @Nullable IngestRefusedException admitLateRows(LedgerState state, PreparedBatch batch) {
-    return batch.admission().late() instanceof LateRange late && batch.latePanes().hasAny()
+    // Without lateness, the rows of a split pane are late too, but revise no window.
+    return state.findLateInput() != null
+            && batch.admission().late() instanceof LateRange late
+            && batch.latePanes().hasAny()
         ? indexLimit.admitLatePanes(state, late.position(), batch.latePanes())
         : null;
   }

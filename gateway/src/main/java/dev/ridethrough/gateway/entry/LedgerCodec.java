@@ -183,14 +183,11 @@ public final class LedgerCodec {
           key.writeTo(writer.writeByte(ANNOUNCE_SEQUENCE_TAG)).writeVarLong(sequence);
       case LedgerCommand.HoldWindows(ProducerKey key, long timeMillis) ->
           key.writeTo(writer.writeByte(HOLD_WINDOWS_TAG)).writeVarLong(timeMillis);
-      case CountRejections count ->
-          count
-              .rejections()
-              .writeTo(
-                  writer
-                      .writeByte(COUNT_REJECTIONS_TAG)
-                      .writeOptional(count.batchId(), writer::writeLong)
-                      .writeOptional(count.observedCount(), writer::writeVarLong));
+      case CountRejections count -> {
+        writer.writeByte(COUNT_REJECTIONS_TAG).writeOptional(count.batchId(), writer::writeLong);
+        writer.writeOptional(count.observedCount(), writer::writeVarLong);
+        count.rejections().writeTo(writer);
+      }
       case ReportRefusal(String message) ->
           writer.writeByte(REPORT_REFUSAL_TAG).writeString(message);
       case DeleteProducer(ProducerKey key) -> key.writeTo(writer.writeByte(DELETE_PRODUCER_TAG));
