@@ -114,3 +114,19 @@ It flagged 40 that lost a number or an assertion. Each is in this file, or follo
 The 142 were checked only by class: most tested Kafka as the log, or guesses of the Kafka source that pauses have replaced.
 
 Up to 4fb98140, the same checker read the removed lines of later changes. Two cases of `BackupCapTest` now model a catch-up by the share of current partitions, and keep their assertions. No limit changed.
+
+## The tests that were left weaker
+
+A model that wrote none of these tests checked them again, and made the changes below. No one else has read those.
+
+| test | outcome |
+| --- | --- |
+| `SourceWatermarkTest`, `SourceBacklogTest` | Run with the former assertion, no late message. One weakened method passes, and has it again. 26 cases of 12 methods fail, because the heuristics are [deleted on purpose](../kafka-default-lateness.md), or the case was always about lateness. **Not restored.** |
+| `TakeoverBackupTest` | The backups after the deferral had only a lower bound. A further second must now have 4 to 10 of each partition; it has 4 to 6. That is still looser than the former exact count. |
+| `ResponseTableTest` | Only read. The default log has a case of its own for eviction and the late repeat, and the former assertion still runs on an unsplit pane. |
+| `KafkaSourceIT`, the compacted batch | Only read. Its wait of 11 s ensures what the former size limit did, that the first append never succeeds. The count is the same. |
+| `SourceSessionTest` | Only read. No case asserted the commit's timeout, and that case of `KafkaSourceIT` waits for its message. |
+| `BodyReaderTest` | The pool of 1 GiB is right: with 1 MiB, the pool refuses the body before the limit that the case asserts. A chunked body in the small pool was then untested, and has a new case. |
+
+With `CI` set and the programs' paths broken, `DashboardEditorIT` and `ProxyIT` failed instead of being skipped. `FaultsIT` was still skipped without a network namespace or `tc`.
+It now fails in CI, as a run with a missing `tc` confirmed. `.ci/run` sets `CI` itself.

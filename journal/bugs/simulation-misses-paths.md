@@ -8,10 +8,10 @@
 | --- | --- | --- |
 | 104000613 | It passed, and sent no snapshot from a former leader. | `FormerLeaderSnapshotTest` is new. Without the fix, it has the original `NullPointerException`. |
 | 81204657 | It passed without the replay in hedges, as did the 27 directed tests of takeovers that were tried. | `HedgeReplayTest` is new, and fails without that replay. A hedge that outlasts its worker's role still has no test: an attempt passed without the rule too. |
-| 6210734 | Not tried. | `TolerantCursorTest` |
-| 132085, 19005935, 91100560 | Not tried. Their fixes were in a repair by offset gaps, which `RepairReader` no longer has. | |
+| 6210734 | It passed without both rules of its fix. | `TolerantCursorTest`, of which two cases then fail. |
+| 132085, 19005935, 91100560 | They cannot reach their bug, and have no fix to remove: [the defect and the repair by offset gaps](repair-after-corrupt-offsets.md) are both gone. | None is needed. |
 
-The seeds stay in `SimulationTest` as ordinary seeds.
+So none of the six guards its bug. The seeds stay in `SimulationTest` as ordinary seeds.
 
 ## Paths
 

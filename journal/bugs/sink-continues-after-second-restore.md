@@ -9,6 +9,7 @@
 **Fix.** The log records a topic's ID before Kafka gets a position in it. So a consumer group's position in a topic with an unknown ID stops the sink.
 The first version knew only the last ID of each name, and a model that tested it found a false stop when `job update` moved a sink to a second Kafka and back. When the ID changes, both now get a progress record of their own, in the existing format.
 
-**Limits.** Once Kafka has expired that group, the topic looks like a mirror. A sink that an earlier release has moved to another Kafka stops if it returns to its former topic of the same name. Neither was run.
+**Limits.** Once Kafka has expired that group, the topic looks like a mirror; that was not run. A sink that an earlier release has moved to another Kafka stops if it returns to its former topic of the same name, as a tester confirmed.
+That stop is new. Its log and Kafka are those of the second restore, so excusing it would be a guess. `continuesInATopicThatAnEarlierReleaseHasLeft` is expected to fail.
 
 **Tests.** `SinkFeedTest.stopsAtAPositionInATopicThatTheLogHasNotRecorded` failed before; `continuesInATopicToWhichItReturns`, `continuesInAMirrorOfTheTopicAfterASessionWithoutATransaction`.

@@ -17,4 +17,7 @@ The sink stops with `sink_error` until an operator runs the command that the err
 
 **Limits.** It still stops without the right `DescribeConfigs` on the cluster, and for a job that an earlier release submitted. An operator who deletes the group accepts the risk, as with a reset.
 
+**A further attempt.** Continuing whenever the log has no reservation was built. It passes the expected failure in `SinkFeedTest`, but that test's inputs are also those of the restore above, so it was dropped.
+A backup's marker cannot tell the two apart, because an unmarked copy starts too. The time of the log's last record cannot either: Kafka may expire the group after the restore.
+
 **Tests.** `SinkSessionTest`, `SinkTopicTest`. The tester's script exits with 0.

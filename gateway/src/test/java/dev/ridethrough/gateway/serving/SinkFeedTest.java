@@ -101,6 +101,19 @@ class SinkFeedTest {
         .hasMessageContaining("a restore from a backup has discarded");
   }
 
+  /** The log has only the later topic's ID, as an earlier release leaves it after a move. */
+  @Test
+  @ExpectedToFail(
+      value = "an unrecorded topic ID looks like that of a discarded history",
+      withExceptions = AssertionError.class)
+  void continuesInATopicThatAnEarlierReleaseHasLeft() {
+    publishWindow(1);
+    topic.copyResults(fixture);
+    topic.topicId = new UUID(7, 2);
+
+    assertThatCode(() -> topic.copyResults(fixture)).doesNotThrowAnyException();
+  }
+
   /** Two Kafka clusters have a topic of one name. */
   @Test
   void continuesInATopicToWhichItReturns() {
