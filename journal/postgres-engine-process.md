@@ -26,8 +26,8 @@ That returns finished protocol messages, so no row is decoded twice, and a large
 
 A call that loses its process is repeated once, unless its client has passed a row. Repeats run one at a time, so the query that caused the exit cannot interrupt another one's repeat. It ends the process a second time, and then fails.
 
-The first version repeated a call as soon as its connection closed. With 8 readers, 5 such queries and 3 kills, 7 of 2,441 other statements then failed, probably because the exiting process still accepted their new connection.
-A call now waits for the exit.
+With 8 readers, 5 such queries 2 s apart and 3 kills, no session ended and no answer was wrong, but 7 of 2,441 other statements failed. The first guess was that an exiting process still accepted a repeat's connection, so a call now waits for the exit.
+The same run then failed 4 of 1,247, at a load of 85, so that guess explains little. More likely, the next such query or kill hit a repeat that had waited for the restart. That was not traced.
 
 ## Cost
 
@@ -47,4 +47,4 @@ The children then had 390 MB resident instead of 256 MB. A timeout or cancel tak
 
 ## What remains
 
-Another session's cursor or streamed result that has returned rows fails, since a second run may return other rows. Its session continues. Other statements wait for two restarts, which took up to 15 s at that load.
+Another session's cursor or streamed result that has returned rows fails, since a second run may return other rows. Its session continues. Other statements wait for two restarts, which took 8 to 15 s at that load, and once 35 s with the kills. One that two different exits interrupt fails too.
