@@ -326,17 +326,14 @@ final class SubscriptionTable implements EntryIndex.Listener {
   }
 
   private void adaptReadSize(Subscription subscription) {
-    boolean isFast =
-        getQueuedBytes(subscription) == 0
-            && nowMillis - subscription.readMillis <= MAX_READ_INTERVAL_MILLIS;
+    if (subscription.pendingIds.isEmpty()) {
+      subscription.readBytes = PUSH_BYTES;
+    } else if (nowMillis - subscription.readMillis > MAX_READ_INTERVAL_MILLIS) {
+      subscription.readBytes = Math.max(subscription.readBytes / 2, PUSH_BYTES);
+    } else if (getQueuedBytes(subscription) == 0) {
+      subscription.readBytes = Math.min(2 * subscription.readBytes, MAX_READ_BYTES);
+    }
     subscription.readMillis = nowMillis;
-    subscription.readBytes =
-        subscription.pendingIds.isEmpty()
-            ? PUSH_BYTES
-            : Math.clamp(
-                isFast ? 2 * subscription.readBytes : subscription.readBytes / 2,
-                PUSH_BYTES,
-                MAX_READ_BYTES);
   }
 
   private List<StoredEntry> takeEntries(
