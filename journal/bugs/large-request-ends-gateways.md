@@ -16,5 +16,7 @@ Large columns now grow by a quarter (`BodyParserTest.reservesTheSpareCapacityOfG
 Such a batch then got 413, which `ingest` cannot split, so a new load takes small batches if regular ones would have over 8M values.
 That first used the mean record, which missed short records before long ones. It now uses the shortest (`PreparedInputTest.findsOversizedBatchOfShortRecordsBeforeLongOnes`). Such a file got 413 from 512 MiB gateways before, and now loads.
 
+A model that tested the clients found the same 413 in `table load`, whose text requests now end at 2M values (`TableLoaderTest`).
+
 **Why `ingest` does not split after a 413.** A batch is identified by its sequence and body, so its halves are new batches. The whole may still be committed by a larger gateway that had paused, or be sent there by a rerun without the progress directory.
 Either counts its records twice, unless the ledger can revoke a sequence. A 413 with its remedy is the milder fault. It remains for gateways well below 512 MiB, for expressions that compute very long texts, and for a load that began with regular batches.

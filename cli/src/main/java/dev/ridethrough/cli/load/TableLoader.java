@@ -31,6 +31,9 @@ import tools.jackson.databind.JsonNode;
 public final class TableLoader {
   private static final int BATCH_BYTES = 4 << 20;
 
+  /** With its NULLs. Short rows of many columns would otherwise get 413 from a small gateway. */
+  private static final int MAX_BATCH_VALUE_COUNT = 2_000_000;
+
   /**
    * What has been loaded.
    *
@@ -121,6 +124,7 @@ public final class TableLoader {
     private final InputFormat format;
     private final TextRecordReader reader =
         new TextRecordReader(schema.source(), this::checkText, 0, this);
+    private int valueCount;
 
     TextFile(InputFormat format) {
       this.format = format;
@@ -145,7 +149,8 @@ public final class TableLoader {
       }
       records.write(record.bytes(), record.textOffset(), record.textLength());
       records.write('\n');
-      if (records.size() >= BATCH_BYTES) {
+      valueCount += schema.source().columns().size();
+      if (records.size() >= BATCH_BYTES || valueCount >= MAX_BATCH_VALUE_COUNT) {
         sendRecords();
       }
     }
@@ -162,6 +167,7 @@ public final class TableLoader {
             records.toByteArray(),
             false);
         records.reset();
+        valueCount = 0;
       }
     }
   }
