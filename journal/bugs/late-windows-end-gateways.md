@@ -14,10 +14,15 @@
 | Refuse by the late panes in the ledger | Not built. A batch has only 16 ranges there, so 20 scattered records would count as their whole span. |
 | **Each gateway counts the exact windows of the late rows that it admits** | Chosen. Windows that the index has are free, and so is 2% of the pool. |
 
-**Fix.** `LateWindowBudget` answers 413 if a batch's own windows exceed the gateway's part of the room, and 429 if they only do with those that await a revision. So a 429 ends with that revision.
-In one rerun, each batch got 413, smaller ones passed until they got 429, and no node exited. The three jobs together still came close to the whole pool, so the windows that other jobs await now count too.
+**Fix.** `LateWindowBudget` answers 413 if a batch's own windows exceed the room, and 429 if they only do with those that await a revision. So a 429 ends with that revision.
+At first the room was a quarter of the pool, so that all gateways together fit. In one rerun, each batch got 413, smaller ones passed until they got 429, and no node exited. The three jobs together still came close to the whole pool, so the windows that other jobs await now count too.
 
-**Cost.** A batch that would just have fitted must be split. A Kafka source cannot split its batch, and reports the refusal as its error.
+A model that tested limits then stopped a Kafka source for good with 148 late messages, whose windows took a third of the pool; `ingest` failed likewise. Neither can split a batch.
+The room is now 90% of what other indexes leave, so only a batch that would endanger the gateway is refused.
+
+**Cost.** A Kafka source with such a batch reports the refusal as its error, and waits for a larger heap.
+
+**Still open.** Several gateways that each admit up to the room at once can exceed it together.
 
 ## Unequal heaps
 

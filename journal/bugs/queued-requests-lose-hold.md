@@ -20,3 +20,6 @@ sent nothing for 16 s. In a passing run, requests still waited up to 24 s before
 **Cost:** a dead producer holds windows for as long as any gateway is that overloaded.
 
 In a later run at a load average near 150, 3 of 4,000 producers got `late` after answers of 503, although they had retried within 10 s. That was not traced. The same commit passed on an idle machine.
+
+A run after [the further fixes](starved-gateway-loses-hold.md), at a load average near 200, had 15 producers with late records. The three that were printed had a pause of 6.9 s after their last 200, and then a request of 7.6 s.
+The script's own event loop was starved too, and printed no progress line for 38 s instead of 5 s. So that 200 may have been sent over 3 s earlier, and the timeout may rightly have passed. The run had no record of the gateways' side, so it neither shows nor rules out a fault. One at a load average near 80 passed.

@@ -26,7 +26,6 @@ final class GatewayHeaps {
   private final ResultService resultService;
   private final Map<String, Peer> peersById = new HashMap<>();
   private long nextPollMillis = Long.MIN_VALUE;
-  private int gatewayCount;
 
   GatewayHeaps(
       NodeEnvironment environment,
@@ -46,7 +45,6 @@ final class GatewayHeaps {
     }
     nextPollMillis = nowMillis + POLL_INTERVAL_MILLIS;
     List<NodeIdentity> gateways = controlClient.getState().listMembers(NodeIdentity.Role.GATEWAY);
-    gatewayCount = gateways.size();
     for (NodeIdentity gateway : gateways) {
       Peer peer = peersById.get(gateway.id());
       if (peer != null && peer.incarnation == gateway.incarnation()) {
@@ -76,8 +74,7 @@ final class GatewayHeaps {
   }
 
   private void publishLimit() {
-    resultService.setGateways(
-        gatewayCount,
+    resultService.setMinPeerPoolBytes(
         peersById.values().stream()
             .mapToLong(peer -> MemoryPool.computeCapacityBytes(peer.heapBytes))
             .min()

@@ -57,7 +57,6 @@ final class IndexAdmission {
   private final Collection<JobResults> jobs;
   private long totalIndexBytes;
   private long minPeerPoolBytes = Long.MAX_VALUE;
-  private int gatewayCount = 1;
 
   /** {@code jobs} is a view of the gateway's open jobs. */
   IndexAdmission(MemoryPool pool, Collection<JobResults> jobs) {
@@ -70,9 +69,8 @@ final class IndexAdmission {
     totalIndexBytes += deltaBytes;
   }
 
-  /** See {@link ResultService#setGateways}. */
-  void setGateways(int count, long minPoolBytes) {
-    gatewayCount = count;
+  /** See {@link ResultService#setMinPeerPoolBytes}. */
+  void setMinPeerPoolBytes(long minPoolBytes) {
     minPeerPoolBytes = minPoolBytes;
   }
 
@@ -191,12 +189,15 @@ final class IndexAdmission {
   }
 
   /**
-   * Returns the index size of the new windows that this gateway's late rows may await. Less than a
+   * Returns the index size of the new windows that this gateway's late rows may await. It is the
+   * whole room, because a Kafka source and {@code ingest} cannot split a refused batch. Less than a
    * backlog always fits, because the forecast refuses further input in time.
    */
   long computeLateRoomBytes(JobResults job, long otherLateBytes) {
     return Math.max(
-        computeSealRoomBytes(job) * 2 / Math.max(2, gatewayCount) - otherLateBytes / 2,
+        (long) (computeRemainingBytes(job) * MAX_INDEX_SHARE)
+            - job.getIndexBytes()
+            - otherLateBytes,
         (long) (getMinPoolBytes() * MIN_BACKLOG_POOL_SHARE));
   }
 

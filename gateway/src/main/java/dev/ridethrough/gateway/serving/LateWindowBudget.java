@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * seals do: a window that is not final never expires, so a paused revision would never get room.
  *
  * <p>The ledger knows only a coarse superset of the late panes, so each gateway counts the windows
- * of the rows that it has admitted, against its part of the room. All lists are by query index.
+ * of the rows that it has admitted. All lists are by query index.
  */
 final class LateWindowBudget {
   private final JobResults results;

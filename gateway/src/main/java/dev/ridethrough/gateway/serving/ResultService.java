@@ -318,9 +318,9 @@ public final class ResultService implements Agent {
     };
   }
 
-  /** Sets the number of the cluster's gateways, and the smallest memory pool of the others. */
-  public void setGateways(int count, long minPoolBytes) {
-    admission.setGateways(count, minPoolBytes);
+  /** Sets the size of the smallest memory pool among the other gateways. */
+  public void setMinPeerPoolBytes(long minPoolBytes) {
+    admission.setMinPeerPoolBytes(minPoolBytes);
   }
 
   /**

@@ -2,13 +2,16 @@ package dev.ridethrough.simulation.serving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.status.JobProblem;
 import dev.ridethrough.gateway.GatewayNode;
+import dev.ridethrough.gateway.batch.BatchRequest;
 import dev.ridethrough.gateway.batch.IngestRefusedException;
 import dev.ridethrough.gateway.batch.IngestRefusedException.Reason;
+import dev.ridethrough.gateway.batch.IngestReply;
 import dev.ridethrough.gateway.serving.QueryHandle;
 import dev.ridethrough.gateway.serving.ResultPage;
 import dev.ridethrough.simulator.SimulatedProcess;
@@ -163,31 +166,55 @@ class PacedSealingTest extends HeldJobFixture {
     assertThat(sumIndexBytes(first)).isLessThanOrEqualTo(POOL_BYTES);
   }
 
-  /** The gateway has room for 150 new windows at once, and each record has 100. */
+  /** The gateway has room for 351 new windows, and each record has 100. */
   @Test
-  void refusesLateRecordsUntilTheWindowsOfEarlierOnesAreRevised() {
-    first.getMemoryPool().setCapacityBytes(POOL_BYTES * 154 / 100);
+  void refusesLateRecordsOnlyBeyondTheWholeRoom() {
     submitLateJob("late");
-    assertThat(postLateRows(IntStream.of(0))).isNull();
+    assertThat(postLateRows(IntStream.of(0, 100, 200))).isNull();
 
-    assertThat(postLateRows(IntStream.of(60))).isEqualTo(Reason.OVERLOADED);
+    assertThat(postLateRows(IntStream.of(300))).isEqualTo(Reason.OVERLOADED);
     assertThat(postLateRows(IntStream.of(0, 1))).isNull();
     cluster.getScheduler().runFor(60_000);
-    assertThat(postLateRows(IntStream.of(60))).isNull();
+
+    assertThat(summarizeQuery().windowCount()).isEqualTo(300);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each gateway counts only the late rows that it has admitted",
+      withExceptions = AssertionError.class)
+  void boundsTheIndexWhenTwoGatewaysAdmitLateRecordsAtOnce() {
+    SimulatedProcess<GatewayNode> peer = startGateway("peer");
+    peer.getMemoryPool().setCapacityBytes(POOL_BYTES);
+    submitLateJob("late");
+    RowBatch rows =
+        RowBatch.fromRows(
+            heldPlan,
+            IntStream.of(300, 400, 500)
+                .mapToObj(second -> List.of(1L, startMillis + second * 1_000L))
+                .toList());
+
+    var _ =
+        this.<IngestReply>startCall(
+            peer,
+            (gateway, callback) ->
+                gateway
+                    .getIngestService()
+                    .ingestBatch(heldJobId, new BatchRequest(null, 0), rows, callback));
+    postLateRows(IntStream.of(0, 100, 200));
     cluster.getScheduler().runFor(60_000);
 
-    assertThat(summarizeQuery().windowCount()).isEqualTo(160);
+    assertThat(sumIndexBytes(first)).isLessThanOrEqualTo(POOL_BYTES);
   }
 
   @Test
   void countsThePendingLateWindowsOfOtherJobs() {
-    first.getMemoryPool().setCapacityBytes(POOL_BYTES * 120 / 100);
     submitLateJob("late");
     UUID firstJobId = heldJobId;
     JobPlan firstPlan = heldPlan;
     submitLateJob("other");
     worker.killProcess();
-    assertThat(postLateRows(IntStream.of(0))).isNull();
+    assertThat(postLateRows(IntStream.of(0, 100, 200))).isNull();
     heldJobId = firstJobId;
     heldPlan = firstPlan;
 
