@@ -152,7 +152,7 @@ final class StandbyDictionary {
   private Decoder openDecoder(JobPlan plan, int partition) {
     Decoder opened = decoder == null ? new Decoder(plan, partition, entries) : decoder;
     if (opened.keyCounts.length < plan.aggregations().size()) {
-      PartitionState.addAggregations(opened.aggregations, plan, partition);
+      AggregationState.addAggregations(opened.aggregations, plan, partition);
       opened.keyCounts = Arrays.copyOf(opened.keyCounts, opened.aggregations.size());
     }
     return opened;

@@ -76,6 +76,14 @@ public final class AggregationState implements SegmentOwner {
     buffer = new RowBuffer(this, plan.listLogColumns(), partition);
   }
 
+  /** Appends to {@code aggregations} the states of those that an update has added. */
+  public static void addAggregations(
+      List<AggregationState> aggregations, JobPlan plan, int partition) {
+    while (aggregations.size() < plan.aggregations().size()) {
+      aggregations.add(new AggregationState(plan, aggregations.size(), partition));
+    }
+  }
+
   @Override
   public Segment createSegment() {
     return new Segment(this);

@@ -102,16 +102,8 @@ public final class PartitionState {
 
   public static List<AggregationState> createAggregations(JobPlan plan, int partition) {
     List<AggregationState> aggregations = new ArrayList<>();
-    addAggregations(aggregations, plan, partition);
+    AggregationState.addAggregations(aggregations, plan, partition);
     return aggregations;
-  }
-
-  /** Appends to {@code aggregations} the states of those that an update has added. */
-  public static void addAggregations(
-      List<AggregationState> aggregations, JobPlan plan, int partition) {
-    while (aggregations.size() < plan.aggregations().size()) {
-      aggregations.add(new AggregationState(plan, aggregations.size(), partition));
-    }
   }
 
   /**
@@ -460,7 +452,7 @@ public final class PartitionState {
   private void loadPlan(JobPlan loadedPlan, List<OperatorPlan> operatorPlans) {
     plan = loadedPlan;
     paneLayout = plan.createPaneLayout();
-    addAggregations(aggregations, plan, partition);
+    AggregationState.addAggregations(aggregations, plan, partition);
     if (memory != null) {
       setMemory(memory);
     }
