@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several jobs have a backlog, and a worker's pool holds the window of only one at a time. */
 class CompetingBacklogsTest extends WorkerFixture {
@@ -24,6 +25,12 @@ class CompetingBacklogsTest extends WorkerFixture {
     closeBacklogs(jobs);
 
     assertJobsFinish(jobs);
+  }
+
+  @Test
+  @ExpectedToFail("a job that needs over five sixths of the pool gets no turn")
+  void finishesJobsThatEachNeedMostOfThePool() {
+    finishesEveryJobInTurn(7_000);
   }
 
   @Test
