@@ -45,7 +45,7 @@ public final class LedgerCodec {
   private static final int REMOVE_WRITER_TAG = 6;
   private static final int SET_ENDPOINT_ERROR_TAG = 7;
   private static final int ANNOUNCE_SEQUENCE_TAG = 8;
-  private static final int COUNT_REJECTIONS_TAG = 9;
+  private static final int LEGACY_COUNT_REJECTIONS_TAG = 9;
   private static final int REPORT_REFUSAL_TAG = 10;
   private static final int RENEW_ALL_PRODUCERS_TAG = 11;
   private static final int EXPIRE_PRODUCERS_TAG = 12;
@@ -56,6 +56,7 @@ public final class LedgerCodec {
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
   private static final int HOLD_WINDOWS_TAG = 19;
+  private static final int COUNT_REJECTIONS_TAG = 20;
   private static final int OPEN_SOURCE_TAG = 24;
   private static final int COMMIT_SOURCE_TAG = 25;
   private static final int REPORT_SOURCE_TAG = 26;
@@ -185,7 +186,7 @@ public final class LedgerCodec {
           key.writeTo(writer.writeByte(HOLD_WINDOWS_TAG)).writeVarLong(timeMillis);
       case CountRejections count -> {
         writer.writeByte(COUNT_REJECTIONS_TAG).writeOptional(count.batchId(), writer::writeLong);
-        writer.writeOptional(count.observedCount(), writer::writeVarLong);
+        writer.writeOptional(count.newestBatchId(), writer::writeLong);
         count.rejections().writeTo(writer);
       }
       case ReportRefusal(String message) ->
@@ -261,10 +262,10 @@ public final class LedgerCodec {
       case HOLD_WINDOWS_TAG ->
           new LedgerCommand.HoldWindows(
               ProducerKey.readFrom(reader, version), reader.readVarLong());
-      case COUNT_REJECTIONS_TAG ->
+      case COUNT_REJECTIONS_TAG, LEGACY_COUNT_REJECTIONS_TAG ->
           new CountRejections(
               reader.readOptional(reader::readLong),
-              version >= 7 ? reader.readOptional(reader::readVarLong) : null,
+              tag == COUNT_REJECTIONS_TAG ? reader.readOptional(reader::readLong) : null,
               BatchRejections.readFrom(reader));
       case REPORT_REFUSAL_TAG -> new ReportRefusal(reader.readString());
       case DELETE_PRODUCER_TAG -> new DeleteProducer(ProducerKey.readFrom(reader, version));

@@ -91,11 +91,11 @@ public sealed interface LedgerCommand {
    * Counts the rejections of a batch's answer.
    *
    * @param batchId as in {@link Commit}
-   * @param observedCount the {@code RejectionTable.getAddedCount} at which the gateway knew of no
-   *     count of the batch; null before version 7
+   * @param newestBatchId the ledger's newest counted batch when the gateway knew of no count of
+   *     this one; null in the entries of earlier releases
    */
   record CountRejections(
-      @Nullable Long batchId, @Nullable Long observedCount, BatchRejections rejections)
+      @Nullable Long batchId, @Nullable Long newestBatchId, BatchRejections rejections)
       implements LedgerCommand {}
 
   /** Records that a limit of the job made a gateway refuse a request or pause the Kafka source. */

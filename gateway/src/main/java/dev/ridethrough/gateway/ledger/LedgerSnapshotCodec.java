@@ -55,7 +55,7 @@ final class LedgerSnapshotCodec {
     }
     state.getFirstCommits().readFrom(reader);
 
-    state.getRejections().readFrom(reader, version);
+    state.getRejections().readFrom(reader);
     state.getListings().readFrom(reader);
     state.getLoads().readFrom(reader);
     state.getLoads().readSummaries(reader);

@@ -54,7 +54,7 @@ final class LegacyConverter {
     state.getTime().readFrom(reader);
     state.getWriters().readFrom(reader);
     if (version >= 2) {
-      state.getRejections().readFrom(reader, version);
+      state.getRejections().readFrom(reader);
     }
     if (version == 5) {
       state.getFirstCommits().readFrom(reader);

@@ -52,15 +52,12 @@ public final class RejectionTable {
   private final ResponseTable responses;
   private @Nullable Refusal lastRefusal;
 
-  /** Omits the removals by entries before version 7, whose snapshots lack this count. */
-  private long removedCount;
-
   RejectionTable(LedgerTime time, ResponseTable responses) {
     this.responses = responses;
     this.time = time;
   }
 
-  void readFrom(ByteReader reader, int version) {
+  void readFrom(ByteReader reader) {
     int reasonCount = reader.readVarInt();
     for (int index = 0; index < reasonCount; index++) {
       recordCounts[index] = reader.readVarLong();
@@ -71,7 +68,6 @@ public final class RejectionTable {
     lastRefusal =
         reader.readOptional(
             () -> new Refusal(reader.readString(), Instant.ofEpochMilli(reader.readVarLong())));
-    removedCount = version >= 7 ? reader.readVarLong() : 0;
   }
 
   void writeTo(ByteWriter writer) {
@@ -85,22 +81,20 @@ public final class RejectionTable {
         lastRefusal,
         refusal ->
             writer.writeString(refusal.message).writeVarLong(refusal.refusedAt.toEpochMilli()));
-    writer.writeVarLong(removedCount);
   }
 
-  public long getAddedCount() {
-    return removedCount + recentBatchIds.size();
+  /** Returns 0 if no batch has been counted. */
+  public long getNewestBatchId() {
+    return recentBatchIds.isEmpty() ? 0 : recentBatchIds.getLast();
   }
 
   /** Returns {@code IGNORED} if the batch's ID may have been added and removed since the check. */
   CommandOutcome applyCount(CountRejections count) {
-    if (count.batchId() instanceof Long batchId && count.observedCount() instanceof Long observed) {
-      if (observed < removedCount) {
-        return CommandOutcome.IGNORED;
-      }
-      if (recentBatchIds.size() == MAX_RECENT_BATCH_COUNT && !recentBatchIds.contains(batchId)) {
-        removedCount++;
-      }
+    if (count.batchId() != null
+        && count.newestBatchId() != null
+        && recentBatchIds.size() == MAX_RECENT_BATCH_COUNT
+        && !recentBatchIds.contains(count.newestBatchId())) {
+      return CommandOutcome.IGNORED;
     }
     addBatch(count.batchId(), count.rejections());
     return CommandOutcome.APPLIED;

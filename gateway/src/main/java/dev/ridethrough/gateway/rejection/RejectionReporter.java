@@ -48,7 +48,7 @@ public final class RejectionReporter {
     } else {
       submitter.submitCommand(
           new LedgerCommand.CountRejections(
-              batchId, reader.getState().getRejections().getAddedCount(), rejections),
+              batchId, reader.getState().getRejections().getNewestBatchId(), rejections),
           submission -> {
             if (submission.getOutcome() == CommandOutcome.IGNORED) {
               countRejections(batch, range, callback);
