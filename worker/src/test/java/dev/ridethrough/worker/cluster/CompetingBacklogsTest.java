@@ -19,18 +19,18 @@ class CompetingBacklogsTest extends WorkerFixture {
   @ParameterizedTest
   @ValueSource(ints = {8_000, 9_500})
   void finishesEveryJobInTurn(int heapKibibytes) {
-    addWorkers(3, heapKibibytes << 10);
-    List<JobState> jobs = submitJobs(6);
-    ingestBacklogs(jobs, 0, KEY_COUNT);
-    closeBacklogs(jobs);
+    assertJobsFinish(createBacklogs(6, heapKibibytes));
+  }
 
-    assertJobsFinish(jobs);
+  @Test
+  void finishesOneJobThatNeedsMostOfThePool() {
+    assertJobsFinish(createBacklogs(1, 7_000));
   }
 
   @Test
   @ExpectedToFail("a job that needs over five sixths of the pool gets no turn")
   void finishesJobsThatEachNeedMostOfThePool() {
-    finishesEveryJobInTurn(7_000);
+    assertJobsFinish(createBacklogs(6, 7_000));
   }
 
   @Test
@@ -43,6 +43,14 @@ class CompetingBacklogsTest extends WorkerFixture {
 
     assertJobsFinish(jobs.subList(1, 4));
     assertThat(fetchStatus(jobs.getFirst()).suspensionReason()).contains("larger -Xmx");
+  }
+
+  private List<JobState> createBacklogs(int jobCount, int heapKibibytes) {
+    addWorkers(3, heapKibibytes << 10);
+    List<JobState> jobs = submitJobs(jobCount);
+    ingestBacklogs(jobs, 0, KEY_COUNT);
+    closeBacklogs(jobs);
+    return jobs;
   }
 
   private void assertJobsFinish(List<JobState> jobs) {
