@@ -1,0 +1,82 @@
+# The outcome of the bugs of commit 00fc8218
+
+This entry gives the state of every bug that was known at 00fc8218 or found since. [The first fixes](fixes-after-00fc8218.md), [the work on speed](slow-machines.md) and [the second search](second-search-after-00fc8218.md) led to 936cae88, where the third search began.
+[Known issues](../docs/known-issues.md) has the trigger and the test of each open bug.
+
+## Bugs that had a script
+
+All 115 were fixed, and each has a file in [bugs](bugs/README.md). Three of them are deliberate differences from Flink, which a submission now reports. [The scripts](#the-scripts) has the last run.
+
+## Bugs that the manual and the journal had recorded
+
+### Fixed
+
+| area | bugs |
+| --- | --- |
+| Kafka tables | [corrupt offsets](bugs/table-reads-truncated-topic.md), except in one case below; [stale rows and harmless gaps](bugs/table-diverges-from-topic.md); [missed deletions](bugs/table-misses-compacted-deletion.md); [reloads that filled the heap](bugs/table-reloads-fill-heap.md) |
+| Kafka sources and sinks | [recreated topics, unconfirmed gaps, stale schemas and hidden contexts](bugs/kafka-defaults-that-guessed.md); [stale rows](bugs/sink-stale-rows.md); [a sink without evidence](bugs/sink-without-evidence.md) |
+| input | [day numbers, added columns and earlier jobs' rules](bugs/ambiguous-input-of-earlier-jobs.md); [equal bodies](bugs/equal-bodies-acknowledged-twice.md); [unconfirmed rejections](bugs/unconfirmed-rejections.md); [delayed submissions](bugs/delayed-submission-recreated-job.md); [repeats in open windows](bugs/repeat-in-open-window.md); [the connection limit](bugs/dead-producer-at-connection-limit.md); [an update on a lagging gateway](bugs/removed-query-without-barrier.md) |
+| the log | [five voters beside a bad disk](bugs/five-voters-skip-beside-bad-disk.md); [an empty founder](bugs/empty-broker-founds-cluster.md); [disks without term IDs](bugs/discarded-disk-without-term-ids.md); [swallowed exceptions](bugs/raft-library-swallows-exceptions.md); [the checkpoints' reserve](bugs/full-disk-blocks-checkpoints.md) |
+| upgrades | [unconfirmed imports](bugs/unconfirmed-import-and-upgrade.md); [a cancelled job's replica](bugs/cancelled-replica-at-upgrade.md) |
+| memory | [a result beside its job's state](bugs/window-beside-state-suspends-job.md); [the join's fixed limit](bugs/served-text-exceeds-estimate.md); [one query that ended all PostgreSQL sessions](postgres-engine-process.md) |
+| access | [teams' topics and hosts](bugs/team-token-reached-any-topic.md); [revocations](bugs/revoked-token-over-http.md), except after an unmarked restore |
+| delays | [filtered streams](bugs/filtered-stream-waited-for-all-groups.md); [one merger for all pairs](bugs/root-merged-all-hidden-keys.md); [Helm's warm-up](bugs/helm-chart-had-no-warm-up.md); [resumed workers](bugs/resumed-workers-read-backlog-first.md); [the replay limit](bugs/replay-limit-delays-revisions.md); [unfinished steps' backups](bugs/unfinished-steps-have-no-backup.md) |
+
+### Improved, with a known issue left
+
+[Two wrong clocks](bugs/two-clocks.md), [a gateway's index](bugs/late-windows-end-gateways.md), [small disks](bugs/small-disk-stops-checkpoints.md), [two racks without a backup](bugs/two-racks-leave-no-backup.md), [results with 2M groups and 4,000 subscribers](result-delivery.md),
+[the tail with 600 workers](slow-machines.md), [a saturated disk](bugs/repair-delays-live-appends.md), [200 small jobs](default-partitions.md), and [the catch-up after an outage](bugs/congested-stores-after-outage.md).
+
+### Tried and failed
+
+| bug | result |
+| --- | --- |
+| a window that exceeds `max_log_size` | [Closing panes by size](split-panes.md) fails once the watermark is in the last pane. |
+| a second rack's loss in a surge | Exempting the keys from the cap sends 28.9 MB against its 20 MB. |
+| an overflow that a table's condition would exclude | [A lookup at the gateway](bugs/table-condition-protects-nothing.md) races with table writes, and would give a wrong sum. |
+| a sink's needless stop | A relaxation was built and dropped, since its inputs equal those of a restore. |
+| a ranking's backup size | [A prototype](one-pass-backups.md) meets the limit, but undoes the encoding in one pass. |
+| single records that miss 2 s | [No rule](proof-watermarks.md#a-single-record-between-two-pauses) both loses nothing and keeps 2 s. |
+
+### Reviewed, but no fix built
+
+[Trimming past lost input](bugs/lost-block-stops-trimming.md); [voters that move at once](proof-reverted-brokers.md#two-voters-that-move-at-once); [the limits of three voters](bugs/two-voter-limits.md); one index entry for each batch; and a table's load that repeats.
+The cases in [the fault model's table](../docs/guarantees.md#fault-model) stand, each with its proof. So does the default lateness of a Kafka source. Quotas and a rolling change of the certificate would be features.
+
+### Not reached
+
+- **With an expected failure:** a very old unread Kafka message; backfills that look like wrong times; a resumed Arrow load after an update; versions for windows without records; slow gateways' holds; repeats beyond 250,000 responses; one root for many groups.
+- **Without a test:** a node that joins with too small a heap; a batch that neither `ingest` nor a Kafka source can split; a job with a million open windows; and the delays [under load](../docs/known-issues.md#under-load). An `OutOfMemoryError` outside a job's step still ends a worker, but no run reached one.
+- **Old events whose logs were not kept:** the checker's violations of unrecorded kind, benchmark runs without a report, one window of `two-racks` that was not exact after 295 s, and failed reads in the national fleet. Those runs were not repeated.
+  A false `missing_input` was in no status of three runs with 600 workers. The [late results on a slow link](bugs/push-congestion.md) did not repeat on reserved cores.
+- **Never run:** Helm on a kubelet, Docker, Grafana itself, a real schema registry, a table of 100M keys, and resident memory over an hour. The main job's recovery on nearly full heaps ran at 1.5M readings/s, not 8M.
+
+## The third search
+
+Three models tested 936cae88 on real processes, and four more tested the fixes. None wrote a fix. The machine's load was 40 to 220 on 32 cores.
+
+| part | finds | state |
+| --- | --- | --- |
+| the core: 53M rows and over 270 faults | 4: [a refused batch's retry was late, and refusals kept a job from turning live](bugs/refused-anonymous-batch-is-late.md); [a cancelled job came back](bugs/delayed-submission-recreated-job.md); [rejections counted twice](bugs/delayed-count-of-rejections.md) | fixed |
+| clients and connectors | 7, of which four were wrong exact results: [a deleted row from a follower](bugs/table-loads-deleted-row-from-follower.md), [missing updated rows](bugs/table-load-lacks-updated-rows.md), [an interrupted load](bugs/interrupted-table-load-keeps-deleted-row.md), and [a JSON Schema's branch](bugs/json-schema-uses-other-branch.md). Also [equal event times](bugs/equal-times-lose-hold.md), [guarded divisions](bugs/postgres-guarded-division.md), and 413 for wide rows. | fixed; the first, and the last three, each leave a known issue |
+| the operator's tools | 4: [a sink after a second restore](bugs/sink-continues-after-second-restore.md), [jobs that kept each other suspended](bugs/suspended-jobs-block-each-other.md), and two waits of the log | two fixed, each with a known issue left; the waits are open |
+| the fixes | 10 regressions, of which 7 were in holds and limits of ingest or of submissions | all repaired, and their scripts pass |
+
+The fixes also closed the open loss of a full job's refused batch, and the unmarked restore that replaced voters could undo. [One case of that restore](proof-reverted-brokers.md#a-restore-that-misses-most-of-a-grown-cluster) cannot be told from lost disks.
+
+### Leads that stay open
+
+- [Requests that wait in an overloaded gateway](bugs/queued-requests-lose-hold.md) were late in runs whose own client was starved. That neither shows nor rules out a fault.
+- Two clocks that were 15 s ahead, of five voters with two down, once set the log's time. [The simulation](bugs/two-wrong-clocks-of-five.md) did not repeat it.
+- From reading only: a 413 after an unknown attempt, followed by a split, may count records twice; two restores and a return to a former topic may escape a sink's check; and a subscriber's partial `FETCH` may return an older buffered version after a `SELECT`.
+
+The other leads about data did not repeat, or led to fixes: a discarded disk beside restored brokers, a power loss after a compaction, a gateway paused for 11 minutes, the Java producer's first seconds, and a script's only Kafka target.
+
+## The tests
+
+- [The weakened tests](bugs/changed-fault-tests.md) were read by a model that wrote none. One case of the Kafka source is restored. 26 cannot be, mostly since their heuristics are deleted.
+- [None of the six regression seeds](bugs/simulation-misses-paths.md) reaches its bug. Three of those bugs have directed tests, and the code of the others is gone.
+- In CI, a missing browser, nginx or network namespace fails the run.
+- One case of `ProducerHoldTest` now asserts "greater than" for "equal", which its second reader found slightly weaker. The second fix of [the short stalls](bugs/short-stalls-evict-busy-workers.md) still has no test.
+
+The 13 contradictions between pages of the manual were resolved by stating what the code does, with a link to the known issue where that is less than the promise.
