@@ -50,6 +50,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Kafka records what a sink's topic holds](sink-topic-content.md)
 - [A compiler for PostgreSQL's queries](postgres-compiler.md)
 - [The speed of exact PostgreSQL expressions](postgres-speed.md)
+- [PostgreSQL queries run apart from their sessions](postgres-engine-process.md)
 - [One merge for a close](one-merge-for-a-close.md)
 - [From the root to the subscribers](result-delivery.md)
 
@@ -174,6 +175,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [The final fault check](final-fault-check.md)
 - [The fixes after commit 00fc8218](fixes-after-00fc8218.md)
 - [The second search after commit 00fc8218](second-search-after-00fc8218.md)
+- [The outcome of the bugs of commit 00fc8218](outcome-after-00fc8218.md)
 - [Changed tests, compared with 00fc8218](changed-tests-since-00fc8218.md)
 
 ## Speed

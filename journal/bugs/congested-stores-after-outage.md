@@ -72,6 +72,18 @@ two brokers in each run before, and four and five after. Those brokers' links we
 The likely cause is that Raft's reports share the saturated link. The leader suspects a broker after 500 ms, and moves the log partitions that have no write quorum without the suspected ones. A move copies all that a partition retains.
 Moves are not logged, so this is inferred. Two runs each cannot tell whether the fixes make a suspicion likelier. A longer timeout would slow [the loss of two racks](../two-racks.md), and was not tried.
 
+## Open: a limited link to the workers
+
+To keep Raft off the saturated link, two more pairs limited only the traffic between brokers and workers. They ran 936cae88 and fcb43ce7 with the correction of the read size, alternately on the same machines.
+
+| limit for each broker | before | after |
+| --- | --- | --- |
+| 350 Mbit/s | one usable window after the job's start, and none later | three, and none later |
+| 550 Mbit/s | normal until the power loss, and no usable window in the 100 s after the restart | the same |
+
+**So the fixes do not end the collapse on such a link**, although they do in the simulation. These runs were not traced, and ended before the checker's summary. The limiter's queue may add a delay that the simulation lacks.
+The fixes are kept for their gains in the simulation and after a full restart.
+
 ## Not changed
 
 After a restart of all workers, no backup survives, and an unread pane has no bounds. So a running total is `unavailable` until replay has read from its last checkpoint: up to 270 s of input in that run, and about 36 GB in all.
