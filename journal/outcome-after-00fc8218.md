@@ -5,7 +5,7 @@ This entry gives the state of every bug that was known at 00fc8218 or found sinc
 
 ## Bugs that had a script
 
-All 115 were fixed, and each has a file in [bugs](bugs/README.md). Three of them are deliberate differences from Flink, which a submission now reports. [The scripts](#the-scripts) has the last run.
+Of the 115 scripts, three show deliberate differences from Flink, which a submission now reports. The bugs of the others are fixed, and have files in [bugs](bugs/README.md). [The scripts](#the-scripts) has the last run.
 
 ## Bugs that the manual and the journal had recorded
 
@@ -72,11 +72,63 @@ The fixes also closed the open loss of a full job's refused batch, and the unmar
 
 The other leads about data did not repeat, or led to fixes: a discarded disk beside restored brokers, a power loss after a compaction, a gateway paused for 11 minutes, the Java producer's first seconds, and a script's only Kafka target.
 
+## The final check
+
+A model that wrote no fix recorded clients' requests at fcb43ce7, in nine runs at both fault tolerances, and checked them against the promises.
+
+| records | exact versions | approximate versions | faults with a confirmed effect |
+| --- | --- | --- | --- |
+| 2.6M | 19,969 | 1,094, mostly from `fixed_interval` backups | 64 kills, 40 pauses, 48 network faults, 14 power losses, 9 wrong clocks, 3 corruptions and 2 wiped disks |
+
+No record was lost, and no value, bound or order of versions was wrong. One report about a revision was dismissed as a limit of the checker's search: all 13 versions of that window equal growing sets of whole batches.
+Runs of Kafka connectors and of table joins under faults had no violation either. The machine was too loaded to check the 2 s.
+
+**One run broke the 5 minutes:** 19 windows had no final result after 12 minutes. [Retries had filled a merger's queue](bugs/retries-fill-delivery-queue.md). The stall did not repeat, so only a unit test shows its fix.
+That fix, and the second forms of three others, came after this check: a store's read size, the limit on late windows, and the count of rejections.
+
+## The scripts
+
+The 115 scripts ran at fcb43ce7, on a loaded machine. 110 exit with 0.
+
+| scripts | outcome |
+| --- | --- |
+| three about Flink | They exit with 1, for the differences that a submission reports. |
+| one with a script's local timestamps | It exits with 2, since that input is now refused. |
+| one that freezes a partition's three workers | It exits with 2: in three runs, the third was also a merger, so it never reached its trigger. |
+| three others | They pass after a change: PostgreSQL's digits in an average, a `max_log_size` of 512 MiB for stored windows, and a wait for the first 429 instead of a fixed free space. |
+
+Of the 124 scripts of earlier releases, only 25 were run again at that commit, and passed. [Their last whole run](second-search-after-00fc8218.md#the-scripts) was at 350c3220.
+
+At ad068b49, directories of 312b88b, 37541fa, 9f0999b9 and 00fc8218 opened whole, with updated jobs, TLS, Kafka sources and sinks. The jobs of 312b88b were updated after the upgrade, since it has no updates.
+The CLI, Java client and Python package of 00fc8218 worked with that commit, and so did `./ridethrough demo` in a fresh clone.
+
 ## The tests
 
 - [The weakened tests](bugs/changed-fault-tests.md) were read by a model that wrote none. One case of the Kafka source is restored. 26 cannot be, mostly since their heuristics are deleted.
 - [None of the six regression seeds](bugs/simulation-misses-paths.md) reaches its bug. Three of those bugs have directed tests, and the code of the others is gone.
 - In CI, a missing browser, nginx or network namespace fails the run.
+- `CompetingBacklogsTest`'s tightest case had [passed by its schedule](bugs/suspended-jobs-block-each-other.md), and is now an expected failure. So is [the time limit of one case](bugs/wide-close-suspends-job.md) of `WideCloseTest`. Neither change had a second reader.
 - One case of `ProducerHoldTest` now asserts "greater than" for "equal", which its second reader found slightly weaker. The second fix of [the short stalls](bugs/short-stalls-evict-busy-workers.md) still has no test.
 
 The 13 contradictions between pages of the manual were resolved by stating what the code does, with a link to the known issue where that is less than the promise.
+
+## Costs
+
+[The first fixes](fixes-after-00fc8218.md#costs) and [the second search](second-search-after-00fc8218.md#costs) have their own figures. `benchmarks/run gridwell --long-window 60s --warm-up 20s` ran three times on each commit, alternately, on an otherwise idle 32-core VM.
+No run had a violation. The third pair ran for 180 s instead of 120.
+
+| runs 1 to 3 | 936cae88 | fcb43ce7 |
+| --- | --- | --- |
+| M readings per CPU-second | 1.13, 1.30, 1.57 | 1.34, 1.34, 1.84 |
+| normal p99, ms | 595, 549, 555 | 567, 556, 543 |
+| worst delay of the rack's loss, ms | 558, 540, 556 | 549, 545, 530 |
+
+| fix | what it costs |
+| --- | --- |
+| PostgreSQL's engine process | 3 to 4 ms for each statement, 7 to 10% on scans, 30% on a `COPY` of 1M rows, and 140 MB for each gateway. These ran on the loaded machine. |
+| suspended tokens | Teams get 401 after a marked restore, until `token confirm`. |
+| equal event times | A stopped clock delays a backfill by 10 minutes instead of 10 s. |
+| restores beside replaced voters | A rebooted former voter waits if another of its voters was also replaced, and is down. |
+| fewer repeated reads after an outage | With brokers' links of 600 Mbit/s, ingest was current after 95 to 110 s instead of 43 to 49 s, in two runs each. [The cause is not settled](bugs/congested-stores-after-outage.md#open-needless-moves). |
+
+The other fixes of the third search were not timed.

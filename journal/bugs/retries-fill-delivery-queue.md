@@ -10,5 +10,6 @@ The queue's limit counts the bytes of partials, and 92% of the batches had none,
 **Fix.** The queue ignores a delivery while it holds one of the same sender, sequence, epoch and inputs. To the sender that equals a lost retry, and the queued copy gets the response.
 
 **Test.** `DeliveryQueueTest`, of which two cases fail without the fix.
+The stall did not repeat on real processes, with the same seed or with two direct triggers, so no such run confirms the fix. Its cost was not timed.
 
 **Left.** A batch without partials still counts as 0 bytes, so only the senders' outboxes limit their number. The status has no problem for a merger that is behind.

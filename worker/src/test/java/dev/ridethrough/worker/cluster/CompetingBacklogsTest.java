@@ -27,11 +27,10 @@ class CompetingBacklogsTest extends WorkerFixture {
     assertJobsFinish(createBacklogs(1, 7_000));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {7_000, 8_000})
-  @ExpectedToFail("the last jobs do not fit beside the memory that the finished ones keep")
-  void finishesJobsThatEachNeedMostOfThePool(int heapKibibytes) {
-    assertJobsFinish(createBacklogs(6, heapKibibytes));
+  @Test
+  @ExpectedToFail("the last job does not fit beside the memory that the finished ones keep")
+  void finishesJobsThatEachNeedMostOfThePool() {
+    assertJobsFinish(createBacklogs(6, 8_000));
   }
 
   @Test
