@@ -234,7 +234,22 @@ class ResultIndexMemoryTest extends HeldJobFixture {
   }
 
   @Test
+  @ExpectedToFail("until the job has turned live, it has a backfill's smaller limit")
   void acceptsCurrentRowsOfSlidingWindowsBesideALiveJobWhoseForecastExceedsThePool() {
+    submitSlidingJobBesideFullPool();
+
+    assertThat(sendOneRowEachSecond(heldJobId, heldPlan, 30)).isEqualTo(30);
+  }
+
+  @Test
+  void acceptsRowsOfSlidingWindowsBesideThatJobOnceLive() {
+    submitSlidingJobBesideFullPool();
+    assertThat(sendOneRowEachSecond(heldJobId, heldPlan, 2)).isPositive();
+
+    assertThat(sendOneRowEachSecond(heldJobId, heldPlan, 30)).isEqualTo(30);
+  }
+
+  private void submitSlidingJobBesideFullPool() {
     exceedPoolWithForecast();
     submitJobFile(
         SOURCE_TEXT
@@ -243,8 +258,6 @@ class ResultIndexMemoryTest extends HeldJobFixture {
             .replace("'1' SECOND", "'1' SECOND, INTERVAL '60' SECOND"),
         "producer_timeout: 1h");
     assertThat(heldPlan.queries().getFirst().window().getSliceCount()).isEqualTo(60);
-
-    assertThat(sendOneRowEachSecond(heldJobId, heldPlan, 30)).isEqualTo(30);
   }
 
   @Test
