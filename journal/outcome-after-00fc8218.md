@@ -69,6 +69,7 @@ The fixes also closed the open loss of a full job's refused batch, and the unmar
 - [Requests that wait in an overloaded gateway](bugs/queued-requests-lose-hold.md) were late in runs whose own client was starved. That neither shows nor rules out a fault.
 - Two clocks that were 15 s ahead, of five voters with two down, once set the log's time. [The simulation](bugs/two-wrong-clocks-of-five.md) did not repeat it.
 - From reading only: a 413 after an unknown attempt, followed by a split, may count records twice; two restores and a return to a former topic may escape a sink's check; and a subscriber's partial `FETCH` may return an older buffered version after a `SELECT`.
+- With the new seed 20270114, three of 10,000 generated PostgreSQL statements differed. Each has an invalid constant call in a `CASE` branch, which PostgreSQL refuses and this product answers. No test or fix exists for that.
 
 The other leads about data did not repeat, or led to fixes: a discarded disk beside restored brokers, a power loss after a compaction, a gateway paused for 11 minutes, the Java producer's first seconds, and a script's only Kafka target.
 
@@ -97,7 +98,7 @@ The 115 scripts ran at fcb43ce7, on a loaded machine. 110 exit with 0.
 | one that freezes a partition's three workers | It exits with 2: in three runs, the third was also a merger, so it never reached its trigger. |
 | three others | They pass after a change: PostgreSQL's digits in an average, a `max_log_size` of 512 MiB for stored windows, and a wait for the first 429 instead of a fixed free space. |
 
-Of the 124 scripts of earlier releases, only 51 were run again at that commit, and passed. [Their last whole run](second-search-after-00fc8218.md#the-scripts) was at 350c3220.
+Of the 124 scripts of earlier releases, 51 ran again at that commit and 18 at ad068b49, and passed. The other 55 were not reached. [Their last whole run](second-search-after-00fc8218.md#the-scripts) was at 350c3220.
 
 At ad068b49, directories of 312b88b, 37541fa, 9f0999b9 and 00fc8218 opened whole, with updated jobs, TLS, Kafka sources and sinks. The jobs of 312b88b were updated after the upgrade, since it has no updates.
 The CLI, Java client and Python package of 00fc8218 worked with that commit, and so did `./ridethrough demo` in a fresh clone.
@@ -108,7 +109,7 @@ The CLI, Java client and Python package of 00fc8218 worked with that commit, and
 - [None of the six regression seeds](bugs/simulation-misses-paths.md) reaches its bug. Three of those bugs have directed tests, and the code of the others is gone.
 - In CI, a missing browser, nginx or network namespace fails the run.
 - `CompetingBacklogsTest`'s tightest case had [passed by its schedule](bugs/suspended-jobs-block-each-other.md), and is now an expected failure. So is [the time limit of one case](bugs/wide-close-suspends-job.md) of `WideCloseTest`. So is one case of `ResultIndexMemoryTest`: a new job gets one 429 in 30 requests, before it has turned live. That case passes without the gateways' new messages about their heaps, which change the simulation's schedule, and a further case checks the live job.
-  None of these three changes had a second reader.
+  Each of the three has passing cases beside it. Their second reader found all three weaker, above all the first: no passing case has competing jobs below 8,700 KiB, and that case was not run without the fix.
 - One case of `ProducerHoldTest` now asserts "greater than" for "equal", which its second reader found slightly weaker. The second fix of [the short stalls](bugs/short-stalls-evict-busy-workers.md) still has no test.
 
 The 13 contradictions between pages of the manual were resolved by stating what the code does, with a link to the known issue where that is less than the promise.
